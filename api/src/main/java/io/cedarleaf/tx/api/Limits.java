@@ -1,0 +1,45 @@
+package io.cedarleaf.tx.api;
+
+import io.cedarleaf.tx.api.proto.RefusalCode;
+
+/** The limits and defaults of requests. */
+public final class Limits {
+  public static final int MAX_ID_BYTES = 128;
+
+  /** Partition and item together. */
+  public static final int MAX_KEY_BYTES = 4 << 10;
+
+  public static final int MAX_VALUE_BYTES = 8 << 20;
+  public static final int MAX_STEP_COUNT = 10_000;
+
+  /** Keys and values of all steps, staged ones included. */
+  public static final int MAX_TRANSACTION_BYTES = 32 << 20;
+
+  public static final int MAX_READ_KEY_COUNT = 10_000;
+
+  /** Keys and values in the result of one read or scan. */
+  public static final int MAX_RESULT_BYTES = 32 << 20;
+
+  /** One encoded request or response, or a batch of them. */
+  public static final int MAX_MESSAGE_BYTES = 48 << 20;
+
+  /** Records of a scan, or entries of a log. */
+  public static final int DEFAULT_PAGE_SIZE = 1_000;
+
+  public static final int MAX_PAGE_SIZE = 10_000;
+  public static final int DEFAULT_TIMEOUT_MILLIS = 5_000;
+  public static final int MAX_TIMEOUT_MILLIS = 60_000;
+  public static final int DEFAULT_LIFETIME_SECONDS = 10 * 60;
+  public static final int MAX_LIFETIME_SECONDS = 24 * 60 * 60;
+  public static final int DIGEST_BYTES = 16;
+
+  private Limits() {}
+
+  /** Throws LIMIT_EXCEEDED if value, which is described by name, exceeds limit. */
+  public static void checkLimit(String name, long value, long limit) {
+    if (value > limit) {
+      throw new InvalidRequestException(
+          RefusalCode.LIMIT_EXCEEDED, "%s is %d; the limit is %d".formatted(name, value, limit));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.cedarleaf.tx.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Maps partitions and transaction IDs to slots and shards. Part of the storage format. */
+public final class Sharding {
+  public static final int SLOT_COUNT = 1 << 16;
+
+  private Sharding() {}
+
+  /** Returns the CRC-32C of the partition's UTF-8 bytes. */
+  public static int hashPartition(String partition) {
+    return computeChecksum(partition.getBytes(UTF_8));
+  }
+
+  public static int getSlot(String partition) {
+    return hashPartition(partition) & (SLOT_COUNT - 1);
+  }
+
+  /**
+   * Returns the last 16 bits plus a hash of the other 112. Any family of IDs therefore spreads over
+   * all slots, and a client can still choose the slot by setting the last 16 bits.
+   */
+  public static int getSlot(TransactionId id) {
+    byte[] bytes =
+        ByteBuffer.allocate(16).putLong(id.getHigh()).putLong(id.getLow() >>> 16).array();
+    return (computeChecksum(bytes) + (int) id.getLow()) & (SLOT_COUNT - 1);
+  }
+
+  public static int getShard(String partition, int shardCount) {
+    return getSlot(partition) % shardCount;
+  }
+
+  public static int getHomeShard(TransactionId id, int shardCount) {
+    return getSlot(id) % shardCount;
+  }
+
+  /** Returns the number of the Raft group that holds the timestamp oracle. */
+  public static int getMetadataGroup(ClusterMap map) {
+    return map.getShardsCount();
+  }
+
+  /** Returns the nodes that hold a shard or the metadata group, preferred leader first. */
+  public static List<Integer> getReplicaNodes(ClusterMap map, int group) {
+    return (group == getMetadataGroup(map) ? map.getMetadata() : map.getShards(group))
+        .getNodeIdsList();
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

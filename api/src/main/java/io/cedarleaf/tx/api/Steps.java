@@ -1,0 +1,62 @@
+package io.cedarleaf.tx.api;
+
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+
+/** Creates keys and transaction steps. */
+public final class Steps {
+  private Steps() {}
+
+  public static Key key(String partition, String item) {
+    return Key.newBuilder().setPartition(partition).setItem(item).build();
+  }
+
+  public static Step put(Key key, ByteString value, Version expectedVersion) {
+    return createStep(Operation.PUT, key)
+        .setValue(value)
+        .setExpectedVersion(expectedVersion)
+        .build();
+  }
+
+  public static Step delete(Key key, Version expectedVersion) {
+    return createStep(Operation.DELETE, key).setExpectedVersion(expectedVersion).build();
+  }
+
+  public static Step add(Key key, long delta) {
+    return createStep(Operation.ADD, key).setDelta(delta).build();
+  }
+
+  public static Step append(Key key, ByteString value) {
+    return createStep(Operation.APPEND, key).setValue(value).build();
+  }
+
+  public static Step check(Key key, Version expectedVersion) {
+    return createStep(Operation.CHECK, key).setExpectedVersion(expectedVersion).build();
+  }
+
+  public static Step checkRange(String partition, String prefix, long snapshot) {
+    return createStep(Operation.CHECK_RANGE, key(partition, prefix)).setSnapshot(snapshot).build();
+  }
+
+  public static Step staged(ByteString digest) {
+    return Step.newBuilder().setOperation(Operation.STAGED).setDigest(digest).build();
+  }
+
+  /** Returns the size that counts toward {@link Limits#MAX_KEY_BYTES}. */
+  public static int getSizeBytes(Key key) {
+    return Utf8.encodedLength(key.getPartition()) + Utf8.encodedLength(key.getItem());
+  }
+
+  /** Returns the size that counts toward {@link Limits#MAX_TRANSACTION_BYTES}. */
+  public static int getSizeBytes(Step step) {
+    return getSizeBytes(step.getKey()) + step.getValue().size();
+  }
+
+  private static Step.Builder createStep(Operation operation, Key key) {
+    return Step.newBuilder().setOperation(operation).setKey(key);
+  }
+}

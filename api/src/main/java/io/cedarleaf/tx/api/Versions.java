@@ -1,0 +1,50 @@
+package io.cedarleaf.tx.api;
+
+import com.google.common.primitives.Longs;
+import io.cedarleaf.tx.api.proto.Version;
+
+/** Creates versions and converts them to and from text. */
+public final class Versions {
+  public static final Version ABSENT = Version.newBuilder().setAbsent(true).build();
+  public static final Version ANY = Version.newBuilder().setAny(true).build();
+
+  private static final String ABSENT_SINCE_PREFIX = "absent@";
+
+  private Versions() {}
+
+  public static Version ofTimestamp(long commitTimestamp) {
+    return Version.newBuilder().setTimestamp(commitTimestamp).build();
+  }
+
+  public static Version ofAbsentSince(long snapshot) {
+    return Version.newBuilder().setAbsentSince(snapshot).build();
+  }
+
+  public static String formatVersion(Version version) {
+    return switch (version.getKindCase()) {
+      case TIMESTAMP -> Long.toString(version.getTimestamp());
+      case ABSENT_SINCE -> ABSENT_SINCE_PREFIX + version.getAbsentSince();
+      case ABSENT -> "absent";
+      case ANY -> "any";
+      case KIND_NOT_SET -> "";
+    };
+  }
+
+  /** Parses the result of formatVersion. An error message refers to text as fieldName. */
+  public static Version parseVersion(String fieldName, String text) {
+    if (text.equals("absent")) {
+      return ABSENT;
+    }
+    if (text.equals("any")) {
+      return ANY;
+    }
+    boolean absent = text.startsWith(ABSENT_SINCE_PREFIX);
+    Long timestamp = Longs.tryParse(absent ? text.substring(ABSENT_SINCE_PREFIX.length()) : text);
+    if (timestamp == null || timestamp <= 0) {
+      throw InvalidRequestException.createInvalid(
+          "%s is \"%.64s\"; expected a version returned by a read, \"absent\" or \"any\""
+              .formatted(fieldName, text));
+    }
+    return absent ? ofAbsentSince(timestamp) : ofTimestamp(timestamp);
+  }
+}

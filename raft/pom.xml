@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cedarleaf.tx</groupId>
+    <artifactId>cedartx-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cedartx-raft</artifactId>
+
+  <dependencies>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-api</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,28 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.server.proto.Frame;
+import java.util.random.RandomGenerator;
+
+/** The thread, clock and network of one event loop, which a simulation replaces. */
+public interface LoopEnvironment {
+  long getNowNanos();
+
+  long getEpochMicros();
+
+  RandomGenerator getRandom();
+
+  /** Runs task on this loop after the tasks and network input that are ready now. */
+  void execute(Runnable task);
+
+  /** Runs task on this loop after delayNanos. */
+  void schedule(long delayNanos, Runnable task);
+
+  /**
+   * Sends frame to any one loop of another node, which passes on what its sibling loops own. Never
+   * blocks: drops the frame if the connection is down or its bounded queue is full.
+   */
+  void sendToNode(int nodeId, Frame frame);
+
+  /** Delivers frame to another loop of this node. */
+  void sendToLoop(int loopIndex, Frame frame);
+}

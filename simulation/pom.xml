@@ -1,0 +1,15 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cedarleaf.tx</groupId>
+    <artifactId>cedartx-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cedartx-simulation</artifactId>
+
+  <dependencies>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-server</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-workload</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cedarleaf.tx</groupId>
+    <artifactId>cedartx-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cedartx-storage</artifactId>
+
+  <dependencies>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-raft</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.8.1</version></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

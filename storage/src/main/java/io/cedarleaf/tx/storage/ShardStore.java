@@ -1,0 +1,93 @@
+package io.cedarleaf.tx.storage;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.proto.Mutation;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The stored state of one replica, as its state machine uses it.
+ *
+ * <p>All methods and callbacks run on the replica's event loop and never block. A load sees every
+ * write made before the call and possibly later ones, at one consistent point. Its callback runs in
+ * a later task, in no particular order with other callbacks.
+ *
+ * <p>Writes are blind and idempotent. After a crash the store holds a prefix of them, and the log
+ * is replayed from the newest checkpoint in that prefix. State rows change only as part of a
+ * checkpoint, atomically with its applied index.
+ */
+public interface ShardStore {
+  /** One add to a counter. */
+  record Delta(long timestamp, long amount) {}
+
+  /**
+   * The newest state of a key. A deleted key has kind ABSENT and the deletion's timestamp as its
+   * version, until garbage collection makes that 0. A counter is baseTotal, which covers all adds
+   * up to baseTimestamp (0 if never folded or cleared), plus deltas, in ascending timestamp order.
+   */
+  record Head(
+      RecordKind kind, long version, long baseTimestamp, long baseTotal, List<Delta> deltas) {}
+
+  /** A row of the state that a state machine also keeps in memory. table is from 0 to 127. */
+  record StateRow(int table, ByteString key, ByteString value) {}
+
+  /** Adds of one counter, and appends to one log, may arrive out of timestamp order. */
+  void applyMutation(Mutation mutation, long commitTimestamp, TransactionId id);
+
+  /** Records that the adds up to and including timestamp, which is that of an add, sum to total. */
+  void foldCounter(Key key, long timestamp, long total);
+
+  void loadHead(Key key, Consumer<Head> callback);
+
+  /**
+   * Finds a key in the range whose newest write, a deletion included, is above snapshot. The result
+   * has the key, the kind and that write's timestamp as its version. range.item is a prefix.
+   */
+  void findWriteSince(Key range, long snapshot, Consumer<Optional<KeyRecord>> callback);
+
+  /**
+   * Reads at request.snapshot, which is set. The response has a read_result, or a refusal for a
+   * malformed cursor or a result above the size limit. Logs are shortened to fit that limit.
+   */
+  void readRecords(ReadRequest request, Consumer<Response> callback);
+
+  /**
+   * Like readRecords; skips absent keys. A scan cursor starts with the snapshot as 8 big-endian
+   * bytes, which the store writes and does not check.
+   */
+  void scanRecords(ScanRequest request, Consumer<Response> callback);
+
+  void putFinalRecord(TransactionId id, FinalRecord finalRecord);
+
+  void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback);
+
+  void putStagedStep(TransactionId id, int stepIndex, ByteString digest, Step step);
+
+  void deleteStagedStep(TransactionId id, int stepIndex, ByteString digest);
+
+  /** Returns the transaction's staged steps on this shard, with content, in index order. */
+  void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback);
+
+  void putStateRow(StateRow row);
+
+  void deleteStateRow(int table, ByteString key);
+
+  void loadStateRows(Consumer<List<StateRow>> callback);
+
+  /**
+   * Permits the removal of whatever no read at or above horizon needs. Called about once a second;
+   * the work is paced and happens in the background.
+   */
+  void collectGarbage(long horizon);
+}

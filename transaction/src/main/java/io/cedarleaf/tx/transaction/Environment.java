@@ -1,0 +1,26 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+
+/** The clock and network of one event loop. */
+public interface Environment {
+  int getNodeId();
+
+  int getLoopIndex();
+
+  /** Returns a random number that differs between starts of the process. */
+  long getIncarnation();
+
+  /** Returns monotonic time. Called often; a value cached at the start of the task suffices. */
+  long getNowNanos();
+
+  /** Returns wall time, which may jump. */
+  long getEpochMicros();
+
+  /**
+   * Sends a message, which may be lost, delayed or duplicated. A call goes to the loop that owns
+   * its group on nodeId, and a reply to the loop that it names. nodeId may be this node; delivery
+   * then also happens after this method returns, and without serialization.
+   */
+  void send(int nodeId, TransactionMessage message);
+}

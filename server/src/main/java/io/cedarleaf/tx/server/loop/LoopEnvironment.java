@@ -25,4 +25,7 @@ public interface LoopEnvironment {
 
   /** Delivers frame to another loop of this node. */
   void sendToLoop(int loopIndex, Frame frame);
+
+  /** Stops the node with a nonzero exit code, as after a failed fsync. The loop has gone silent. */
+  void reportFatalError(String message, Throwable cause);
 }

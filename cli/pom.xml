@@ -8,10 +8,16 @@
   </parent>
   <artifactId>cedartx-cli</artifactId>
 
+  <properties>
+    <cedartx.libraryDirectory>${project.build.directory}/lib</cedartx.libraryDirectory>
+  </properties>
+
   <dependencies>
     <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-simulation</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-toml</artifactId></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><version>1.6.8</version></dependency>
   </dependencies>
 
@@ -25,7 +31,7 @@
             <goals><goal>copy-dependencies</goal></goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <outputDirectory>${cedartx.libraryDirectory}</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -1,0 +1,74 @@
+package io.cedarleaf.tx.cli;
+
+import com.google.common.base.Throwables;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The cedartx command. A subcommand reports a failure by throwing: the message becomes one line on
+ * standard error, and the exit code is 1, or 2 for wrong usage.
+ */
+@Command(
+    name = "cedartx",
+    description = "All-or-nothing updates over sharded, replicated data.",
+    version = "cedartx 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    showDefaultValues = true,
+    usageHelpWidth = 100,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command tree. Commands print through its getOut() and getErr(). */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Main::reportUsageError)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportUsageError(ParameterException exception, String[] arguments) {
+    CommandLine command = exception.getCommandLine();
+    command.getErr().println("error: " + exception.getMessage());
+    UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+    if (command.getSubcommands().isEmpty() || exception instanceof UnmatchedArgumentException) {
+      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    } else {
+      command.usage(command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception exception, CommandLine command, ParseResult result) {
+    LoggerFactory.getLogger(Main.class).debug("The command failed", exception);
+    command.getErr().println("error: " + describeFailure(exception));
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static String describeFailure(Throwable failure) {
+    Throwable cause =
+        Throwables.getCausalChain(failure).stream()
+            .filter(t -> !(t instanceof CompletionException || t instanceof ExecutionException))
+            .findFirst()
+            .orElse(failure);
+    // The message of a file system exception is often only a path.
+    return cause.getMessage() == null || cause instanceof java.nio.file.FileSystemException
+        ? cause.toString()
+        : cause.getMessage();
+  }
+}

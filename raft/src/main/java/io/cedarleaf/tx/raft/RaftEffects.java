@@ -1,0 +1,22 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+
+/** The I/O that {@link RaftReplica#flush} requests. No method may call back into the replica. */
+public interface RaftEffects {
+  /** Sends message to its target_id at once. It may be lost, duplicated, reordered or delayed. */
+  void sendMessage(RaftMessage message);
+
+  /** Writes after all earlier writes, syncs, then calls {@link RaftReplica#reportDurable}. */
+  void writeLog(LogWrite write);
+
+  /** Reads entries from the write-ahead log, then calls {@link RaftReplica#reportFetched}. */
+  void fetchEntries(EntryFetch fetch);
+
+  /**
+   * Streams a checkpoint, at or above the log's base index, to targetId together with term and the
+   * checkpoint's metadata. Must be followed by one {@link RaftReplica#reportSnapshotSent}, also
+   * after a refusal or a timeout. The receiver calls {@link RaftReplica#beginSnapshotInstall}.
+   */
+  void sendSnapshot(int targetId, long term);
+}

@@ -1,0 +1,46 @@
+package io.cedarleaf.tx.storage.kv;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking store of keys in unsigned byte order. After a crash it holds a prefix of the batches
+ * that includes all those before the last flush. Failures are thrown as UncheckedIOException.
+ */
+public interface KeyValueStore extends AutoCloseable {
+  /** Reads for one thread at a time. Sees at least the batches written before it was opened. */
+  interface View extends AutoCloseable {
+    byte @Nullable [] getValue(Table table, byte[] key);
+
+    /** Returns the view's one cursor over table, which reads at one consistent point. */
+    Cursor getCursor(Table table);
+
+    @Override
+    void close();
+  }
+
+  /** A position in a table. */
+  interface Cursor {
+    /** Moves to the first row at or after key and returns its key, or null at the end. */
+    byte @Nullable [] seek(byte[] key);
+
+    /** Moves to the next row and returns its key, or null at the end. */
+    byte @Nullable [] next();
+
+    byte[] getValue();
+  }
+
+  /** Applies batch atomically. One call at a time. */
+  void write(List<Write> batch);
+
+  void flush();
+
+  /** Opens a cheap view whose cursors end with the {@link Table#PREFIX_BYTES} of the seek key. */
+  View openPrefixView();
+
+  /** Opens a view of all tables as they are now, whose cursors end at endKey. */
+  View openSnapshot(byte[] endKey);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,151 @@
+package io.cedarleaf.tx.storage.kv;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A store for simulations, on one thread. It stays usable after close and after a crash. */
+public final class MemoryStore implements KeyValueStore {
+  private Tables current = new Tables();
+  private Tables durable = new Tables();
+  private final List<List<Write>> unflushedBatches = new ArrayList<>();
+  private boolean full;
+
+  /** Keeps a random prefix of the batches since the last flush. */
+  public void crash(RandomGenerator random) {
+    int keptCount = random.nextInt(unflushedBatches.size() + 1);
+    unflushedBatches.subList(0, keptCount).forEach(durable::applyBatch);
+    unflushedBatches.clear();
+    current = durable.copy();
+  }
+
+  /** Returns an independent copy, with which a simulation can roll a disk back. */
+  public MemoryStore copy() {
+    var copy = new MemoryStore();
+    copy.current = current.copy();
+    copy.durable = durable.copy();
+    copy.unflushedBatches.addAll(unflushedBatches);
+    return copy;
+  }
+
+  /** While full is true, write and flush fail. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  public int getRowCount(Table table) {
+    return current.getRows(table).size();
+  }
+
+  @Override
+  public void write(List<Write> batch) {
+    checkSpace();
+    current.applyBatch(batch);
+    unflushedBatches.add(List.copyOf(batch));
+  }
+
+  @Override
+  public void flush() {
+    checkSpace();
+    unflushedBatches.forEach(durable::applyBatch);
+    unflushedBatches.clear();
+  }
+
+  @Override
+  public View openPrefixView() {
+    int length = Table.PREFIX_BYTES;
+    return new MemoryView(
+        current, (seekKey, key) -> Arrays.equals(seekKey, 0, length, key, 0, length));
+  }
+
+  @Override
+  public View openSnapshot(byte[] endKey) {
+    return new MemoryView(current.copy(), (_, key) -> Arrays.compareUnsigned(key, endKey) < 0);
+  }
+
+  @Override
+  public void close() {}
+
+  private void checkSpace() {
+    if (full) {
+      throw new UncheckedIOException(new IOException("No space left on device"));
+    }
+  }
+
+  private static final class Tables {
+    private final Map<Table, TreeMap<byte[], ByteString>> tables = new EnumMap<>(Table.class);
+
+    TreeMap<byte[], ByteString> getRows(Table table) {
+      return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    void applyBatch(List<Write> batch) {
+      for (Write write : batch) {
+        TreeMap<byte[], ByteString> rows = getRows(write.table());
+        switch (write) {
+          case Write.Put put -> rows.put(put.key(), put.value());
+          case Write.Delete delete -> rows.remove(delete.key());
+          case Write.DeleteRange range -> rows.subMap(range.key(), range.endKey()).clear();
+        }
+      }
+    }
+
+    Tables copy() {
+      var copy = new Tables();
+      tables.forEach((table, rows) -> copy.tables.put(table, new TreeMap<>(rows)));
+      return copy;
+    }
+  }
+
+  /** inRange tests a seek key and a row's key. */
+  private record MemoryView(Tables tables, BiPredicate<byte[], byte[]> inRange) implements View {
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+      ByteString value = tables.getRows(table).get(key);
+      return value == null ? null : value.toByteArray();
+    }
+
+    @Override
+    public Cursor getCursor(Table table) {
+      TreeMap<byte[], ByteString> rows = tables.getRows(table);
+      return new Cursor() {
+        private byte[] seekKey = {};
+        private Map.@Nullable Entry<byte[], ByteString> row;
+
+        @Override
+        public byte @Nullable [] seek(byte[] key) {
+          seekKey = key;
+          return moveTo(rows.ceilingEntry(key));
+        }
+
+        @Override
+        public byte @Nullable [] next() {
+          return moveTo(rows.higherEntry(Objects.requireNonNull(row).getKey()));
+        }
+
+        @Override
+        public byte[] getValue() {
+          return Objects.requireNonNull(row).getValue().toByteArray();
+        }
+
+        private byte @Nullable [] moveTo(Map.@Nullable Entry<byte[], ByteString> entry) {
+          row = entry != null && inRange.test(seekKey, entry.getKey()) ? entry : null;
+          return row == null ? null : row.getKey();
+        }
+      };
+    }
+
+    @Override
+    public void close() {}
+  }
+}

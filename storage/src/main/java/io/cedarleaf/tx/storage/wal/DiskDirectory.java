@@ -1,0 +1,106 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A directory of the real file system. */
+public final class DiskDirectory implements LogDirectory {
+  private final Path path;
+
+  /** Creates path and its missing parents durably. */
+  public DiskDirectory(Path path) throws IOException {
+    this.path = path;
+    createDirectories(path.toAbsolutePath());
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (var files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  @Override
+  public LogFile openFile(String name) throws IOException {
+    return new DiskFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.delete(path.resolve(name));
+  }
+
+  @Override
+  public void sync() throws IOException {
+    syncDirectory(path);
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  private static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (var channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private record DiskFile(FileChannel channel) implements LogFile {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(long position, ByteBuffer target) throws IOException {
+      while (target.hasRemaining()) {
+        int byteCount = channel.read(target, position);
+        if (byteCount < 0) {
+          throw new EOFException("end of file at position " + position);
+        }
+        position += byteCount;
+      }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) throws IOException {
+      while (source.hasRemaining()) {
+        position += channel.write(source, position);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.cedarleaf.tx.storage.wal;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The blocking file operations of one write-ahead log. */
+public interface LogDirectory {
+  /** A file with positional access. Reads may run concurrently with a write. */
+  interface LogFile extends Closeable {
+    long getSize() throws IOException;
+
+    /** Fills the remainder of target, or throws EOFException. */
+    void read(long position, ByteBuffer target) throws IOException;
+
+    /** Writes the remainder of source. */
+    void write(long position, ByteBuffer source) throws IOException;
+
+    void truncate(long size) throws IOException;
+
+    /** Makes the content and size durable. */
+    void sync() throws IOException;
+  }
+
+  List<String> listFiles() throws IOException;
+
+  /** Opens the file, creating it if it does not exist. */
+  LogFile openFile(String name) throws IOException;
+
+  void deleteFile(String name) throws IOException;
+
+  /** Makes earlier creations and deletions durable. */
+  void sync() throws IOException;
+}

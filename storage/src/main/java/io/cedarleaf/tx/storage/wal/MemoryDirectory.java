@@ -1,0 +1,195 @@
+package io.cedarleaf.tx.storage.wal;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/** A directory with injectable faults, for simulations on one thread. */
+public final class MemoryDirectory implements LogDirectory {
+  private static final int BLOCK_BYTES = 512;
+
+  private final Map<String, MemoryFile> files = new TreeMap<>();
+  private final Map<String, MemoryFile> durableFiles = new TreeMap<>();
+  private int syncsBeforeFailure = -1;
+  private boolean full;
+
+  /** Cuts the power: each unsynced block, size change, creation and deletion may be lost. */
+  public void crash(RandomGenerator random) {
+    var names = new TreeSet<>(files.keySet());
+    names.addAll(durableFiles.keySet());
+    for (String name : names) {
+      MemoryFile file = (random.nextBoolean() ? files : durableFiles).get(name);
+      files.compute(name, (_, _) -> file);
+    }
+    files.values().forEach(file -> file.crash(random));
+    persistNames();
+    syncsBeforeFailure = -1;
+  }
+
+  /**
+   * Flips a random bit of a random file. Recovery reports that as corruption, except in the last
+   * batch, where it is indistinguishable from a torn write.
+   */
+  public void corruptBlock(RandomGenerator random) {
+    List<MemoryFile> candidates = files.values().stream().filter(file -> file.size > 0).toList();
+    if (!candidates.isEmpty()) {
+      MemoryFile file = candidates.get(random.nextInt(candidates.size()));
+      file.content[random.nextInt(file.size)] ^= (byte) (1 << random.nextInt(8));
+    }
+  }
+
+  /** Makes the next sync fail, leaving its writes unsynced. */
+  public void failNextSync() {
+    failSyncAfter(0);
+  }
+
+  /** Makes one sync fail after successCount others have succeeded. A crash cancels this. */
+  public void failSyncAfter(int successCount) {
+    syncsBeforeFailure = successCount;
+  }
+
+  /** While full is true, writes fail. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** Returns an independent copy with all writes durable, for rolling a disk back. */
+  public MemoryDirectory copy() {
+    var copy = new MemoryDirectory();
+    files.forEach(
+        (name, file) -> {
+          MemoryFile fileCopy = copy.new MemoryFile();
+          fileCopy.content = file.content.clone();
+          fileCopy.size = file.size;
+          fileCopy.durableSize = file.size;
+          copy.files.put(name, fileCopy);
+        });
+    copy.persistNames();
+    return copy;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return new ArrayList<>(files.keySet());
+  }
+
+  @Override
+  public LogFile openFile(String name) {
+    return files.computeIfAbsent(name, _ -> new MemoryFile());
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    checkSyncFault();
+    persistNames();
+  }
+
+  @Override
+  public String toString() {
+    return "memory";
+  }
+
+  private void persistNames() {
+    durableFiles.clear();
+    durableFiles.putAll(files);
+  }
+
+  private void checkSyncFault() throws IOException {
+    if (syncsBeforeFailure >= 0 && syncsBeforeFailure-- == 0) {
+      throw new IOException("Input/output error (injected sync failure)");
+    }
+  }
+
+  private final class MemoryFile implements LogFile {
+    /** The durable content of the blocks that changed since the last sync, by offset. */
+    private final Map<Integer, byte[]> originalBlocks = new TreeMap<>();
+
+    private byte[] content = {};
+    private int size;
+    private int durableSize;
+
+    @Override
+    public long getSize() {
+      return size;
+    }
+
+    @Override
+    public void read(long position, ByteBuffer target) throws IOException {
+      if (position + target.remaining() > size) {
+        throw new EOFException("end of file at position " + size);
+      }
+      target.put(content, (int) position, target.remaining());
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) throws IOException {
+      if (full) {
+        throw new IOException("No space left on device");
+      }
+      int end = (int) position + source.remaining();
+      if (end > content.length) {
+        content = Arrays.copyOf(content, Math.ceilDiv(2 * end, BLOCK_BYTES) * BLOCK_BYTES);
+      }
+      saveBlocks((int) position, end);
+      source.get(content, (int) position, source.remaining());
+      size = Math.max(size, end);
+    }
+
+    @Override
+    public void truncate(long newSize) {
+      if (newSize < size) {
+        saveBlocks((int) newSize, size);
+        Arrays.fill(content, (int) newSize, size, (byte) 0);
+        size = (int) newSize;
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      checkSyncFault();
+      markDurable();
+    }
+
+    @Override
+    public void close() {}
+
+    void crash(RandomGenerator random) {
+      double lossProbability = random.nextInt(3) / 2.0;
+      originalBlocks.forEach(
+          (offset, block) -> {
+            if (random.nextDouble() < lossProbability) {
+              System.arraycopy(block, 0, content, offset, BLOCK_BYTES);
+            }
+          });
+      if (random.nextBoolean()) {
+        size = random.nextInt(Math.min(size, durableSize), Math.max(size, durableSize) + 1);
+      }
+      Arrays.fill(content, size, content.length, (byte) 0);
+      markDurable();
+    }
+
+    private void markDurable() {
+      originalBlocks.clear();
+      durableSize = size;
+    }
+
+    private void saveBlocks(int start, int end) {
+      for (int offset = start - start % BLOCK_BYTES; offset < end; offset += BLOCK_BYTES) {
+        originalBlocks.putIfAbsent(
+            offset, Arrays.copyOfRange(content, offset, offset + BLOCK_BYTES));
+      }
+    }
+  }
+}

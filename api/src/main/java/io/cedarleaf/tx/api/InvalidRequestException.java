@@ -18,6 +18,11 @@ public final class InvalidRequestException extends IllegalArgumentException {
     return new InvalidRequestException(RefusalCode.INVALID_ARGUMENT, message);
   }
 
+  /** Returns this error with its field placed inside the element listName[index]. */
+  public InvalidRequestException prependPath(String listName, int index) {
+    return new InvalidRequestException(code, listName + "[" + index + "]." + getMessage());
+  }
+
   public RefusalCode getCode() {
     return code;
   }

@@ -1,0 +1,123 @@
+package io.cedarleaf.tx.workload.history;
+
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Checks that a conflict, wrong kind or overflow is explained by a committed state that the key
+ * could have had between the commit request and its outcome.
+ */
+final class AbortChecker {
+  private final DataModel model;
+  private final RealTimeOrder order;
+  private final Findings findings;
+
+  AbortChecker(DataModel model, RealTimeOrder order, Findings findings) {
+    this.model = model;
+    this.order = order;
+    this.findings = findings;
+  }
+
+  /** Checks the reason of transaction, which any of bodies may have caused. */
+  void checkAbort(TransactionTrace transaction, List<TransactionTrace.Body> bodies) {
+    boolean explained =
+        switch (transaction.getOutcome().getReason()) {
+          case ABORT_REASON_CONFLICT ->
+              bodies.stream().anyMatch(body -> explainsConflicts(transaction, body.getSteps()));
+          case ABORT_REASON_WRONG_KIND, ABORT_REASON_COUNTER_OVERFLOW ->
+              bodies.stream().anyMatch(body -> explainsFailure(transaction, body.getSteps()));
+          default -> true;
+        };
+    if (!explained) {
+      findings.reportViolation(
+          Anomaly.FALSE_ABORT, "no committed write explains the abort", transaction);
+    }
+  }
+
+  private boolean explainsConflicts(TransactionTrace transaction, List<Step> steps) {
+    List<Conflict> conflicts = transaction.getOutcome().getConflictsList();
+    return !conflicts.isEmpty()
+        && conflicts.stream()
+            .allMatch(
+                conflict ->
+                    isCommittedVersion(conflict)
+                        && steps.stream().anyMatch(step -> causes(transaction, step, conflict)));
+  }
+
+  /** A shard may report a version that a later, not yet resolved write has replaced. */
+  private boolean isCommittedVersion(Conflict conflict) {
+    KeyTimeline timeline = model.getTimeline(conflict.getKey());
+    long version = conflict.getCurrentVersion().getTimestamp();
+    return version == 0
+        || !timeline.isCertainAt(version)
+        || !timeline.getWritesAt(version).isEmpty();
+  }
+
+  private boolean causes(TransactionTrace transaction, Step step, Conflict conflict) {
+    Key key = conflict.getKey();
+    Version expected = conflict.getExpectedVersion();
+    if (step.getOperation() == Operation.CHECK_RANGE) {
+      return key.getPartition().equals(step.getKey().getPartition())
+          && key.getItem().startsWith(step.getKey().getItem())
+          && expected.getAbsentSince() == step.getSnapshot()
+          && couldHaveMet(transaction, key, state -> state.timestamp() > step.getSnapshot());
+    }
+    // The version of a deleted key is not a timestamp, so such a condition may fail on it.
+    return step.getKey().equals(key)
+        && step.getExpectedVersion().equals(expected)
+        && couldHaveMet(
+            transaction,
+            key,
+            state ->
+                !state.satisfies(expected)
+                    || (expected.hasTimestamp() && state.kind() == RecordKind.ABSENT));
+  }
+
+  private boolean explainsFailure(TransactionTrace transaction, List<Step> steps) {
+    return steps.stream()
+        .filter(KeyState::isWrite)
+        .map(Step::getKey)
+        .anyMatch(
+            key ->
+                couldHaveMet(transaction, key, state -> failsOn(transaction, steps, key, state)));
+  }
+
+  private static boolean failsOn(
+      TransactionTrace transaction, List<Step> steps, Key key, KeyState initialState) {
+    KeyState state = initialState;
+    for (Step step : steps) {
+      if (KeyState.isWrite(step) && step.getKey().equals(key)) {
+        AbortReason failure = state.findFailure(step);
+        if (failure == transaction.getOutcome().getReason()) {
+          return true;
+        }
+        state = state.applyStep(transaction, 0, step);
+      }
+    }
+    return false;
+  }
+
+  private boolean couldHaveMet(TransactionTrace transaction, Key key, Predicate<KeyState> cause) {
+    KeyTimeline timeline = model.getTimeline(key);
+    for (KeyState state : timeline.getStatesSince(transaction.getSendNanos(), order)) {
+      TransactionTrace writer = state.writer();
+      if (cause.test(state)
+          && (writer == null
+              || !order.isBefore(transaction.getAcknowledgmentNanos(), writer.getSendNanos()))) {
+        return true;
+      }
+    }
+    if (timeline.isCertainAt(Long.MAX_VALUE)) {
+      return false;
+    }
+    findings.countSkippedCheck();
+    return true;
+  }
+}

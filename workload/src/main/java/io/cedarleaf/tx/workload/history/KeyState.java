@@ -1,0 +1,100 @@
+package io.cedarleaf.tx.workload.history;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reference model of one key, after one write step. Immutable.
+ *
+ * @param value the value, or the newest log entry
+ * @param counter the value of a counter
+ * @param previous the state before this step, through which a log's older entries are reached
+ * @param writer null only in INITIAL
+ */
+record KeyState(
+    RecordKind kind,
+    long timestamp,
+    ByteString value,
+    long counter,
+    @Nullable KeyState previous,
+    @Nullable TransactionTrace writer,
+    int stepIndex) {
+
+  static final KeyState INITIAL =
+      new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, null, null, 0);
+
+  static boolean isWrite(Step step) {
+    return getResultKind(step.getOperation()) != RecordKind.UNRECOGNIZED;
+  }
+
+  /** Returns true if a step with this condition may commit. */
+  boolean satisfies(Version condition) {
+    return switch (condition.getKindCase()) {
+      case TIMESTAMP -> timestamp == condition.getTimestamp();
+      case ABSENT_SINCE -> kind == RecordKind.ABSENT && timestamp <= condition.getAbsentSince();
+      case ABSENT -> kind == RecordKind.ABSENT;
+      case ANY, KIND_NOT_SET -> true;
+    };
+  }
+
+  /** Returns why a write step cannot apply to this state, or ABORT_REASON_UNSPECIFIED. */
+  AbortReason findFailure(Step step) {
+    RecordKind resultKind = getResultKind(step.getOperation());
+    if (kind != RecordKind.ABSENT && resultKind != RecordKind.ABSENT && kind != resultKind) {
+      return AbortReason.ABORT_REASON_WRONG_KIND;
+    }
+    long sum = counter + step.getDelta();
+    return resultKind == RecordKind.COUNTER && ((counter ^ sum) & (step.getDelta() ^ sum)) < 0
+        ? AbortReason.ABORT_REASON_COUNTER_OVERFLOW
+        : AbortReason.ABORT_REASON_UNSPECIFIED;
+  }
+
+  KeyState applyStep(TransactionTrace transaction, int index, Step step) {
+    RecordKind resultKind = getResultKind(step.getOperation());
+    return new KeyState(
+        resultKind,
+        transaction.getOutcome().getCommitTimestamp(),
+        step.getValue(),
+        resultKind == RecordKind.COUNTER ? counter + step.getDelta() : 0,
+        this,
+        transaction,
+        index);
+  }
+
+  TransactionTrace getWriter() {
+    return Objects.requireNonNull(writer, "the initial state has no writer");
+  }
+
+  KeyState getPrevious() {
+    return Objects.requireNonNull(previous, "the initial state has no predecessor");
+  }
+
+  /** Omits previous, which would print the key's whole history. */
+  @Override
+  public String toString() {
+    return writer == null
+        ? "the key was never written"
+        : "the key is %s %s at version %d, written by %s"
+            .formatted(
+                kind,
+                kind == RecordKind.COUNTER ? counter : value.toStringUtf8(),
+                timestamp,
+                writer);
+  }
+
+  private static RecordKind getResultKind(Operation operation) {
+    return switch (operation) {
+      case PUT -> RecordKind.VALUE;
+      case DELETE -> RecordKind.ABSENT;
+      case ADD -> RecordKind.COUNTER;
+      case APPEND -> RecordKind.LOG;
+      default -> RecordKind.UNRECOGNIZED;
+    };
+  }
+}

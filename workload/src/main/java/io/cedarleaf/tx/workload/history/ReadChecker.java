@@ -1,0 +1,247 @@
+package io.cedarleaf.tx.workload.history;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Compares each read and scan with the model at its snapshot. */
+final class ReadChecker {
+  private static final Comparator<LogEntry> ENTRY_ORDER =
+      Comparator.comparingLong(LogEntry::getCommitTimestamp)
+          .thenComparing(LogEntry::getTransactionId, TransactionIds.ORDER)
+          .thenComparingInt(LogEntry::getStepIndex);
+
+  private record Cursor(String partition, String itemOrPrefix, ByteString bytes) {}
+
+  private record ScanPosition(String lastItem, long snapshot) {}
+
+  private final DataModel model;
+  private final RealTimeOrder order;
+  private final Findings findings;
+
+  /** The cursors that some request uses. Only their positions are kept. */
+  private final Set<ByteString> usedCursors = new HashSet<>();
+
+  private final Map<Cursor, LogEntry> logPositions = new HashMap<>();
+  private final Map<Cursor, ScanPosition> scanPositions = new HashMap<>();
+
+  ReadChecker(DataModel model, RealTimeOrder order, Findings findings) {
+    this.model = model;
+    this.order = order;
+    this.findings = findings;
+  }
+
+  /** Must be called for every read and scan before the first call of checkRead. */
+  void registerCursor(Call call) {
+    ByteString cursor =
+        call.request().hasRead()
+            ? call.request().getRead().getCursor()
+            : call.request().getScan().getCursor();
+    if (!cursor.isEmpty()) {
+      usedCursors.add(cursor);
+    }
+  }
+
+  /** Checks a call whose response is a ReadResult. */
+  void checkRead(int historyIndex, Call call) {
+    if (call.request().hasRead()) {
+      checkKeys(historyIndex, call);
+    } else {
+      checkScan(historyIndex, call);
+    }
+  }
+
+  private void checkKeys(int historyIndex, Call call) {
+    ReadRequest request = call.request().getRead();
+    List<KeyRecord> records = call.response().getReadResult().getRecordsList();
+    if (!records.stream().map(KeyRecord::getKey).toList().equals(request.getKeysList())) {
+      findings.reportViolation(Anomaly.MALFORMED_RESPONSE, "the keys differ", call);
+      return;
+    }
+    LogEntry position = null;
+    if (!request.getCursor().isEmpty()) {
+      position = logPositions.get(createLogCursor(request.getKeys(0), request.getCursor()));
+      if (position == null) {
+        findings.countSkippedCheck();
+        return;
+      }
+    }
+    if (request.getSnapshot() != 0 || (!request.getAllowStale() && position == null)) {
+      checkSnapshot(historyIndex, call, request.getSnapshot(), request.getAllowStale());
+    }
+    for (KeyRecord record : records) {
+      checkRecord(call, record, getPageSize(request.getEntryLimit()), position);
+    }
+  }
+
+  private void checkScan(int historyIndex, Call call) {
+    ScanRequest request = call.request().getScan();
+    ReadResult result = call.response().getReadResult();
+    long requestedSnapshot = request.getSnapshot();
+    String previousItem = null;
+    if (!request.getCursor().isEmpty()) {
+      ScanPosition position = scanPositions.get(createScanCursor(request, request.getCursor()));
+      if (position == null) {
+        findings.countSkippedCheck();
+        return;
+      }
+      previousItem = position.lastItem();
+      requestedSnapshot = requestedSnapshot == 0 ? position.snapshot() : requestedSnapshot;
+    }
+    checkSnapshot(historyIndex, call, requestedSnapshot, /* allowStale= */ false);
+    String firstExcludedItem = previousItem;
+    Set<String> items = new HashSet<>();
+    for (KeyRecord record : result.getRecordsList()) {
+      String item = record.getKey().getItem();
+      if (!record.getKey().getPartition().equals(request.getPartition())
+          || !item.startsWith(request.getPrefix())
+          || !isAfter(item, previousItem)
+          || record.getKind() == RecordKind.ABSENT
+          || items.size() == getPageSize(request.getLimit())) {
+        findings.reportViolation(
+            Anomaly.MALFORMED_RESPONSE, "out of range, order or limit", record, call);
+      }
+      checkRecord(call, record, Limits.DEFAULT_PAGE_SIZE, null);
+      items.add(item);
+      previousItem = item;
+    }
+    boolean hasCursor = !result.getCursor().isEmpty();
+    if (hasCursor && previousItem == null) {
+      findings.reportViolation(Anomaly.MALFORMED_RESPONSE, "an empty first page", call);
+      return;
+    }
+    if (previousItem != null && usedCursors.contains(result.getCursor())) {
+      scanPositions.put(
+          createScanCursor(request, result.getCursor()),
+          new ScanPosition(previousItem, result.getSnapshot()));
+    }
+    checkScanIsComplete(call, items, firstExcludedItem, hasCursor ? previousItem : null);
+  }
+
+  /** Checks that items has every present item in (afterItem, lastItem]; null is unbounded. */
+  private void checkScanIsComplete(
+      Call call, Set<String> items, @Nullable String afterItem, @Nullable String lastItem) {
+    ScanRequest request = call.request().getScan();
+    long snapshot = call.response().getReadResult().getSnapshot();
+    model
+        .getRange(request.getPartition(), request.getPrefix())
+        .takeWhile(entry -> lastItem == null || !isAfter(entry.getKey(), lastItem))
+        .filter(entry -> isAfter(entry.getKey(), afterItem) && !items.contains(entry.getKey()))
+        .filter(entry -> entry.getValue().isCertainAt(snapshot))
+        .map(entry -> entry.getValue().getStateAt(snapshot))
+        .filter(state -> state.kind() != RecordKind.ABSENT)
+        .findFirst()
+        .ifPresent(
+            state ->
+                findings.reportViolation(Anomaly.PHANTOM, "a scan omitted a key", state, call));
+  }
+
+  private void checkSnapshot(int historyIndex, Call call, long requested, boolean allowStale) {
+    long snapshot = call.response().getReadResult().getSnapshot();
+    if (requested == 0) {
+      var earlier = order.findHighestBefore(historyIndex, call.startNanos());
+      if (earlier != null && earlier.timestamp() > snapshot) {
+        findings.reportViolation(
+            Anomaly.STALE_READ, "the snapshot is below an earlier timestamp", earlier, call);
+      }
+    } else if (allowStale ? snapshot > requested : snapshot != requested) {
+      findings.reportViolation(Anomaly.MALFORMED_RESPONSE, "expected snapshot " + requested, call);
+    }
+  }
+
+  private void checkRecord(Call call, KeyRecord record, int entryLimit, @Nullable LogEntry before) {
+    if (record.getEntriesCount() > 0 && usedCursors.contains(record.getCursor())) {
+      logPositions.put(createLogCursor(record.getKey(), record.getCursor()), record.getEntries(0));
+    }
+    long snapshot = call.response().getReadResult().getSnapshot();
+    KeyTimeline timeline = model.getTimeline(record.getKey());
+    if (!timeline.isCertainAt(snapshot)) {
+      findings.countSkippedCheck();
+      return;
+    }
+    KeyState state = timeline.getStateAt(snapshot);
+    long version = record.getVersion().getTimestamp();
+    Anomaly anomaly;
+    if (record.getKind() == RecordKind.ABSENT) {
+      if (state.kind() == RecordKind.ABSENT && record.getVersion().getAbsentSince() == snapshot) {
+        return;
+      }
+      anomaly = state.kind() == RecordKind.ABSENT ? Anomaly.WRONG_CONTENT : Anomaly.MISSING_WRITE;
+    } else if (version != state.timestamp()) {
+      boolean committed = version <= snapshot && !timeline.getWritesAt(version).isEmpty();
+      anomaly = committed ? Anomaly.MISSING_WRITE : Anomaly.DIRTY_READ;
+    } else if (record.getKind() == state.kind() && hasContent(record, state, entryLimit, before)) {
+      return;
+    } else {
+      anomaly = Anomaly.WRONG_CONTENT;
+    }
+    findings.reportViolation(anomaly, "at snapshot " + snapshot + ", got", record, state, call);
+  }
+
+  private static boolean hasContent(
+      KeyRecord record, KeyState state, int entryLimit, @Nullable LogEntry before) {
+    return switch (state.kind()) {
+      case COUNTER -> record.getCounter() == state.counter();
+      case LOG -> record.getEntriesCount() <= entryLimit && hasEntries(record, state, before);
+      default -> record.getValue().equals(state.value());
+    };
+  }
+
+  /** Checks that record has the newest entries below before, and a cursor if older ones exist. */
+  private static boolean hasEntries(KeyRecord record, KeyState newest, @Nullable LogEntry before) {
+    KeyState state = newest;
+    while (before != null
+        && state.kind() == RecordKind.LOG
+        && ENTRY_ORDER.compare(createEntry(state), before) >= 0) {
+      state = state.getPrevious();
+    }
+    for (LogEntry entry : record.getEntriesList().reversed()) {
+      if (state.kind() != RecordKind.LOG || !entry.equals(createEntry(state))) {
+        return false;
+      }
+      state = state.getPrevious();
+    }
+    return state.kind() == RecordKind.LOG
+        ? !record.getCursor().isEmpty() && record.getEntriesCount() > 0
+        : record.getCursor().isEmpty();
+  }
+
+  private static LogEntry createEntry(KeyState state) {
+    return LogEntry.newBuilder()
+        .setValue(state.value())
+        .setCommitTimestamp(state.timestamp())
+        .setTransactionId(state.getWriter().getId())
+        .setStepIndex(state.stepIndex())
+        .build();
+  }
+
+  private static boolean isAfter(String item, @Nullable String bound) {
+    return bound == null || DataModel.ITEM_ORDER.compare(item, bound) > 0;
+  }
+
+  private static int getPageSize(int limit) {
+    return limit == 0 ? Limits.DEFAULT_PAGE_SIZE : limit;
+  }
+
+  private static Cursor createLogCursor(Key key, ByteString bytes) {
+    return new Cursor(key.getPartition(), key.getItem(), bytes);
+  }
+
+  private static Cursor createScanCursor(ScanRequest request, ByteString bytes) {
+    return new Cursor(request.getPartition(), request.getPrefix(), bytes);
+  }
+}

@@ -1,0 +1,89 @@
+package io.cedarleaf.tx.client;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.Version;
+import java.time.Duration;
+import java.util.List;
+
+/** A blocking view of {@link Transaction}, which documents the methods. */
+public final class BlockingTransaction {
+  private final BlockingClient client;
+  private final Transaction transaction;
+
+  BlockingTransaction(BlockingClient client, Transaction transaction) {
+    this.client = client;
+    this.transaction = transaction;
+  }
+
+  public TransactionId getId() {
+    return transaction.getId();
+  }
+
+  public KeyRecord read(Key key) {
+    return client.waitFor(() -> transaction.read(key));
+  }
+
+  public List<KeyRecord> read(List<Key> keys) {
+    return client.waitFor(() -> transaction.read(keys));
+  }
+
+  public List<KeyRecord> readUnvalidated(List<Key> keys) {
+    return client.waitFor(() -> transaction.readUnvalidated(keys));
+  }
+
+  public List<KeyRecord> scan(String partition, String prefix) {
+    return client.waitFor(() -> transaction.scan(partition, prefix));
+  }
+
+  public List<KeyRecord> scanUnvalidated(String partition, String prefix) {
+    return client.waitFor(() -> transaction.scanUnvalidated(partition, prefix));
+  }
+
+  public void put(Key key, ByteString value) {
+    transaction.put(key, value);
+  }
+
+  public void put(Key key, ByteString value, Version expectedVersion) {
+    transaction.put(key, value, expectedVersion);
+  }
+
+  public void delete(Key key) {
+    transaction.delete(key);
+  }
+
+  public void delete(Key key, Version expectedVersion) {
+    transaction.delete(key, expectedVersion);
+  }
+
+  public void add(Key key, long delta) {
+    transaction.add(key, delta);
+  }
+
+  public void append(Key key, ByteString value) {
+    transaction.append(key, value);
+  }
+
+  public void check(Key key, Version expectedVersion) {
+    transaction.check(key, expectedVersion);
+  }
+
+  public TransactionId stage() {
+    return stage(Duration.ZERO);
+  }
+
+  public TransactionId stage(Duration lifetime) {
+    return client.waitFor(() -> transaction.stage(lifetime));
+  }
+
+  public Outcome commit() {
+    return client.waitFor(transaction::commit);
+  }
+
+  public Outcome abort() {
+    return client.waitFor(transaction::abort);
+  }
+}

@@ -1,0 +1,51 @@
+package io.cedarleaf.tx.client;
+
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One logical request, over all of its sends. Times are relative to the dispatcher's start. */
+final class Call {
+  final Request request;
+  final CompletableFuture<Response> future = new CompletableFuture<>();
+  final long deadlineNanos;
+  final long timeoutNanos;
+  long sequenceNumber;
+
+  /** The request_id of the latest send. */
+  long requestId;
+
+  /** The target of the latest send. */
+  @Nullable Node node;
+
+  /** Whether the latest send is unanswered. Otherwise the call waits until retryNanos. */
+  boolean inFlight;
+
+  long sentNanos;
+  long retryNanos;
+  int sendCount;
+  int overloadCount;
+
+  /** Whether a send has gone unanswered or returned UNKNOWN. */
+  boolean inDoubt;
+
+  @Nullable Response lastRefusal;
+
+  Call(Request request, long nowNanos, long timeoutNanos) {
+    this.request = request;
+    this.timeoutNanos = timeoutNanos;
+    deadlineNanos = nowNanos + timeoutNanos;
+  }
+
+  /** Stops waiting for the latest send, which may still take effect. */
+  void abandonSend() {
+    inDoubt |= inFlight;
+    inFlight = false;
+  }
+
+  /** Returns whether a send may have decided, or may yet decide, a transaction's outcome. */
+  boolean hasUnknownOutcome() {
+    return inDoubt && (request.hasCommit() || request.hasGetStatus() || request.hasAbort());
+  }
+}

@@ -1,0 +1,240 @@
+package io.cedarleaf.tx.client;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.InspectRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.StageRequest;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+
+/**
+ * The asynchronous client. It is thread-safe; use one per process.
+ *
+ * <p>Futures complete on the client's thread, so their callbacks must not block. They fail with a
+ * {@link CedartxException} or an {@link InvalidRequestException}. Build steps with {@link Steps}.
+ */
+public final class CedartxClient implements AutoCloseable {
+  private final ClientOptions options;
+  private final ClientEnvironment environment;
+  private final Dispatcher dispatcher;
+
+  /** Creates a client that uses no thread, socket, clock or randomness but environment's. */
+  public CedartxClient(ClientOptions options, ClientEnvironment environment) {
+    this.options = options;
+    this.environment = environment;
+    dispatcher = new Dispatcher(options, environment);
+    environment.transport().start(dispatcher);
+  }
+
+  /** Creates a gRPC client with default options from "HOST:PORT,...". It connects on first use. */
+  public static CedartxClient connect(String endpoints) {
+    return connect(ClientOptions.create(Splitter.on(',').trimResults().splitToList(endpoints)));
+  }
+
+  /** Creates a gRPC client. It connects on first use. */
+  public static CedartxClient connect(ClientOptions options) {
+    var scheduler = new SystemScheduler();
+    return new CedartxClient(
+        options,
+        new ClientEnvironment(
+            new GrpcTransport(scheduler),
+            scheduler,
+            scheduler,
+            new SplittableRandom(new SecureRandom().nextLong())));
+  }
+
+  /** Returns a blocking view of this client. */
+  public BlockingClient asBlocking() {
+    return new BlockingClient(this);
+  }
+
+  /**
+   * Executes any request, with routing and resends. The future never fails: every failure, local
+   * ones included, is a refusal or an UNKNOWN outcome. A refused commit was not applied by this
+   * call. A non-zero timeout_millis replaces the client's timeout; request_id is ignored.
+   */
+  public CompletableFuture<Response> execute(Request request) {
+    return options.interceptor().intercept(request, dispatcher::submit);
+  }
+
+  /** Returns a new ID whose home is the shard of partition, which should be the first written. */
+  public TransactionId generateId(String partition) {
+    synchronized (environment.random()) {
+      return TransactionIds.generateId(
+          partition, environment.clock().getEpochMillis(), environment.random());
+    }
+  }
+
+  /** Returns a new ID whose home is the shard of the first write, or else of the first step. */
+  public TransactionId generateId(List<Step> steps) {
+    for (Step step : steps) {
+      if (WriteOverlay.isWrite(step)) {
+        return generateId(step.getKey().getPartition());
+      }
+    }
+    return generateId(steps.isEmpty() ? "" : steps.get(0).getKey().getPartition());
+  }
+
+  /**
+   * Commits steps atomically, at most once per id. Returns a COMMITTED outcome; any other outcome
+   * is an {@link OutcomeException}. A refusal speaks only for this call, not for earlier calls.
+   */
+  public CompletableFuture<Outcome> commit(TransactionId id, List<Step> steps) {
+    return commit(id, steps, 0);
+  }
+
+  /** Commits a rerun, with the priority of the first conflict's outcome. */
+  public CompletableFuture<Outcome> commit(TransactionId id, List<Step> steps, long priority) {
+    return executeCommit(id, steps, priority)
+        .thenApply(response -> Responses.requireCommitted(id, response));
+  }
+
+  /** Stages step durably and returns its digest, for {@link Steps#staged} at stepIndex. */
+  public CompletableFuture<ByteString> stage(TransactionId id, int stepIndex, Step step) {
+    return stage(id, stepIndex, step, Duration.ZERO);
+  }
+
+  /** Stages step. The first staged step fixes the lifetime; zero selects the default. */
+  public CompletableFuture<ByteString> stage(
+      TransactionId id, int stepIndex, Step step, Duration lifetime) {
+    int lifetimeSeconds = Math.toIntExact(lifetime.plusMillis(999).toSeconds());
+    var stage =
+        StageRequest.newBuilder()
+            .setId(id)
+            .setStepIndex(stepIndex)
+            .setStep(step)
+            .setLifetimeSeconds(lifetimeSeconds);
+    return executeOrThrow(Request.newBuilder().setStage(stage))
+        .thenApply(
+            response -> {
+              if (response.hasOutcome()) {
+                throw Responses.createException(id, response.getOutcome());
+              }
+              return response.getDigest();
+            });
+  }
+
+  /** Returns COMMITTED or ABORTED. Waits briefly for a running commit, then aborts id. */
+  public CompletableFuture<Outcome> getStatus(TransactionId id) {
+    return executeForOutcome(id, Request.newBuilder().setGetStatus(id));
+  }
+
+  /** Aborts id unless it has committed. Returns COMMITTED or ABORTED. */
+  public CompletableFuture<Outcome> abort(TransactionId id) {
+    return executeForOutcome(id, Request.newBuilder().setAbort(id));
+  }
+
+  /** Returns the status record, which may be OPEN or NOT_FOUND, and changes nothing. */
+  public CompletableFuture<Outcome> inspect(TransactionId id, boolean includeSteps) {
+    return executeForOutcome(
+        id,
+        Request.newBuilder()
+            .setInspect(InspectRequest.newBuilder().setId(id).setIncludeSteps(includeSteps)));
+  }
+
+  /** Reads keys at one new snapshot. */
+  public CompletableFuture<ReadResult> read(List<Key> keys) {
+    return read(ReadRequest.newBuilder().addAllKeys(keys).build());
+  }
+
+  public CompletableFuture<ReadResult> read(ReadRequest request) {
+    return executeOrThrow(Request.newBuilder().setRead(request)).thenApply(Response::getReadResult);
+  }
+
+  /** Returns one page of a partition's items. */
+  public CompletableFuture<ReadResult> scan(ScanRequest request) {
+    return executeOrThrow(Request.newBuilder().setScan(request)).thenApply(Response::getReadResult);
+  }
+
+  /** Fetches the cluster map from any node. */
+  public CompletableFuture<ClusterMap> getClusterMap() {
+    return executeOrThrow(
+            Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance()))
+        .thenApply(Response::getClusterMap);
+  }
+
+  /** Asks the node at endpoint, once, over a gRPC connection of its own. */
+  public CompletableFuture<NodeStatus> getNodeStatus(String endpoint) {
+    return GrpcAdmin.getNodeStatus(endpoint, options.timeout());
+  }
+
+  /** Declares the disk of the node at endpoint current. This can lose confirmed writes. */
+  public CompletableFuture<NodeStatus> trustDisk(String endpoint) {
+    return GrpcAdmin.trustDisk(endpoint, options.timeout());
+  }
+
+  /**
+   * Runs body in a transaction, commits it and returns body's result. After a conflict, runs body
+   * again in a new transaction, until runTimeout. body must not commit or have other side effects.
+   */
+  public <T> CompletableFuture<T> run(Function<Transaction, ? extends CompletionStage<T>> body) {
+    return new TransactionRunner(this).run(body);
+  }
+
+  /** Starts a transaction that the caller commits. It is not rerun. */
+  public Transaction begin() {
+    return new Transaction(this, null, 0);
+  }
+
+  /** Starts a transaction under an unused ID of the caller's choice. */
+  public Transaction begin(TransactionId id) {
+    return new Transaction(this, id, 0);
+  }
+
+  /**
+   * Continues a transaction that any process has staged. Fails with an {@link OutcomeException} if
+   * it is final, and with STEP_MISSING if it is unknown or its staging was interrupted.
+   */
+  public CompletableFuture<Transaction> resume(TransactionId id) {
+    return inspect(id, true).thenApply(outcome -> Transaction.restore(this, id, outcome));
+  }
+
+  /** Closes the connections. Outstanding requests end as unknown or unavailable. */
+  @Override
+  public void close() {
+    dispatcher.close();
+  }
+
+  ClientOptions getOptions() {
+    return options;
+  }
+
+  ClientEnvironment getEnvironment() {
+    return environment;
+  }
+
+  CompletableFuture<Response> executeCommit(TransactionId id, List<Step> steps, long priority) {
+    return execute(
+        Request.newBuilder()
+            .setCommit(
+                CommitRequest.newBuilder().setId(id).addAllSteps(steps).setPriority(priority))
+            .build());
+  }
+
+  private CompletableFuture<Response> executeOrThrow(Request.Builder request) {
+    return execute(request.build()).thenApply(Responses::requireAccepted);
+  }
+
+  private CompletableFuture<Outcome> executeForOutcome(TransactionId id, Request.Builder request) {
+    return execute(request.build()).thenApply(response -> Responses.requireKnown(id, response));
+  }
+}

@@ -1,0 +1,73 @@
+package io.cedarleaf.tx.client;
+
+import com.google.common.base.Preconditions;
+import com.google.common.net.HostAndPort;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of a client. Start from {@link #create}.
+ *
+ * @param endpoints HOST:PORT of one or more nodes; the others are discovered
+ * @param timeout the deadline of one request, resends included (10 s)
+ * @param runTimeout how long {@code run} keeps starting reruns after conflicts (30 s)
+ * @param maxOutstandingRequests further requests are refused with OVERLOADED (100,000)
+ * @param maxOutstandingBytes the same bound on the encoded size of requests (256 MiB)
+ * @param interceptor sees every logical request
+ */
+public record ClientOptions(
+    List<String> endpoints,
+    Duration timeout,
+    Duration runTimeout,
+    int maxOutstandingRequests,
+    long maxOutstandingBytes,
+    RequestInterceptor interceptor) {
+  public ClientOptions {
+    endpoints = List.copyOf(endpoints);
+    Preconditions.checkArgument(!endpoints.isEmpty(), "endpoints must not be empty");
+    for (String endpoint : endpoints) {
+      Preconditions.checkArgument(
+          HostAndPort.fromString(endpoint).hasPort(),
+          "endpoint is \"%s\"; expected HOST:PORT",
+          endpoint);
+    }
+    Preconditions.checkArgument(
+        timeout.toMillis() > 0, "timeout=%s must be at least 1 ms", timeout);
+    Preconditions.checkArgument(
+        !runTimeout.isNegative(), "runTimeout=%s must not be negative", runTimeout);
+    Preconditions.checkArgument(
+        maxOutstandingRequests > 0 && maxOutstandingBytes > 0,
+        "maxOutstandingRequests=%s and maxOutstandingBytes=%s must be positive",
+        maxOutstandingRequests,
+        maxOutstandingBytes);
+  }
+
+  public static ClientOptions create(List<String> endpoints) {
+    return new ClientOptions(
+        endpoints,
+        Duration.ofSeconds(10),
+        Duration.ofSeconds(30),
+        100_000,
+        256L << 20,
+        (request, next) -> next.apply(request));
+  }
+
+  public ClientOptions withTimeout(Duration value) {
+    return new ClientOptions(
+        endpoints, value, runTimeout, maxOutstandingRequests, maxOutstandingBytes, interceptor);
+  }
+
+  public ClientOptions withRunTimeout(Duration value) {
+    return new ClientOptions(
+        endpoints, timeout, value, maxOutstandingRequests, maxOutstandingBytes, interceptor);
+  }
+
+  public ClientOptions withMaxOutstanding(int requestCount, long sizeBytes) {
+    return new ClientOptions(endpoints, timeout, runTimeout, requestCount, sizeBytes, interceptor);
+  }
+
+  public ClientOptions withInterceptor(RequestInterceptor value) {
+    return new ClientOptions(
+        endpoints, timeout, runTimeout, maxOutstandingRequests, maxOutstandingBytes, value);
+  }
+}

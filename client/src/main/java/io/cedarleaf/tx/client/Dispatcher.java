@@ -1,0 +1,382 @@
+package io.cedarleaf.tx.client;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Sends calls and resends them until they have an answer or reach their deadline.
+ *
+ * <p>Failure is detected per node, not per call. A node that owes a response and is quiet gets a
+ * probe, which it answers without consulting any other node. Only if the probe also goes unanswered
+ * do its calls move, so a slow cluster receives no duplicates. One periodic tick, which stops when
+ * idle, serves all timeouts. Everything but submit and close runs on the scheduler.
+ */
+final class Dispatcher implements Transport.Listener {
+  private static final long TICK_NANOS = 25_000_000;
+  private static final long PROBE_INTERVAL_NANOS = 200_000_000;
+  private static final long PROBE_TIMEOUT_NANOS = 600_000_000;
+  private static final long RECONNECT_TIMEOUT_NANOS = 5_000_000_000L;
+  private static final long MAX_REPLY_MARGIN_NANOS = 250_000_000;
+  private static final long INITIAL_BACKOFF_NANOS = 25_000_000;
+
+  /** A probe queues behind a large request, which is allowed to travel at 10 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 100;
+
+  private static final int MAX_OVERLOAD_RETRY_COUNT = 2;
+  private static final int MAX_CALLS_PER_TASK = 1_024;
+
+  /** A request_id is the call's sequence number followed by this many bits of its send count. */
+  private static final int SEND_COUNT_BITS = 16;
+
+  /** Its request_id of 0 belongs to no call. */
+  private static final Request PROBE =
+      Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance()).build();
+
+  private final ClientOptions options;
+  private final ClientEnvironment environment;
+  private final long startNanos;
+  private final Router router;
+  private final LoadLimiter limiter;
+  private final Queue<Call> submissions = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final List<Node> nodesToFlush = new ArrayList<>();
+  private long lastSequenceNumber;
+  private long nowNanos;
+  private long lastTickNanos;
+  private boolean tickScheduled;
+  private boolean closed;
+  private String lastFailure = "no response";
+
+  Dispatcher(ClientOptions options, ClientEnvironment environment) {
+    this.options = options;
+    this.environment = environment;
+    startNanos = environment.clock().getNanoTime();
+    router = new Router(options.endpoints(), this::sendProbe);
+    limiter = new LoadLimiter(options);
+  }
+
+  CompletableFuture<Response> submit(Request request) {
+    try {
+      RequestValidator.validateRequest(request);
+      // The remainder is for request_id, timeout_millis and the framing of the batch.
+      Limits.checkLimit(
+          "request size in bytes", request.getSerializedSize(), Limits.MAX_MESSAGE_BYTES - 64);
+    } catch (InvalidRequestException exception) {
+      return CompletableFuture.completedFuture(
+          Response.newBuilder().setRefusal(exception.toRefusal()).build());
+    }
+    if (!limiter.tryAcquire(request)) {
+      return CompletableFuture.completedFuture(
+          Responses.createRefusal(
+              RefusalCode.OVERLOADED,
+              "the client is at maxOutstandingRequests="
+                  + options.maxOutstandingRequests()
+                  + " or maxOutstandingBytes="
+                  + options.maxOutstandingBytes()));
+    }
+    long timeoutNanos =
+        request.getTimeoutMillis() == 0
+            ? options.timeout().toNanos()
+            : Integer.toUnsignedLong(request.getTimeoutMillis()) * 1_000_000;
+    var call = new Call(request, readClock(), timeoutNanos);
+    submissions.add(call);
+    scheduleDrain();
+    return call.future;
+  }
+
+  void close() {
+    environment
+        .scheduler()
+        .schedule(
+            0,
+            () -> {
+              closed = true;
+              List.copyOf(calls.values()).forEach(this::failClosed);
+              environment.transport().close();
+              environment.scheduler().close();
+            });
+  }
+
+  @Override
+  public void onResponses(String endpoint, List<Response> responses) {
+    nowNanos = readClock();
+    Node node = router.getNode(endpoint);
+    boolean wasAvailable = node.available;
+    for (Response response : responses) {
+      if (response.hasClusterMap()) {
+        node.verified = router.updateMap(response.getClusterMap());
+        if (!node.verified) {
+          lastFailure = endpoint + " belongs to another cluster";
+        }
+      }
+    }
+    node.available = node.verified;
+    node.silent = false;
+    node.lastResponseNanos = nowNanos;
+    for (Response response : responses) {
+      if (response.hasLeaderHint()) {
+        router.applyHint(response.getLeaderHint());
+      }
+      Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
+      if (call != null) {
+        handleResponse(call, response);
+      }
+    }
+    if (node.available && !wasAvailable) {
+      checkCalls();
+    }
+    flushOutboxes();
+  }
+
+  @Override
+  public void onDisconnected(String endpoint, String cause) {
+    nowNanos = readClock();
+    Node node = router.getNode(endpoint);
+    lastFailure = endpoint + ": " + cause;
+    node.available = false;
+    node.verified = false;
+    node.silent = false;
+    for (Call call : calls.values()) {
+      if (node.equals(call.node)) {
+        call.abandonSend();
+      }
+    }
+    checkCalls();
+    flushOutboxes();
+  }
+
+  private long readClock() {
+    return environment.clock().getNanoTime() - startNanos;
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+      environment.scheduler().schedule(0, this::drainSubmissions);
+    }
+  }
+
+  private void drainSubmissions() {
+    drainScheduled.set(false);
+    nowNanos = readClock();
+    for (int count = 0; count < MAX_CALLS_PER_TASK && !submissions.isEmpty(); count++) {
+      Call call = submissions.remove();
+      if (closed) {
+        failClosed(call);
+      } else if (limiter.shouldShed(calls.size(), nowNanos)) {
+        completeCall(
+            call,
+            Responses.createRefusal(
+                RefusalCode.OVERLOADED, "the client sheds load because nodes answered OVERLOADED"));
+      } else {
+        call.sequenceNumber = ++lastSequenceNumber;
+        calls.put(call.sequenceNumber, call);
+        sendCall(call);
+      }
+    }
+    if (!submissions.isEmpty()) {
+      scheduleDrain();
+    }
+    flushOutboxes();
+    scheduleTick();
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && !calls.isEmpty()) {
+      tickScheduled = true;
+      lastTickNanos = nowNanos;
+      environment.scheduler().schedule(TICK_NANOS, this::runTick);
+    }
+  }
+
+  private void runTick() {
+    tickScheduled = false;
+    nowNanos = readClock();
+    // After a pause of this process, responses may be waiting unread: silence then proves nothing.
+    boolean punctual = nowNanos - lastTickNanos < PROBE_INTERVAL_NANOS;
+    for (Call call : calls.values()) {
+      if (punctual && call.inFlight && call.node != null) {
+        checkLiveness(call, call.node);
+      }
+    }
+    limiter.growWindow();
+    checkCalls();
+    flushOutboxes();
+    scheduleTick();
+  }
+
+  private void checkLiveness(Call call, Node node) {
+    if (nowNanos - Math.max(call.sentNanos, node.lastResponseNanos) < PROBE_INTERVAL_NANOS) {
+      return;
+    }
+    if (node.available && node.silent && nowNanos - node.silentSinceNanos >= PROBE_TIMEOUT_NANOS) {
+      node.available = false;
+      lastFailure = node.endpoint + " stopped responding";
+    }
+    sendProbe(node);
+  }
+
+  /** Ends calls at their deadline, and sends those that are due. */
+  private void checkCalls() {
+    var expiredCalls = new ArrayList<Call>();
+    for (Call call : calls.values()) {
+      if (nowNanos >= call.deadlineNanos) {
+        expiredCalls.add(call);
+      } else if (call.inFlight ? shouldResend(call) : nowNanos >= call.retryNanos) {
+        sendCall(call);
+      }
+    }
+    for (Call call : expiredCalls) {
+      call.abandonSend();
+      completeCall(
+          call,
+          call.lastRefusal != null
+              ? call.lastRefusal
+              : Responses.createRefusal(
+                  RefusalCode.UNAVAILABLE,
+                  "no answer within "
+                      + call.timeoutNanos / 1_000_000
+                      + " ms; last connection failure: "
+                      + lastFailure));
+    }
+  }
+
+  private boolean shouldResend(Call call) {
+    long waitedNanos =
+        nowNanos - call.sentNanos - call.request.getSerializedSize() * TRANSFER_NANOS_PER_BYTE;
+    if (call.node != null && !call.node.available) {
+      return waitedNanos >= 0;
+    }
+    // A node that answers probes may still have lost the request, or be cut off from its peers.
+    return waitedNanos >= Math.max(call.timeoutNanos / 3, PROBE_TIMEOUT_NANOS)
+        && limiter.tryAcquireResend();
+  }
+
+  /** Sends call if a node is available, preferably not to the node that failed to serve it. */
+  private void sendCall(Call call) {
+    long remainingNanos = call.deadlineNanos - nowNanos;
+    if (remainingNanos <= 0) {
+      return;
+    }
+    // Another node would only forward the request to the overloaded leader.
+    boolean overloaded =
+        call.lastRefusal != null
+            && call.lastRefusal.getRefusal().getCode() == RefusalCode.OVERLOADED;
+    Node node = router.chooseNode(call.request, overloaded && !call.inFlight ? null : call.node);
+    if (node == null && call.node != null && call.node.available) {
+      node = call.node;
+    }
+    if (node == null) {
+      return;
+    }
+    call.abandonSend();
+    call.node = node;
+    call.inFlight = true;
+    call.sentNanos = nowNanos;
+    call.requestId =
+        (call.sequenceNumber << SEND_COUNT_BITS)
+            | (call.sendCount++ & ((1 << SEND_COUNT_BITS) - 1));
+    long timeoutMillis =
+        (remainingNanos - Math.min(MAX_REPLY_MARGIN_NANOS, remainingNanos / 5)) / 1_000_000;
+    enqueueRequest(
+        node,
+        call.request.toBuilder()
+            .setRequestId(call.requestId)
+            .setTimeoutMillis((int) Math.max(1, Math.min(Limits.MAX_TIMEOUT_MILLIS, timeoutMillis)))
+            .build());
+  }
+
+  private void handleResponse(Call call, Response response) {
+    boolean unknown =
+        response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN;
+    if (!unknown && !response.hasRefusal()) {
+      limiter.recordCompletion();
+      completeCall(call, response);
+      return;
+    }
+    if (!call.inFlight || response.getRequestId() != call.requestId) {
+      return; // A failure of an earlier send says nothing about the latest.
+    }
+    call.inFlight = false;
+    call.inDoubt |= unknown;
+    call.lastRefusal =
+        unknown
+            ? Responses.createRefusal(RefusalCode.UNAVAILABLE, response.getOutcome().getMessage())
+            : response;
+    RefusalCode code = call.lastRefusal.getRefusal().getCode();
+    boolean retryable = code == RefusalCode.UNAVAILABLE;
+    if (code == RefusalCode.OVERLOADED) {
+      limiter.recordOverload(calls.size(), nowNanos);
+      retryable = call.hasUnknownOutcome() || call.overloadCount++ < MAX_OVERLOAD_RETRY_COUNT;
+    }
+    call.retryNanos =
+        nowNanos
+            + Backoff.drawDelayNanos(
+                environment.random(), INITIAL_BACKOFF_NANOS, call.sendCount - 1);
+    // A send that has no time to be answered would only turn a refusal into an unknown outcome.
+    long marginNanos = Math.min(MAX_REPLY_MARGIN_NANOS, call.timeoutNanos / 5);
+    if (!retryable || call.retryNanos + marginNanos >= call.deadlineNanos) {
+      completeCall(call, call.lastRefusal);
+    }
+  }
+
+  private void failClosed(Call call) {
+    call.abandonSend();
+    completeCall(call, Responses.createRefusal(RefusalCode.UNAVAILABLE, "the client is closed"));
+  }
+
+  private void completeCall(Call call, Response response) {
+    calls.remove(call.sequenceNumber);
+    limiter.release(call.request);
+    call.future.complete(call.hasUnknownOutcome() ? Responses.applyDoubt(response) : response);
+  }
+
+  private void sendProbe(Node node) {
+    if (nowNanos < node.nextProbeNanos) {
+      return;
+    }
+    node.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    if (node.silent
+        && !node.available
+        && nowNanos - node.silentSinceNanos >= RECONNECT_TIMEOUT_NANOS) {
+      // The peer of a half-open connection never answers, even after it has restarted.
+      environment.transport().disconnect(node.endpoint);
+      node.verified = false;
+      node.silent = false;
+    }
+    if (!node.silent) {
+      node.silent = true;
+      node.silentSinceNanos = nowNanos;
+    }
+    enqueueRequest(node, PROBE);
+  }
+
+  private void enqueueRequest(Node node, Request request) {
+    if (node.outbox.isEmpty()) {
+      nodesToFlush.add(node);
+    }
+    node.outbox.add(request);
+  }
+
+  private void flushOutboxes() {
+    for (Node node : nodesToFlush) {
+      environment.transport().send(node.endpoint, List.copyOf(node.outbox));
+      node.outbox.clear();
+    }
+    nodesToFlush.clear();
+  }
+}

@@ -1,0 +1,172 @@
+package io.cedarleaf.tx.client;
+
+import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.RequestBatch;
+import io.cedarleaf.tx.api.proto.ResponseBatch;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/** One ExecuteStream call per node. Network threads hand over whole batches to the scheduler. */
+final class GrpcTransport implements Transport {
+  /** A batch ends at this size, so only a single larger request makes a larger message. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** Requests that the dispatcher has given up on stay queued, so the queue has its own bound. */
+  private static final long MAX_QUEUED_BYTES = 512L << 20;
+
+  /** Response batches that may wait for the scheduler before flow control stops the node. */
+  private static final int MAX_PENDING_BATCH_COUNT = 256;
+
+  private final Scheduler scheduler;
+  private final Map<String, Connection> connections = new LinkedHashMap<>();
+
+  @SuppressWarnings("NullAway.Init") // Set by start.
+  private Listener listener;
+
+  GrpcTransport(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  static ManagedChannel createChannel(String endpoint) {
+    HostAndPort address = HostAndPort.fromString(endpoint);
+    return NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
+        .usePlaintext()
+        .directExecutor()
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+        .build();
+  }
+
+  static String formatStatus(Status status) {
+    Throwable cause = status.getCause();
+    return status.getCode() + ": " + (cause == null ? status.getDescription() : cause.getMessage());
+  }
+
+  @Override
+  public void start(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void send(String endpoint, List<Request> requests) {
+    Connection connection = connections.get(endpoint);
+    if (connection == null) {
+      try {
+        connection = new Connection(endpoint);
+      } catch (IllegalArgumentException | IllegalStateException exception) {
+        scheduler.schedule(
+            0,
+            () -> listener.onDisconnected(endpoint, "invalid address: " + exception.getMessage()));
+        return;
+      }
+      connections.put(endpoint, connection);
+      connection.call.start(connection, new Metadata());
+      connection.call.request(MAX_PENDING_BATCH_COUNT);
+    }
+    connection.enqueueRequests(requests);
+  }
+
+  @Override
+  public void disconnect(String endpoint) {
+    Connection connection = connections.remove(endpoint);
+    if (connection != null) {
+      connection.channel.shutdownNow();
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(connections.keySet()).forEach(this::disconnect);
+  }
+
+  /** Has a channel of its own, so that gRPC's reconnection backoff never delays its successor. */
+  private final class Connection extends ClientCall.Listener<ResponseBatch> {
+    private final String endpoint;
+    private final ManagedChannel channel;
+    private final ClientCall<RequestBatch, ResponseBatch> call;
+    private final Queue<Request> queue = new ArrayDeque<>();
+    private long queuedBytes;
+
+    Connection(String endpoint) {
+      this.endpoint = endpoint;
+      channel = createChannel(endpoint);
+      call = channel.newCall(CedartxGrpc.getExecuteStreamMethod(), CallOptions.DEFAULT);
+    }
+
+    @Override
+    public void onMessage(ResponseBatch batch) {
+      scheduleIfCurrent(
+          () -> {
+            call.request(1);
+            listener.onResponses(endpoint, batch.getResponsesList());
+          });
+    }
+
+    @Override
+    public void onReady() {
+      scheduleIfCurrent(this::writeBatches);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      scheduleFailure(formatStatus(status));
+    }
+
+    private void enqueueRequests(List<Request> requests) {
+      for (Request request : requests) {
+        queue.add(request);
+        queuedBytes += request.getSerializedSize();
+      }
+      writeBatches();
+      if (queuedBytes > MAX_QUEUED_BYTES) {
+        scheduleFailure("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
+      }
+    }
+
+    private void writeBatches() {
+      while (!queue.isEmpty() && call.isReady()) {
+        var batch = RequestBatch.newBuilder();
+        long batchBytes = 0;
+        do {
+          Request request = queue.remove();
+          batch.addRequests(request);
+          batchBytes += request.getSerializedSize();
+        } while (!queue.isEmpty()
+            && batchBytes + queue.element().getSerializedSize() <= MAX_BATCH_BYTES);
+        queuedBytes -= batchBytes;
+        call.sendMessage(batch.build());
+      }
+    }
+
+    private void scheduleFailure(String cause) {
+      scheduleIfCurrent(
+          () -> {
+            disconnect(endpoint);
+            listener.onDisconnected(endpoint, cause);
+          });
+    }
+
+    private void scheduleIfCurrent(Runnable task) {
+      scheduler.schedule(
+          0,
+          () -> {
+            if (equals(connections.get(endpoint))) {
+              task.run();
+            }
+          });
+    }
+  }
+}

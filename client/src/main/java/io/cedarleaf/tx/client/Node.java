@@ -1,0 +1,30 @@
+package io.cedarleaf.tx.client;
+
+import io.cedarleaf.tx.api.proto.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the client knows about one endpoint. */
+final class Node {
+  final String endpoint;
+
+  /** Requests to send at the end of the current scheduler task. */
+  final List<Request> outbox = new ArrayList<>();
+
+  /** Whether the node has shown that it belongs to the cluster. */
+  boolean verified;
+
+  /** Whether the node has answered since it last failed. Only then does it receive calls. */
+  boolean available;
+
+  /** Whether a probe has been sent, at silentSinceNanos, with no response of any kind since. */
+  boolean silent;
+
+  long silentSinceNanos;
+  long nextProbeNanos;
+  long lastResponseNanos;
+
+  Node(String endpoint) {
+    this.endpoint = endpoint;
+  }
+}

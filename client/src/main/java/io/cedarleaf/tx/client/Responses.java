@@ -1,0 +1,81 @@
+package io.cedarleaf.tx.client;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+
+/** Creates local responses and converts responses to exceptions. */
+final class Responses {
+  private Responses() {}
+
+  static Response createRefusal(RefusalCode code, String message) {
+    return Response.newBuilder()
+        .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+
+  static Response createUnknown(String message) {
+    return Response.newBuilder()
+        .setOutcome(Outcome.newBuilder().setStatus(TransactionStatus.UNKNOWN).setMessage(message))
+        .build();
+  }
+
+  /** Returns response, or throws if it is a refusal. */
+  static Response requireAccepted(Response response) {
+    if (!response.hasRefusal()) {
+      return response;
+    }
+    Refusal refusal = response.getRefusal();
+    throw switch (refusal.getCode()) {
+      case OVERLOADED -> new OverloadedException(refusal.getMessage());
+      case UNAVAILABLE -> new UnavailableException(refusal.getMessage());
+      case SNAPSHOT_EXPIRED -> new SnapshotExpiredException(refusal.getMessage());
+      default -> new InvalidRequestException(refusal.getCode(), refusal.getMessage());
+    };
+  }
+
+  /** Returns the outcome of response, or throws if it is a refusal or UNKNOWN. */
+  static Outcome requireKnown(TransactionId id, Response response) {
+    Outcome outcome = requireAccepted(response).getOutcome();
+    if (outcome.getStatus() == TransactionStatus.UNKNOWN) {
+      throw createException(id, outcome);
+    }
+    return outcome;
+  }
+
+  static Outcome requireCommitted(TransactionId id, Response response) {
+    Outcome outcome = requireAccepted(response).getOutcome();
+    if (outcome.getStatus() != TransactionStatus.COMMITTED) {
+      throw createException(id, outcome);
+    }
+    return outcome;
+  }
+
+  static OutcomeException createException(TransactionId id, Outcome outcome) {
+    return switch (outcome.getStatus()) {
+      case COMMITTED -> new AlreadyCommittedException(id, outcome);
+      case ABORTED ->
+          outcome.getReason() == AbortReason.ABORT_REASON_CONFLICT
+              ? new ConflictException(id, outcome)
+              : new AbortedException(id, outcome);
+      default -> new UnknownOutcomeException(id, outcome);
+    };
+  }
+
+  /** Applies the rule on doubt to the response of a commit that an earlier send may yet apply. */
+  static Response applyDoubt(Response response) {
+    Refusal refusal = response.getRefusal();
+    return response.hasRefusal() && refusal.getCode() != RefusalCode.ID_REUSED
+        ? createUnknown(
+            "an earlier send may take effect; the last error was "
+                + refusal.getCode()
+                + ": "
+                + refusal.getMessage())
+        : response;
+  }
+}

@@ -1,0 +1,210 @@
+package io.cedarleaf.tx.client;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of one transaction, and the reads that must become conditions. Not thread-safe. */
+final class StepBuffer {
+  private final List<Step> steps = new ArrayList<>();
+  private final Map<Integer, ByteString> digests = new HashMap<>();
+  private final Map<BufferKey, KeyState> keys = new LinkedHashMap<>();
+
+  /** A CHECK_RANGE for each validated scan. The first addedRangeCount are in steps. */
+  private final List<Step> ranges = new ArrayList<>();
+
+  private int addedRangeCount;
+  private boolean startedStaging;
+
+  /** Hashes faster than the generated Key. */
+  private record BufferKey(String partition, String item) {}
+
+  private static final class KeyState {
+    final Key key;
+    final List<Integer> stepIndexes = new ArrayList<>();
+    @Nullable Version readVersion;
+    boolean needsCheck;
+
+    KeyState(Key key) {
+      this.key = key;
+    }
+  }
+
+  List<Step> getSteps() {
+    return steps;
+  }
+
+  void addStep(Step step) {
+    Limits.checkLimit("step count", steps.size() + 1L, Limits.MAX_STEP_COUNT);
+    if (step.getOperation() != Operation.CHECK_RANGE) {
+      getState(step.getKey()).stepIndexes.add(steps.size());
+    }
+    steps.add(step);
+  }
+
+  /** Returns the condition for a put or delete that states none. */
+  Version getExpectedVersion(Key key) {
+    KeyState state = getState(key);
+    if (state.readVersion != null) {
+      return state.readVersion;
+    }
+    for (Step step : getKeySteps(state, steps.size())) {
+      if (step.hasExpectedVersion()) {
+        return step.getExpectedVersion();
+      }
+    }
+    for (Step range : ranges) {
+      if (isInRange(key, range.getKey())) {
+        return Versions.ofAbsentSince(range.getSnapshot());
+      }
+    }
+    throw InvalidRequestException.createInvalid(
+        "partition=%s item=%s has no validated read in this transaction; read it or pass expectedVersion"
+            .formatted(key.getPartition(), key.getItem()));
+  }
+
+  /** Returns the records of a read as the first stepCount steps change them. */
+  List<KeyRecord> applyRead(ReadResult result, int stepCount, boolean validated) {
+    var records = new ArrayList<KeyRecord>(result.getRecordsCount());
+    for (KeyRecord record : result.getRecordsList()) {
+      KeyState state = getState(record.getKey());
+      List<Step> keySteps = getKeySteps(state, stepCount);
+      // A read of the transaction's own put or delete does not depend on the stored record.
+      if (validated
+          && keySteps.stream()
+              .noneMatch(step -> WriteOverlay.isWrite(step) && step.hasExpectedVersion())) {
+        state.readVersion = record.getVersion();
+        state.needsCheck = true;
+      }
+      records.add(WriteOverlay.applySteps(record, keySteps));
+    }
+    return records;
+  }
+
+  /** Returns the records of a scan of range as the first stepCount steps change them. */
+  List<KeyRecord> applyScan(Key range, ReadResult result, int stepCount, boolean validated) {
+    var records = new TreeMap<ByteString, KeyRecord>(WriteOverlay.ITEM_ORDER);
+    for (KeyState state : keys.values()) {
+      if (isInRange(state.key, range)) {
+        records.put(
+            state.key.getItemBytes(),
+            KeyRecord.newBuilder()
+                .setKey(state.key)
+                .setVersion(Versions.ofAbsentSince(result.getSnapshot()))
+                .build());
+      }
+    }
+    for (KeyRecord record : result.getRecordsList()) {
+      records.put(record.getKey().getItemBytes(), record);
+      if (validated) {
+        getState(record.getKey()).readVersion = record.getVersion();
+      }
+    }
+    Step condition = Steps.checkRange(range.getPartition(), range.getItem(), result.getSnapshot());
+    if (validated && !ranges.contains(condition)) {
+      ranges.add(condition);
+    }
+    return records.values().stream()
+        .map(
+            record ->
+                WriteOverlay.applySteps(record, getKeySteps(getState(record.getKey()), stepCount)))
+        .filter(record -> record.getKind() != RecordKind.ABSENT)
+        .toList();
+  }
+
+  /** Adds a step for each read and scan that no step has as its condition yet. */
+  void addReadConditions() {
+    for (KeyState state : keys.values()) {
+      Version version = state.readVersion;
+      if (state.needsCheck
+          && version != null
+          && getKeySteps(state, steps.size()).stream()
+              .noneMatch(step -> step.getExpectedVersion().equals(version))) {
+        addStep(Steps.check(state.key, version));
+      }
+    }
+    for (; addedRangeCount < ranges.size(); addedRangeCount++) {
+      addStep(ranges.get(addedRangeCount));
+    }
+  }
+
+  /** Returns the indexes of the steps that are not known to be staged. */
+  List<Integer> startStaging() {
+    startedStaging = true;
+    var indexes = new ArrayList<Integer>();
+    for (int index = 0; index < steps.size(); index++) {
+      if (!digests.containsKey(index)) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  boolean hasStartedStaging() {
+    return startedStaging;
+  }
+
+  void setDigest(int index, ByteString digest) {
+    digests.put(index, digest);
+  }
+
+  /** Returns every step, with the staged ones replaced by their digests. */
+  List<Step> getCommitSteps() {
+    var commitSteps = new ArrayList<>(steps);
+    digests.forEach((index, digest) -> commitSteps.set(index, Steps.staged(digest)));
+    return commitSteps;
+  }
+
+  /** Adds the steps of an OPEN record. Throws STEP_MISSING if there are none or any is missing. */
+  void restoreSteps(TransactionId id, List<StagedStep> stagedSteps) {
+    for (StagedStep staged : stagedSteps) {
+      if (staged.getStepIndex() != steps.size() || !staged.hasStep()) {
+        break;
+      }
+      setDigest(steps.size(), staged.getDigest());
+      addStep(staged.getStep());
+    }
+    if (steps.isEmpty() || steps.size() < stagedSteps.size()) {
+      throw new InvalidRequestException(
+          RefusalCode.STEP_MISSING,
+          "transaction %s has no staged step at index %d"
+              .formatted(TransactionIds.formatId(id), steps.size()));
+    }
+  }
+
+  private KeyState getState(Key key) {
+    return keys.computeIfAbsent(
+        new BufferKey(key.getPartition(), key.getItem()), unused -> new KeyState(key));
+  }
+
+  private List<Step> getKeySteps(KeyState state, int stepCount) {
+    return state.stepIndexes.isEmpty()
+        ? List.of()
+        : state.stepIndexes.stream().filter(index -> index < stepCount).map(steps::get).toList();
+  }
+
+  private static boolean isInRange(Key key, Key range) {
+    return key.getPartition().equals(range.getPartition())
+        && key.getItem().startsWith(range.getItem());
+  }
+}

@@ -1,0 +1,297 @@
+package io.cedarleaf.tx.client;
+
+import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.proto.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads at one snapshot and buffers writes until {@link #stage} or {@link #commit}. Every read
+ * becomes a condition of the commit, and shows the writes made before that read was called.
+ * Thread-safe; reads may overlap, but must complete before stage or commit is called.
+ */
+public final class Transaction {
+  private final CedartxClient client;
+  private final long priority;
+  private final StepBuffer buffer = new StepBuffer();
+  private @Nullable TransactionId id;
+
+  /** Null before the first read. Yields 0 if the read that was to take the snapshot failed. */
+  private @Nullable CompletableFuture<Long> snapshot;
+
+  private int pendingReadCount;
+  private boolean finished;
+  private boolean inDoubt;
+  private @Nullable List<Step> commitSteps;
+
+  Transaction(CedartxClient client, @Nullable TransactionId id, long priority) {
+    this.client = client;
+    this.id = id;
+    this.priority = priority;
+  }
+
+  static Transaction restore(CedartxClient client, TransactionId id, Outcome outcome) {
+    if (outcome.getStatus() == TransactionStatus.COMMITTED
+        || outcome.getStatus() == TransactionStatus.ABORTED) {
+      throw Responses.createException(id, outcome);
+    }
+    var transaction = new Transaction(client, id, 0);
+    transaction.buffer.restoreSteps(id, outcome.getStagedStepsList());
+    return transaction;
+  }
+
+  /** Returns the ID. The first call chooses it, so call this after the first write. */
+  public synchronized TransactionId getId() {
+    if (id == null) {
+      id = client.generateId(buffer.getSteps());
+    }
+    return id;
+  }
+
+  /** Reads key. The commit conflicts if key has changed by then. */
+  public CompletableFuture<KeyRecord> read(Key key) {
+    return read(List.of(key)).thenApply(records -> records.get(0));
+  }
+
+  /** Reads keys in one request. The commit conflicts if any has changed by then. */
+  public CompletableFuture<List<KeyRecord>> read(List<Key> keys) {
+    return readKeys(keys, true);
+  }
+
+  /** Reads keys at the snapshot without a condition, as suits a frequently updated counter. */
+  public CompletableFuture<List<KeyRecord>> readUnvalidated(List<Key> keys) {
+    return readKeys(keys, false);
+  }
+
+  /**
+   * Reads all items of partition that start with prefix, up to {@link Limits#MAX_READ_KEY_COUNT}.
+   * The commit conflicts if any item in that range has been written by then, new ones included.
+   */
+  public CompletableFuture<List<KeyRecord>> scan(String partition, String prefix) {
+    return scanRange(partition, prefix, true);
+  }
+
+  /** Scans at the snapshot without a condition. */
+  public CompletableFuture<List<KeyRecord>> scanUnvalidated(String partition, String prefix) {
+    return scanRange(partition, prefix, false);
+  }
+
+  /** Writes a key that this transaction has read, or has already given a condition. */
+  public synchronized void put(Key key, ByteString value) {
+    put(key, value, buffer.getExpectedVersion(key));
+  }
+
+  /** Writes key if it has expectedVersion, which may be {@link Versions#ABSENT} or ANY. */
+  public void put(Key key, ByteString value, Version expectedVersion) {
+    addStep(Steps.put(key, value, expectedVersion));
+  }
+
+  /** Deletes a key that this transaction has read, or has already given a condition. */
+  public synchronized void delete(Key key) {
+    delete(key, buffer.getExpectedVersion(key));
+  }
+
+  public void delete(Key key, Version expectedVersion) {
+    addStep(Steps.delete(key, expectedVersion));
+  }
+
+  /** Adds delta to a counter. Concurrent adds do not conflict. */
+  public void add(Key key, long delta) {
+    addStep(Steps.add(key, delta));
+  }
+
+  /** Appends value to a log. Concurrent appends do not conflict. */
+  public void append(Key key, ByteString value) {
+    addStep(Steps.append(key, value));
+  }
+
+  /** Makes the commit conditional on key having expectedVersion. */
+  public void check(Key key, Version expectedVersion) {
+    addStep(Steps.check(key, expectedVersion));
+  }
+
+  /** Stages with the default lifetime. */
+  public CompletableFuture<TransactionId> stage() {
+    return stage(Duration.ZERO);
+  }
+
+  /**
+   * Makes the writes and read conditions so far durable, blocking nobody, and returns the ID for
+   * {@link CedartxClient#resume}. May be called again after a failure or after more steps.
+   */
+  public synchronized CompletableFuture<TransactionId> stage(Duration lifetime) {
+    checkOpen();
+    addReadConditions();
+    List<Integer> indexes = buffer.startStaging();
+    TransactionId stagedId = getId();
+    if (indexes.isEmpty()) {
+      return CompletableFuture.completedFuture(stagedId);
+    }
+    // The last step goes first. An interruption then leaves a gap, which resume detects, instead of
+    // a prefix that looks like a whole transaction but lacks some writes or conditions.
+    int lastIndex = indexes.remove(indexes.size() - 1);
+    return stageStep(lastIndex, lifetime)
+        .thenCompose(
+            unused ->
+                CompletableFuture.allOf(
+                    indexes.stream()
+                        .map(index -> stageStep(index, lifetime))
+                        .toArray(CompletableFuture<?>[]::new)))
+        .thenApply(unused -> stagedId);
+  }
+
+  /**
+   * Commits, as {@link CedartxClient#commit} does. Calling it again resends the same commit. A
+   * transaction that has only read sends nothing, and reports its snapshot as the commit timestamp.
+   */
+  public synchronized CompletableFuture<Outcome> commit() {
+    if (commitSteps == null) {
+      checkOpen();
+      if (!buffer.getSteps().isEmpty()) {
+        addReadConditions();
+      }
+      commitSteps = buffer.getCommitSteps();
+      finished = true;
+    }
+    if (commitSteps.isEmpty()) {
+      return (snapshot == null ? CompletableFuture.completedFuture(0L) : snapshot)
+          .thenApply(
+              timestamp ->
+                  Outcome.newBuilder()
+                      .setStatus(TransactionStatus.COMMITTED)
+                      .setCommitTimestamp(timestamp)
+                      .build());
+    }
+    TransactionId commitId = getId();
+    boolean earlierDoubt = inDoubt;
+    inDoubt = true;
+    return client
+        .executeCommit(commitId, commitSteps, priority)
+        .thenApply(
+            response ->
+                Responses.requireCommitted(
+                    commitId, earlierDoubt ? Responses.applyDoubt(response) : response));
+  }
+
+  /** Aborts the transaction unless it has committed. Returns COMMITTED or ABORTED. */
+  public synchronized CompletableFuture<Outcome> abort() {
+    finished = true;
+    return client.abort(getId());
+  }
+
+  /** Releases the staged steps of a transaction whose body failed before the commit. */
+  @SuppressWarnings("FutureReturnValueIgnored") // If the abort fails, the steps expire.
+  synchronized void discard() {
+    if (!finished && buffer.hasStartedStaging()) {
+      abort();
+    }
+  }
+
+  private synchronized void addStep(Step step) {
+    checkOpen();
+    buffer.addStep(step);
+  }
+
+  private void checkOpen() {
+    Preconditions.checkState(!finished, "commit or abort has already been called");
+  }
+
+  private void addReadConditions() {
+    Preconditions.checkState(
+        pendingReadCount == 0, "%s reads have not completed", pendingReadCount);
+    buffer.addReadConditions();
+  }
+
+  private synchronized CompletableFuture<Void> stageStep(int index, Duration lifetime) {
+    return client
+        .stage(getId(), index, buffer.getSteps().get(index), lifetime)
+        .thenAccept(
+            digest -> {
+              synchronized (this) {
+                buffer.setDigest(index, digest);
+              }
+            });
+  }
+
+  private synchronized CompletableFuture<List<KeyRecord>> readKeys(
+      List<Key> keys, boolean validated) {
+    int stepCount = buffer.getSteps().size();
+    var request = ReadRequest.newBuilder().addAllKeys(keys);
+    return readAtSnapshot(
+        timestamp -> client.read(request.setSnapshot(timestamp).build()),
+        result -> buffer.applyRead(result, stepCount, validated));
+  }
+
+  private synchronized CompletableFuture<List<KeyRecord>> scanRange(
+      String partition, String prefix, boolean validated) {
+    int stepCount = buffer.getSteps().size();
+    var request = ScanRequest.newBuilder().setPartition(partition).setPrefix(prefix);
+    return readAtSnapshot(
+        timestamp -> scanPages(request.setSnapshot(timestamp), ReadResult.newBuilder()),
+        result -> buffer.applyScan(Steps.key(partition, prefix), result, stepCount, validated));
+  }
+
+  private CompletableFuture<ReadResult> scanPages(
+      ScanRequest.Builder request, ReadResult.Builder result) {
+    return client
+        .scan(request.build())
+        .thenCompose(
+            page -> {
+              result.setSnapshot(page.getSnapshot()).addAllRecords(page.getRecordsList());
+              Limits.checkLimit(
+                  "record count of a scan in a transaction",
+                  result.getRecordsCount(),
+                  Limits.MAX_READ_KEY_COUNT);
+              return page.getCursor().isEmpty()
+                  ? CompletableFuture.completedFuture(result.build())
+                  : scanPages(
+                      request.setCursor(page.getCursor()).setSnapshot(page.getSnapshot()), result);
+            });
+  }
+
+  /** Runs fetch once the snapshot is known, or lets it take one, and then runs track. */
+  private CompletableFuture<List<KeyRecord>> readAtSnapshot(
+      Function<Long, CompletableFuture<ReadResult>> fetch,
+      Function<ReadResult, List<KeyRecord>> track) {
+    checkOpen();
+    CompletableFuture<Long> previous =
+        snapshot == null ? CompletableFuture.completedFuture(0L) : snapshot;
+    CompletableFuture<ReadResult> result = previous.thenCompose(fetch);
+    snapshot =
+        previous.thenCompose(
+            timestamp ->
+                timestamp != 0
+                    ? previous
+                    : result.handle((value, failure) -> value == null ? 0L : value.getSnapshot()));
+    pendingReadCount++;
+    return result
+        .thenApply(
+            value -> {
+              synchronized (this) {
+                return track.apply(value);
+              }
+            })
+        .whenComplete(
+            (records, failure) -> {
+              synchronized (this) {
+                pendingReadCount--;
+              }
+            })
+        .copy(); // Cancelling the returned future must not skip the callbacks above.
+  }
+}

@@ -1,0 +1,31 @@
+package io.cedarleaf.tx.client;
+
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import java.util.List;
+
+/**
+ * Carries requests to nodes, which are named by HOST:PORT. All methods, and those of the listener,
+ * run on the {@link Scheduler}. Messages may be lost, delayed, reordered and duplicated.
+ */
+public interface Transport {
+  /** Receives events, each in a later scheduler task than the send that caused it. */
+  interface Listener {
+    void onResponses(String endpoint, List<Response> responses);
+
+    /** The connection broke or could not be made. Requests sent on it may still take effect. */
+    void onDisconnected(String endpoint, String cause);
+  }
+
+  /** Called once, by the constructing thread, before any other method. */
+  void start(Listener listener);
+
+  /** Sends requests without blocking, and connects first if necessary. */
+  void send(String endpoint, List<Request> requests);
+
+  /** Discards the connection to endpoint, if any, without telling the listener. */
+  default void disconnect(String endpoint) {}
+
+  /** Discards all connections. */
+  default void close() {}
+}

@@ -1,0 +1,46 @@
+package io.cedarleaf.tx.client;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Step;
+import java.util.Comparator;
+import java.util.List;
+
+/** Applies a transaction's own writes to the records that it reads. */
+final class WriteOverlay {
+  /** The order of items within a partition. */
+  static final Comparator<ByteString> ITEM_ORDER = ByteString.unsignedLexicographicalComparator();
+
+  private WriteOverlay() {}
+
+  static boolean isWrite(Step step) {
+    return switch (step.getOperation()) {
+      case PUT, DELETE, ADD, APPEND -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns record after the given steps on its key. The version stays that of the snapshot. */
+  static KeyRecord applySteps(KeyRecord record, List<Step> steps) {
+    if (steps.isEmpty()) {
+      return record;
+    }
+    KeyRecord.Builder result = record.toBuilder();
+    for (Step step : steps) {
+      switch (step.getOperation()) {
+        case PUT -> result.setKind(RecordKind.VALUE).setValue(step.getValue());
+        case DELETE -> result.clear().setKey(record.getKey()).setVersion(record.getVersion());
+        case ADD ->
+            result.setKind(RecordKind.COUNTER).setCounter(result.getCounter() + step.getDelta());
+        case APPEND ->
+            result
+                .setKind(RecordKind.LOG)
+                .addEntries(LogEntry.newBuilder().setValue(step.getValue()));
+        default -> {}
+      }
+    }
+    return result.build();
+  }
+}

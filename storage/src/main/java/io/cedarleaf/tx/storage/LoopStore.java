@@ -4,23 +4,33 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 
 /** The stores of all replicas of one event loop. Call all methods but close on that loop. */
 public final class LoopStore implements AutoCloseable {
+  private final AsyncStore store;
+  private final StorageEnvironment environment;
+
   /** Takes ownership of store: a RocksStore, or a MemoryStore in a simulation. */
-  public LoopStore(KeyValueStore store, StorageEnvironment environment) {}
+  public LoopStore(KeyValueStore store, StorageEnvironment environment) {
+    this.store = new AsyncStore(store, environment);
+    this.environment = environment;
+  }
 
   /** Returns the store of group. Use one instance per group at a time. */
   public ReplicaStore openReplica(int group) {
-    throw new UnsupportedOperationException();
+    return new VersionedStore(group, store, environment);
   }
 
   /** Runs callback once all earlier writes of all groups are durable. Costly: call it rarely. */
-  public void flush(Runnable callback) {}
+  public void flush(Runnable callback) {
+    store.flush(callback);
+  }
 
   /** Returns the size of the writes that the key-value store has not yet accepted. */
   public long getBacklogBytes() {
-    return 0;
+    return store.getBacklogBytes();
   }
 
   /** Waits for running background tasks and closes the key-value store. Does not flush. */
   @Override
-  public void close() {}
+  public void close() {
+    store.close();
+  }
 }

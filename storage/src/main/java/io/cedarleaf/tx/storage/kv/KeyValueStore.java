@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * that includes all those before the last flush. Failures are thrown as UncheckedIOException.
  */
 public interface KeyValueStore extends AutoCloseable {
+  /** The version of the row layout, on disk and in exports. */
+  int FORMAT_VERSION = 1;
+
   /** Reads for one thread at a time. Sees at least the batches written before it was opened. */
   interface View extends AutoCloseable {
     byte @Nullable [] getValue(Table table, byte[] key);

@@ -1,12 +1,274 @@
 package io.cedarleaf.tx.storage.kv;
 
-import java.io.IOException;
-import java.nio.file.Path;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** A RocksDB instance. */
-public abstract class RocksStore implements KeyValueStore {
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A RocksDB instance with one column family per table. Its own log is off, and all column families
+ * flush atomically, so its durable state is always a prefix of the batches.
+ */
+public final class RocksStore implements KeyValueStore {
+  /** In the metadata table, above the rows of all groups. */
+  private static final byte[] VERSION_KEY = {-1, -1, -1, -1, 0, 0, 0, 0};
+
+  private static final int MIN_BLOB_BYTES = 1024;
+
+  /** Closed in reverse order. */
+  private final List<AbstractNativeReference> nativeObjects;
+
+  private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
+  private final Set<SnapshotView> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final RocksDB database;
+  private final int[] columnFamilyIds;
+  private final WriteOptions writeOptions;
+  private final FlushOptions flushOptions;
+  private final ReadOptions prefixOptions;
+
+  private RocksStore(
+      Path directory, RocksResources resources, List<AbstractNativeReference> nativeObjects)
+      throws RocksDBException {
+    this.nativeObjects = nativeObjects;
+    writeOptions = register(new WriteOptions()).setDisableWAL(true);
+    flushOptions = register(new FlushOptions()).setWaitForFlush(true);
+    prefixOptions = register(new ReadOptions()).setPrefixSameAsStart(true);
+    DBOptions options =
+        register(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAtomicFlush(true)
+            .setAvoidFlushDuringShutdown(true)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setAllowConcurrentMemtableWrite(false)
+            .setWriteBufferManager(resources.writeBufferManager)
+            .setMaxBackgroundJobs(8)
+            // Spreads writeback, so that a flush does not delay the write-ahead log's syncs.
+            .setBytesPerSync(1 << 20)
+            .setMaxLogFileSize(8 << 20)
+            .setKeepLogFileNum(4);
+    var descriptors = new ArrayList<ColumnFamilyDescriptor>();
+    for (Table table : Table.values()) {
+      String name = table == Table.METADATA ? "default" : table.name().toLowerCase(Locale.ROOT);
+      descriptors.add(
+          new ColumnFamilyDescriptor(name.getBytes(UTF_8), createTableOptions(table, resources)));
+    }
+    database = register(RocksDB.open(options, directory.toString(), descriptors, columnFamilies));
+    nativeObjects.addAll(columnFamilies);
+    columnFamilyIds = columnFamilies.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+    checkFormatVersion();
+  }
+
   /** Opens or creates the database in directory. */
   public static RocksStore open(Path directory, RocksResources resources) throws IOException {
-    throw new UnsupportedOperationException();
+    Files.createDirectories(directory);
+    var nativeObjects = new ArrayList<AbstractNativeReference>();
+    try {
+      return new RocksStore(directory, resources, nativeObjects);
+    } catch (RocksDBException error) {
+      nativeObjects.reversed().forEach(AbstractNativeReference::close);
+      throw new IOException("cannot open store in " + directory + ": " + error.getMessage(), error);
+    }
+  }
+
+  @Override
+  public void write(List<Write> batch) {
+    try (var rocksBatch = new WriteBatch(RocksBatchEncoder.encodeBatch(batch, columnFamilyIds))) {
+      database.write(writeOptions, rocksBatch);
+    } catch (RocksDBException | IOException error) {
+      throw wrapError(error);
+    }
+  }
+
+  @Override
+  public void flush() {
+    try {
+      database.flush(flushOptions, columnFamilies);
+    } catch (RocksDBException error) {
+      throw wrapError(error);
+    }
+  }
+
+  @Override
+  public View openPrefixView() {
+    return new RocksView(prefixOptions);
+  }
+
+  @Override
+  public View openSnapshot(byte[] endKey) {
+    var view = new SnapshotView(database.getSnapshot(), new Slice(endKey));
+    openSnapshots.add(view);
+    return view;
+  }
+
+  @Override
+  public void close() {
+    openSnapshots.forEach(SnapshotView::close);
+    nativeObjects.reversed().forEach(AbstractNativeReference::close);
+  }
+
+  private ColumnFamilyOptions createTableOptions(Table table, RocksResources resources) {
+    boolean pointLookups = table == Table.FINAL_RECORDS;
+    // Partitioned indexes and filters keep memory within the cache however large the data grows.
+    var tableConfig =
+        new BlockBasedTableConfig()
+            .setBlockCache(resources.cache)
+            .setFilterPolicy(register(new BloomFilter(10)))
+            .setWholeKeyFiltering(pointLookups)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    ColumnFamilyOptions options =
+        register(new ColumnFamilyOptions())
+            .setTableFormatConfig(tableConfig)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setWriteBufferSize(table == Table.DATA ? 128 << 20 : 32 << 20)
+            .setMaxWriteBufferNumber(4)
+            .setMemtablePrefixBloomSizeRatio(0.01);
+    return pointLookups
+        ? options.setMemtableWholeKeyFiltering(true)
+        : options
+            .useFixedLengthPrefixExtractor(Table.PREFIX_BYTES)
+            .setEnableBlobFiles(true)
+            .setMinBlobSize(MIN_BLOB_BYTES)
+            .setEnableBlobGarbageCollection(true)
+            .setBlobGarbageCollectionForceThreshold(0.5);
+  }
+
+  private void checkFormatVersion() throws RocksDBException {
+    byte[] version = database.get(VERSION_KEY);
+    if (version == null) {
+      database.put(writeOptions, VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
+    } else if (Ints.fromByteArray(version) != FORMAT_VERSION) {
+      throw new RocksDBException(
+          "format version is %d; expected %d"
+              .formatted(Ints.fromByteArray(version), FORMAT_VERSION));
+    }
+  }
+
+  private <T extends AbstractNativeReference> T register(T nativeObject) {
+    nativeObjects.add(nativeObject);
+    return nativeObject;
+  }
+
+  private static UncheckedIOException wrapError(Exception error) {
+    return new UncheckedIOException(new IOException("RocksDB: " + error.getMessage(), error));
+  }
+
+  private class RocksView implements View {
+    final ReadOptions options;
+    private final Map<Table, RocksCursor> cursors = new EnumMap<>(Table.class);
+
+    RocksView(ReadOptions options) {
+      this.options = options;
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+      try {
+        return database.get(columnFamilies.get(table.getId()), options, key);
+      } catch (RocksDBException error) {
+        throw wrapError(error);
+      }
+    }
+
+    @Override
+    public Cursor getCursor(Table table) {
+      return cursors.computeIfAbsent(
+          table,
+          _ -> new RocksCursor(database.newIterator(columnFamilies.get(table.getId()), options)));
+    }
+
+    @Override
+    public void close() {
+      cursors.values().forEach(cursor -> cursor.iterator().close());
+    }
+  }
+
+  private final class SnapshotView extends RocksView {
+    private final Snapshot snapshot;
+    private final Slice endKey;
+
+    SnapshotView(Snapshot snapshot, Slice endKey) {
+      super(new ReadOptions());
+      this.snapshot = snapshot;
+      this.endKey = endKey;
+      options.setSnapshot(snapshot).setTotalOrderSeek(true);
+      options.setIterateUpperBound(endKey).setFillCache(false);
+    }
+
+    @Override
+    public void close() {
+      if (openSnapshots.remove(this)) {
+        super.close();
+        options.close();
+        endKey.close();
+        database.releaseSnapshot(snapshot);
+      }
+    }
+  }
+
+  private record RocksCursor(RocksIterator iterator) implements Cursor {
+    @Override
+    public byte @Nullable [] seek(byte[] key) {
+      iterator.seek(key);
+      return readKey();
+    }
+
+    @Override
+    public byte @Nullable [] next() {
+      iterator.next();
+      return readKey();
+    }
+
+    @Override
+    public byte[] getValue() {
+      return iterator.value();
+    }
+
+    private byte @Nullable [] readKey() {
+      if (iterator.isValid()) {
+        return iterator.key();
+      }
+      try {
+        // A read error also invalidates the iterator, and must not look like an absent row.
+        iterator.status();
+        return null;
+      } catch (RocksDBException error) {
+        throw wrapError(error);
+      }
+    }
   }
 }

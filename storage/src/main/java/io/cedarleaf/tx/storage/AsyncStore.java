@@ -1,0 +1,203 @@
+package io.cedarleaf.tx.storage;
+
+import com.google.common.collect.Lists;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Write;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Moves the writes and loads of one loop to background threads, in batches.
+ *
+ * <p>A batch never ends inside a loop task, except at a barrier. One thread at a time writes the
+ * batches; a batch's loads start after its writes. A writer that finds no further batch gives up
+ * that role and runs loads itself, so a typical turn costs one wakeup in each direction.
+ */
+final class AsyncStore {
+  private static final long WRITE_DELAY_NANOS = 5_000_000;
+  private static final int WRITE_BATCH_BYTES = 256 << 10;
+
+  /** Also the most loads that wait behind one cold read. */
+  private static final int LOADS_PER_TASK = 32;
+
+  private static final int POINT_WORKER_COUNT = 8;
+  private static final int RANGE_WORKER_COUNT = 4;
+
+  /** Reads on a background thread. */
+  interface Query<T> {
+    T run(View view) throws IOException;
+  }
+
+  private record Load<T>(Query<T> query, Consumer<T> callback) {
+    Runnable run(View view) throws IOException {
+      T result = query.run(view);
+      return () -> callback.accept(result);
+    }
+  }
+
+  private static final class Batch {
+    final List<Write> writes = new ArrayList<>();
+    final List<Load<?>> pointLoads = new ArrayList<>();
+    final List<Load<?>> rangeLoads = new ArrayList<>();
+    final List<Consumer<KeyValueStore>> barriers = new ArrayList<>();
+    long sizeBytes;
+
+    boolean isEmpty() {
+      return writes.isEmpty() && pointLoads.isEmpty() && rangeLoads.isEmpty() && barriers.isEmpty();
+    }
+  }
+
+  private final KeyValueStore store;
+  private final StorageEnvironment environment;
+  private final BackgroundTasks backgroundTasks;
+  private final WorkerGroup pointWorkers;
+  private final WorkerGroup rangeWorkers;
+  private final WorkerGroup flushWorker;
+  private final AtomicLong submittedBytes = new AtomicLong();
+
+  /** The head is being written. Guarded by itself. */
+  private final Queue<Batch> submittedBatches = new ArrayDeque<>();
+
+  private Batch openBatch = new Batch();
+  private boolean submitRequested;
+  private boolean timerStarted;
+
+  AsyncStore(KeyValueStore store, StorageEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+    backgroundTasks = new BackgroundTasks(environment);
+    pointWorkers = new WorkerGroup(backgroundTasks, POINT_WORKER_COUNT);
+    rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
+    flushWorker = new WorkerGroup(backgroundTasks, 1);
+  }
+
+  void write(Write write) {
+    openBatch.writes.add(write);
+    openBatch.sizeBytes += write.getSizeBytes();
+    if (openBatch.sizeBytes >= WRITE_BATCH_BYTES) {
+      requestSubmit();
+    } else if (!timerStarted) {
+      timerStarted = true;
+      environment.schedule(
+          WRITE_DELAY_NANOS,
+          () -> {
+            timerStarted = false;
+            submitBatch();
+          });
+    }
+  }
+
+  /** Runs a query that reads a few rows. */
+  <T> void loadPoint(Query<T> query, Consumer<T> callback) {
+    openBatch.pointLoads.add(new Load<>(query, callback));
+    requestSubmit();
+  }
+
+  /** Runs a query that may read many rows, on workers that point loads do not depend on. */
+  <T> void loadRange(Query<T> query, Consumer<T> callback) {
+    openBatch.rangeLoads.add(new Load<>(query, callback));
+    requestSubmit();
+  }
+
+  /** Runs barrier on the writer thread, after all earlier writes and before all later ones. */
+  void submitBarrier(Consumer<KeyValueStore> barrier) {
+    openBatch.barriers.add(barrier);
+    submitBatch();
+  }
+
+  void flush(Runnable callback) {
+    openBatch.barriers.add(
+        _ ->
+            flushWorker.submitTask(
+                () -> {
+                  store.flush();
+                  environment.execute(callback);
+                }));
+    requestSubmit();
+  }
+
+  long getBacklogBytes() {
+    return openBatch.sizeBytes + submittedBytes.get();
+  }
+
+  void close() {
+    backgroundTasks.close();
+    store.close();
+  }
+
+  private void requestSubmit() {
+    if (!submitRequested) {
+      submitRequested = true;
+      environment.execute(
+          () -> {
+            submitRequested = false;
+            submitBatch();
+          });
+    }
+  }
+
+  private void submitBatch() {
+    Batch batch = openBatch;
+    if (batch.isEmpty()) {
+      return;
+    }
+    openBatch = new Batch();
+    submittedBytes.addAndGet(batch.sizeBytes);
+    synchronized (submittedBatches) {
+      submittedBatches.add(batch);
+      if (submittedBatches.size() > 1) {
+        return;
+      }
+    }
+    backgroundTasks.submitTask(() -> writeBatches(batch));
+  }
+
+  private void writeBatches(Batch firstBatch) throws IOException {
+    Batch batch = firstBatch;
+    while (batch != null) {
+      if (!batch.writes.isEmpty()) {
+        store.write(batch.writes);
+        submittedBytes.addAndGet(-batch.sizeBytes);
+      }
+      batch.barriers.forEach(barrier -> barrier.accept(store));
+      Batch nextBatch;
+      synchronized (submittedBatches) {
+        submittedBatches.remove();
+        nextBatch = submittedBatches.peek();
+      }
+      startLoads(batch, /* writerIsIdle= */ nextBatch == null);
+      batch = nextBatch;
+    }
+  }
+
+  private void startLoads(Batch batch, boolean writerIsIdle) throws IOException {
+    for (Load<?> load : batch.rangeLoads) {
+      rangeWorkers.submitTask(() -> runLoads(List.of(load)));
+    }
+    var chunks = Lists.partition(batch.pointLoads, LOADS_PER_TASK).iterator();
+    while (chunks.hasNext()) {
+      List<Load<?>> chunk = chunks.next();
+      if (writerIsIdle && !chunks.hasNext()) {
+        pointWorkers.submitTaskInline(() -> runLoads(chunk));
+      } else {
+        pointWorkers.submitTask(() -> runLoads(chunk));
+      }
+    }
+  }
+
+  private void runLoads(List<Load<?>> loads) throws IOException {
+    var completions = new ArrayList<Runnable>(loads.size());
+    try (View view = store.openPrefixView()) {
+      for (Load<?> load : loads) {
+        completions.add(load.run(view));
+      }
+    }
+    environment.execute(() -> completions.forEach(Runnable::run));
+  }
+}

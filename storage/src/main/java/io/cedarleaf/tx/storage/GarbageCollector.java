@@ -1,0 +1,192 @@
+package io.cedarleaf.tx.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.proto.GarbageList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the rows of one group as they become garbage, and deletes them below the horizon. */
+final class GarbageCollector {
+  private static final int MAX_LIST_KEY_COUNT = 1024;
+  private static final int MAX_STEP_DELETE_COUNT = 2048;
+  private static final long STEP_DELAY_NANOS = 5_000_000;
+  private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+  private static final class PendingList {
+    final GarbageList.Builder keys = GarbageList.newBuilder();
+    long timestamp;
+    int keyCount;
+  }
+
+  /** The loads that started between two collections and have not completed. */
+  static final class LoadEpoch {
+    private int loadCount;
+  }
+
+  private final GroupKeys keys;
+  private final AsyncStore store;
+  private final StorageEnvironment environment;
+  private final List<PendingList> pendingLists = new ArrayList<>();
+  private LoadEpoch loadEpoch = new LoadEpoch();
+  private boolean collecting;
+  private boolean stopped;
+
+  GarbageCollector(GroupKeys keys, AsyncStore store, StorageEnvironment environment) {
+    this.keys = keys;
+    this.store = store;
+    this.environment = environment;
+  }
+
+  /** Marks row as garbage for reads at or above timestamp. */
+  void addRow(byte[] row, long timestamp) {
+    reserveKey(timestamp).addRowKeys(UnsafeByteOperations.unsafeWrap(row));
+  }
+
+  /** Marks all older rows of row's key, and row itself if it is a tombstone. */
+  void addCoveringRow(byte[] row, long timestamp) {
+    reserveKey(timestamp).addCoveringRowKeys(UnsafeByteOperations.unsafeWrap(row));
+  }
+
+  /** Writes what was marked since the last checkpoint. After a crash, replay marks it again. */
+  void writeLists(long checkpointIndex) {
+    for (int index = 0; index < pendingLists.size(); index++) {
+      PendingList list = pendingLists.get(index);
+      byte[] key = keys.createGarbageKey(list.timestamp, checkpointIndex, index);
+      store.write(new Write.Put(Table.METADATA, key, list.keys.build().toByteString()));
+    }
+    pendingLists.clear();
+  }
+
+  /** A load may read below a later horizon, so later collections wait until finishLoad. */
+  LoadEpoch startLoad() {
+    loadEpoch.loadCount++;
+    return loadEpoch;
+  }
+
+  static void finishLoad(LoadEpoch epoch) {
+    epoch.loadCount--;
+  }
+
+  void collectGarbage(long horizon) {
+    if (!collecting) {
+      collecting = true;
+      LoadEpoch earlierLoads = loadEpoch;
+      loadEpoch = new LoadEpoch();
+      runStep(new Sweep(horizon), earlierLoads);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  private GarbageList.Builder reserveKey(long timestamp) {
+    if (pendingLists.isEmpty() || pendingLists.getLast().keyCount == MAX_LIST_KEY_COUNT) {
+      pendingLists.add(new PendingList());
+    }
+    PendingList list = pendingLists.getLast();
+    list.keyCount++;
+    list.timestamp = Math.max(list.timestamp, timestamp);
+    return list.keys;
+  }
+
+  private void runStep(Sweep sweep, LoadEpoch earlierLoads) {
+    if (stopped) {
+      return;
+    }
+    Runnable nextStep = () -> runStep(sweep, earlierLoads);
+    if (earlierLoads.loadCount > 0 || store.getBacklogBytes() > MAX_BACKLOG_BYTES) {
+      environment.schedule(STEP_DELAY_NANOS, nextStep);
+      return;
+    }
+    store.loadRange(
+        sweep::findDeletes,
+        deletes -> {
+          collecting = !stopped && !deletes.isEmpty();
+          if (collecting) {
+            deletes.forEach(store::write);
+            environment.schedule(STEP_DELAY_NANOS, nextStep);
+          }
+        });
+  }
+
+  /** One pass over the lists at or below a horizon. Its steps run in the background, in turn. */
+  private final class Sweep {
+    private final long horizon;
+    private byte[] listKey = keys.createGarbageKey(0, 0, 0);
+
+    /** The list in progress. It is deleted last, so a crash only repeats work. */
+    private @Nullable GarbageList list;
+
+    private int coveringRowIndex;
+    private byte @Nullable [] resumeKey;
+
+    Sweep(long horizon) {
+      this.horizon = horizon;
+    }
+
+    /** Returns a bounded number of deletes; none at the end of the pass. */
+    List<Write> findDeletes(View view) throws IOException {
+      var deletes = new ArrayList<Write>();
+      if (list == null) {
+        Cursor cursor = view.getCursor(Table.METADATA);
+        byte[] key = cursor.seek(listKey);
+        if (key == null || GroupKeys.getGarbageTimestamp(key) > horizon) {
+          return deletes;
+        }
+        listKey = key;
+        list = GarbageList.parseFrom(cursor.getValue());
+        coveringRowIndex = 0;
+        for (ByteString row : list.getRowKeysList()) {
+          deletes.add(new Write.Delete(Table.DATA, row.toByteArray()));
+        }
+      }
+      for (; coveringRowIndex < list.getCoveringRowKeysCount(); coveringRowIndex++) {
+        byte[] coveringRow = list.getCoveringRowKeys(coveringRowIndex).toByteArray();
+        resumeKey = findCoveredRows(view.getCursor(Table.DATA), coveringRow, deletes);
+        if (resumeKey != null) {
+          return deletes;
+        }
+      }
+      deletes.add(new Write.Delete(Table.METADATA, listKey));
+      list = null;
+      return deletes;
+    }
+
+    /** Returns the row at which the next step must continue, or null if none remains. */
+    private byte @Nullable [] findCoveredRows(
+        Cursor cursor, byte[] coveringRow, List<Write> deletes) {
+      var recordKey = RecordKey.extractFromRow(coveringRow);
+      byte type = recordKey.getType(coveringRow);
+      byte[] firstKey = recordKey.createRow(recordKey.getTimestamp(coveringRow), (byte) (type + 1));
+      byte[] row = cursor.seek(resumeKey != null ? resumeKey : firstKey);
+      for (; row != null && recordKey.containsRow(row); row = cursor.next()) {
+        if (deletes.size() >= MAX_STEP_DELETE_COUNT) {
+          return row;
+        }
+        deletes.add(new Write.Delete(Table.DATA, row));
+        // The previous base has its own list entry. Going past it would step over the deletion
+        // markers of every earlier fold.
+        if (type == RecordKey.COUNTER_BASE && recordKey.getType(row) == RecordKey.COUNTER_BASE) {
+          break;
+        }
+      }
+      // A tombstone hides the older rows until all of them are gone.
+      if (type == RecordKey.TOMBSTONE) {
+        deletes.add(new Write.Delete(Table.DATA, coveringRow));
+      }
+      return null;
+    }
+  }
+}

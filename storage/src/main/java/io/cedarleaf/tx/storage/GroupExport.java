@@ -1,0 +1,93 @@
+package io.cedarleaf.tx.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.proto.RowChunk;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads all rows of a group but its checkpoint from a snapshot, table by table. */
+final class GroupExport implements ReplicaStore.Export {
+  private static final int ROW_OVERHEAD_BYTES = 16;
+
+  private final GroupKeys keys;
+  private final AsyncStore store;
+  private boolean reading;
+  private boolean closed;
+
+  // Used by background tasks, one at a time.
+  private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
+  private @Nullable View snapshot;
+  private boolean tableStarted;
+
+  GroupExport(GroupKeys keys, AsyncStore store) {
+    this.keys = keys;
+    this.store = store;
+    store.submitBarrier(keyValueStore -> snapshot = keyValueStore.openSnapshot(keys.createEnd()));
+  }
+
+  @Override
+  public void readChunk(int maxBytes, Consumer<ByteString> callback) {
+    checkState(!reading && !closed, "export has reading=%s and closed=%s", reading, closed);
+    reading = true;
+    store.loadRange(
+        _ -> readRows(maxBytes),
+        chunk -> {
+          reading = false;
+          if (closed) {
+            releaseSnapshot();
+          } else {
+            callback.accept(chunk);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    if (!closed && !reading) {
+      releaseSnapshot();
+    }
+    closed = true;
+  }
+
+  private void releaseSnapshot() {
+    store.loadRange(
+        _ -> {
+          requireNonNull(snapshot).close();
+          return true;
+        },
+        _ -> {});
+  }
+
+  private ByteString readRows(int maxBytes) {
+    var chunk = RowChunk.newBuilder().setFormatVersion(KeyValueStore.FORMAT_VERSION);
+    byte[] checkpointKey = keys.createCheckpointKey();
+    long sizeBytes = 0;
+    while (sizeBytes <= maxBytes && !remainingTables.isEmpty()) {
+      Table table = remainingTables.element();
+      Cursor cursor = requireNonNull(snapshot).getCursor(table);
+      byte[] key = tableStarted ? cursor.next() : cursor.seek(keys.createStart());
+      tableStarted = key != null;
+      if (key == null) {
+        remainingTables.remove();
+      } else if (table != Table.METADATA || !Arrays.equals(key, checkpointKey)) {
+        byte[] value = cursor.getValue();
+        var row = RowChunk.Row.newBuilder().setTable(table.getId());
+        chunk.addRows(row.setKey(unsafeWrap(key)).setValue(unsafeWrap(value)));
+        sizeBytes += key.length + value.length + ROW_OVERHEAD_BYTES;
+      }
+    }
+    return chunk.getRowsCount() == 0 ? ByteString.EMPTY : chunk.build().toByteString();
+  }
+}

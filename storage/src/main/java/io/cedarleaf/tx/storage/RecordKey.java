@@ -1,0 +1,147 @@
+package io.cedarleaf.tx.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.kv.Table;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The common prefix of all data rows of one key: group, partition hash, partition and item.
+ *
+ * <p>Each string is its UTF-8 bytes plus one, then a zero. UTF-8 has no 0xFF byte, so this keeps
+ * the order and allows NUL. A row's key continues with the inverted timestamp and the row type, and
+ * for deltas and log entries with the inverted transaction ID and step index.
+ */
+final class RecordKey {
+  // Row types, in their order at one timestamp: a base covers the deltas of its own timestamp, and
+  // a tombstone is older than the deltas and log entries of its own transaction.
+  static final byte VALUE = 1;
+  static final byte COUNTER_BASE = 2;
+  static final byte DELTA = 3;
+  static final byte LOG_ENTRY = 4;
+  static final byte TOMBSTONE = 5;
+
+  private static final int VERSION_BYTES = Long.BYTES + 1;
+  private static final int ID_BYTES = 2 * Long.BYTES;
+
+  /** What follows the record key in the key of a delta or a log entry. */
+  static final int STEP_SUFFIX_BYTES = VERSION_BYTES + ID_BYTES + Integer.BYTES;
+
+  private final byte[] bytes;
+
+  private RecordKey(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  static RecordKey encodeKey(int group, Key key) {
+    byte[] partition = key.getPartition().getBytes(UTF_8);
+    byte[] item = key.getItem().getBytes(UTF_8);
+    var buffer = ByteBuffer.allocate(Table.PREFIX_BYTES + partition.length + item.length + 2);
+    buffer.putInt(group).putInt(Sharding.hashPartition(key.getPartition()));
+    putString(buffer, partition);
+    putString(buffer, item);
+    return new RecordKey(buffer.array());
+  }
+
+  static RecordKey extractFromRow(byte[] row) {
+    int itemStart = findStringEnd(row, Table.PREFIX_BYTES) + 1;
+    return new RecordKey(Arrays.copyOf(row, findStringEnd(row, itemStart) + 1));
+  }
+
+  Key decodeKey() {
+    int partitionEnd = findStringEnd(bytes, Table.PREFIX_BYTES);
+    return Key.newBuilder()
+        .setPartition(decodeString(Table.PREFIX_BYTES, partitionEnd))
+        .setItem(decodeString(partitionEnd + 1, bytes.length - 1))
+        .build();
+  }
+
+  /** Returns the lower bound of this key's rows. */
+  byte[] getStart() {
+    return bytes;
+  }
+
+  /** Returns the lower bound of the next key's rows. */
+  byte[] createEnd() {
+    byte[] end = bytes.clone();
+    end[end.length - 1] = 1;
+    return end;
+  }
+
+  /** Returns the lower bound of this key's rows at or below timestamp. */
+  byte[] createBound(long timestamp) {
+    return createRow(timestamp, (byte) 0);
+  }
+
+  byte[] createRow(long timestamp, byte type) {
+    return extendKey(VERSION_BYTES).putLong(~timestamp).put(type).array();
+  }
+
+  byte[] createStepRow(long timestamp, byte type, TransactionId id, int stepIndex) {
+    ByteBuffer row = extendKey(STEP_SUFFIX_BYTES).putLong(~timestamp).put(type);
+    return row.putLong(~id.getHigh()).putLong(~id.getLow()).putInt(~stepIndex).array();
+  }
+
+  /** Returns a buffer that holds this key and has room for suffixBytes more. */
+  ByteBuffer extendKey(int suffixBytes) {
+    return ByteBuffer.allocate(bytes.length + suffixBytes).put(bytes);
+  }
+
+  boolean containsRow(byte[] row) {
+    return matchesPrefix(row, bytes.length);
+  }
+
+  /** Returns whether row has this key's partition and an item that starts with this key's item. */
+  boolean isPrefixOfRow(byte[] row) {
+    return matchesPrefix(row, bytes.length - 1);
+  }
+
+  long getTimestamp(byte[] row) {
+    return ~ByteBuffer.wrap(row).getLong(bytes.length);
+  }
+
+  byte getType(byte[] row) {
+    return row[bytes.length + Long.BYTES];
+  }
+
+  TransactionId getTransactionId(byte[] row) {
+    var buffer = ByteBuffer.wrap(row, bytes.length + VERSION_BYTES, ID_BYTES);
+    return TransactionIds.createId(~buffer.getLong(), ~buffer.getLong());
+  }
+
+  int getStepIndex(byte[] row) {
+    return ~ByteBuffer.wrap(row).getInt(bytes.length + VERSION_BYTES + ID_BYTES);
+  }
+
+  private boolean matchesPrefix(byte[] row, int length) {
+    return row.length >= length && Arrays.equals(bytes, 0, length, row, 0, length);
+  }
+
+  private static void putString(ByteBuffer buffer, byte[] text) {
+    for (byte textByte : text) {
+      buffer.put((byte) (textByte + 1));
+    }
+    buffer.put((byte) 0);
+  }
+
+  private static int findStringEnd(byte[] row, int start) {
+    int end = start;
+    while (row[end] != 0) {
+      end++;
+    }
+    return end;
+  }
+
+  private String decodeString(int start, int end) {
+    byte[] text = Arrays.copyOfRange(bytes, start, end);
+    for (int index = 0; index < text.length; index++) {
+      text[index]--;
+    }
+    return new String(text, UTF_8);
+  }
+}

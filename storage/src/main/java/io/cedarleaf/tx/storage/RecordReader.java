@@ -1,0 +1,280 @@
+package io.cedarleaf.tx.storage;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one query from the data rows of a group, on a background thread. */
+final class RecordReader {
+  private static final Head ABSENT_HEAD = new Head(RecordKind.ABSENT, 0, 0, 0, List.of());
+
+  /** A log cursor is the snapshot of its read and the key suffix of the next older entry. */
+  private static final int LOG_CURSOR_BYTES = Long.BYTES + RecordKey.STEP_SUFFIX_BYTES;
+
+  /** Counts toward the result size, so that empty entries cannot exceed the message limit. */
+  private static final int LOG_ENTRY_OVERHEAD_BYTES = 48;
+
+  /** The room that a scan needs to be sure that one more record fits. */
+  private static final int MAX_RECORD_BYTES =
+      Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + LOG_ENTRY_OVERHEAD_BYTES;
+
+  private final int group;
+  private final Cursor cursor;
+  private long remainingBytes = Limits.MAX_RESULT_BYTES;
+
+  RecordReader(int group, View view) {
+    this.group = group;
+    this.cursor = view.getCursor(Table.DATA);
+  }
+
+  Head readHead(Key key) {
+    var recordKey = RecordKey.encodeKey(group, key);
+    byte[] row = filterRow(recordKey, cursor.seek(recordKey.getStart()));
+    if (row == null) {
+      return ABSENT_HEAD;
+    }
+    RecordKind kind = getKind(recordKey, row);
+    return kind == RecordKind.COUNTER
+        ? readCounter(recordKey, row)
+        : new Head(kind, recordKey.getTimestamp(row), 0, 0, List.of());
+  }
+
+  Optional<KeyRecord> findWriteSince(Key range, long snapshot) {
+    var prefix = RecordKey.encodeKey(group, range);
+    byte[] row = cursor.seek(prefix.getStart());
+    while (row != null && prefix.isPrefixOfRow(row)) {
+      var recordKey = RecordKey.extractFromRow(row);
+      if (recordKey.getTimestamp(row) > snapshot) {
+        return Optional.of(describeRow(recordKey.decodeKey(), recordKey, row).build());
+      }
+      row = cursor.seek(recordKey.createEnd());
+    }
+    return Optional.empty();
+  }
+
+  Response readRecords(ReadRequest request) {
+    ByteString logCursor = request.getCursor();
+    if (!logCursor.isEmpty()
+        && (logCursor.size() != LOG_CURSOR_BYTES || request.getKeysCount() != 1)) {
+      return createRefusal(
+          RefusalCode.INVALID_ARGUMENT, "cursor must come from a log record and needs one key");
+    }
+    long snapshot = request.getSnapshot();
+    var result = ReadResult.newBuilder().setSnapshot(snapshot);
+    var records = new ArrayList<KeyRecord.Builder>(request.getKeysCount());
+    for (Key key : request.getKeysList()) {
+      var recordKey = RecordKey.encodeKey(group, key);
+      byte[] row = seekSnapshot(recordKey, snapshot);
+      records.add(
+          row == null
+              ? KeyRecord.newBuilder().setKey(key).setVersion(Versions.ofAbsentSince(snapshot))
+              : readContent(key, recordKey, row));
+      remainingBytes -= Steps.getSizeBytes(key);
+      if (remainingBytes < 0) {
+        return createRefusal(
+            RefusalCode.LIMIT_EXCEEDED,
+            "result size in bytes exceeds the limit of " + Limits.MAX_RESULT_BYTES);
+      }
+    }
+    // Logs come last because they can be shortened to the room that the other records leave.
+    for (KeyRecord.Builder record : records) {
+      if (record.getKind() == RecordKind.LOG) {
+        var recordKey = RecordKey.encodeKey(group, record.getKey());
+        byte[] row = seekLogEntry(recordKey, snapshot, logCursor);
+        readLog(record, recordKey, row, snapshot, getPageSize(request.getEntryLimit()));
+      }
+      result.addRecords(record);
+    }
+    return Response.newBuilder().setReadResult(result).build();
+  }
+
+  Response scanRecords(ScanRequest request) {
+    String firstItem = request.getPrefix();
+    if (!request.getCursor().isEmpty()) {
+      firstItem = decodeScanCursor(request.getCursor());
+      if (firstItem == null || !firstItem.startsWith(request.getPrefix())) {
+        return createRefusal(
+            RefusalCode.INVALID_ARGUMENT, "cursor must come from a scan with the same prefix");
+      }
+    }
+    long snapshot = request.getSnapshot();
+    var result = ReadResult.newBuilder().setSnapshot(snapshot);
+    var prefix = RecordKey.encodeKey(group, Steps.key(request.getPartition(), request.getPrefix()));
+    var firstKey = RecordKey.encodeKey(group, Steps.key(request.getPartition(), firstItem));
+    byte[] row = cursor.seek(firstKey.getStart());
+    while (row != null && prefix.isPrefixOfRow(row)) {
+      var recordKey = RecordKey.extractFromRow(row);
+      if (recordKey.getTimestamp(row) > snapshot) {
+        row = cursor.seek(recordKey.createBound(snapshot));
+        continue;
+      }
+      if (recordKey.getType(row) != RecordKey.TOMBSTONE) {
+        Key key = recordKey.decodeKey();
+        if (result.getRecordsCount() == getPageSize(request.getLimit())
+            || remainingBytes < MAX_RECORD_BYTES) {
+          result.setCursor(
+              ByteString.copyFrom(Longs.toByteArray(snapshot)).concat(key.getItemBytes()));
+          break;
+        }
+        remainingBytes -= Steps.getSizeBytes(key);
+        KeyRecord.Builder record = readContent(key, recordKey, row);
+        if (record.getKind() == RecordKind.LOG) {
+          readLog(record, recordKey, row, snapshot, Limits.DEFAULT_PAGE_SIZE);
+        }
+        result.addRecords(record);
+      }
+      row = cursor.seek(recordKey.createEnd());
+    }
+    return Response.newBuilder().setReadResult(result).build();
+  }
+
+  /** Moves to the newest row at or below snapshot. Returns null if the key is absent there. */
+  private byte @Nullable [] seekSnapshot(RecordKey recordKey, long snapshot) {
+    byte[] row = filterRow(recordKey, cursor.seek(recordKey.createBound(snapshot)));
+    return row == null || recordKey.getType(row) == RecordKey.TOMBSTONE ? null : row;
+  }
+
+  /** Reads the record whose newest row is at the cursor, except for a log's entries. */
+  private KeyRecord.Builder readContent(Key key, RecordKey recordKey, byte[] row) {
+    KeyRecord.Builder record = describeRow(key, recordKey, row);
+    if (record.getKind() == RecordKind.VALUE) {
+      record.setValue(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
+      remainingBytes -= record.getValue().size();
+    } else if (record.getKind() == RecordKind.COUNTER) {
+      Head head = readCounter(recordKey, row);
+      record.setCounter(head.baseTotal() + head.deltas().stream().mapToLong(Delta::amount).sum());
+    }
+    return record;
+  }
+
+  private Head readCounter(RecordKey recordKey, byte[] newestRow) {
+    var deltas = new ArrayList<Delta>();
+    byte[] row = newestRow;
+    while (row != null && recordKey.getType(row) == RecordKey.DELTA) {
+      deltas.add(new Delta(recordKey.getTimestamp(row), Longs.fromByteArray(cursor.getValue())));
+      row = filterRow(recordKey, cursor.next());
+    }
+    long baseTimestamp = row == null ? 0 : recordKey.getTimestamp(row);
+    boolean folded = row != null && recordKey.getType(row) == RecordKey.COUNTER_BASE;
+    long baseTotal = folded ? Longs.fromByteArray(cursor.getValue()) : 0;
+    // The add of a clearing transaction has the tombstone's timestamp, so it is part of the base.
+    while (!deltas.isEmpty() && deltas.getLast().timestamp() == baseTimestamp) {
+      baseTotal += deltas.removeLast().amount();
+    }
+    long version = recordKey.getTimestamp(newestRow);
+    return new Head(RecordKind.COUNTER, version, baseTimestamp, baseTotal, deltas.reversed());
+  }
+
+  /** Moves to the newest entry to return. Returns null if logCursor's log has been deleted. */
+  private byte @Nullable [] seekLogEntry(RecordKey recordKey, long snapshot, ByteString logCursor) {
+    byte[] row = seekSnapshot(recordKey, snapshot);
+    if (logCursor.isEmpty()) {
+      return row;
+    }
+    ByteBuffer position = logCursor.asReadOnlyByteBuffer();
+    long cursorSnapshot = position.getLong();
+    byte[] nextRow = recordKey.extendKey(position.remaining()).put(position).array();
+    while (row != null && Arrays.compareUnsigned(row, nextRow) < 0) {
+      if (recordKey.getType(row) != RecordKey.LOG_ENTRY) {
+        return null;
+      }
+      boolean coveredByCursor = recordKey.getTimestamp(row) <= cursorSnapshot;
+      row = filterRow(recordKey, coveredByCursor ? cursor.seek(nextRow) : cursor.next());
+    }
+    return row;
+  }
+
+  private void readLog(
+      KeyRecord.Builder record,
+      RecordKey recordKey,
+      byte @Nullable [] newestRow,
+      long snapshot,
+      int entryLimit) {
+    var entries = new ArrayList<LogEntry>();
+    byte[] row = newestRow;
+    while (row != null && recordKey.getType(row) == RecordKey.LOG_ENTRY) {
+      byte[] value = entries.size() < entryLimit ? cursor.getValue() : null;
+      if (value == null || value.length + LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
+        var logCursor = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
+        logCursor.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
+        record.setCursor(ByteString.copyFrom(logCursor.array()));
+        break;
+      }
+      remainingBytes -= value.length + LOG_ENTRY_OVERHEAD_BYTES;
+      entries.add(
+          LogEntry.newBuilder()
+              .setValue(UnsafeByteOperations.unsafeWrap(value))
+              .setCommitTimestamp(recordKey.getTimestamp(row))
+              .setTransactionId(recordKey.getTransactionId(row))
+              .setStepIndex(recordKey.getStepIndex(row))
+              .build());
+      row = filterRow(recordKey, cursor.next());
+    }
+    record.addAllEntries(entries.reversed());
+  }
+
+  private static byte @Nullable [] filterRow(RecordKey recordKey, byte @Nullable [] row) {
+    return row != null && recordKey.containsRow(row) ? row : null;
+  }
+
+  private static KeyRecord.Builder describeRow(Key key, RecordKey recordKey, byte[] row) {
+    return KeyRecord.newBuilder()
+        .setKey(key)
+        .setKind(getKind(recordKey, row))
+        .setVersion(Versions.ofTimestamp(recordKey.getTimestamp(row)));
+  }
+
+  private static RecordKind getKind(RecordKey recordKey, byte[] row) {
+    byte type = recordKey.getType(row);
+    return switch (type) {
+      case RecordKey.VALUE -> RecordKind.VALUE;
+      case RecordKey.COUNTER_BASE, RecordKey.DELTA -> RecordKind.COUNTER;
+      case RecordKey.LOG_ENTRY -> RecordKind.LOG;
+      case RecordKey.TOMBSTONE -> RecordKind.ABSENT;
+      default -> throw new IllegalStateException("unknown row type " + type);
+    };
+  }
+
+  /** Returns the first item of the next page, or null if scanCursor is malformed. */
+  private static @Nullable String decodeScanCursor(ByteString scanCursor) {
+    if (scanCursor.size() < Long.BYTES) {
+      return null;
+    }
+    ByteString item = scanCursor.substring(Long.BYTES);
+    return item.isValidUtf8() ? item.toStringUtf8() : null;
+  }
+
+  private static int getPageSize(int requestedSize) {
+    return requestedSize == 0 ? Limits.DEFAULT_PAGE_SIZE : requestedSize;
+  }
+
+  private static Response createRefusal(RefusalCode code, String message) {
+    return Response.newBuilder()
+        .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+}

@@ -1,0 +1,305 @@
+package io.cedarleaf.tx.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.AsyncStore.Query;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.proto.Append;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.storage.proto.RowChunk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The multi-version store of one replica, as rows of its loop's key-value store. */
+final class VersionedStore implements ReplicaStore {
+  private static final int MAX_POINT_READ_KEY_COUNT = 8;
+
+  private final int group;
+  private final GroupKeys keys;
+  private final AsyncStore store;
+  private final StorageEnvironment environment;
+
+  /** Stopped and replaced when the rows are deleted. */
+  private GarbageCollector collector;
+
+  VersionedStore(int group, AsyncStore store, StorageEnvironment environment) {
+    checkArgument(group >= 0, "group=%s must not be negative", group);
+    this.group = group;
+    this.keys = new GroupKeys(group);
+    this.store = store;
+    this.environment = environment;
+    this.collector = new GarbageCollector(keys, store, environment);
+  }
+
+  @Override
+  public void applyMutation(Mutation mutation, long commitTimestamp, TransactionId id) {
+    var recordKey = RecordKey.encodeKey(group, mutation.getKey());
+    RecordKind kind = mutation.getKind();
+    if (kind == RecordKind.VALUE) {
+      putValue(recordKey, mutation, commitTimestamp);
+      return;
+    }
+    if (kind == RecordKind.ABSENT || mutation.getClears()) {
+      byte[] row = recordKey.createRow(commitTimestamp, RecordKey.TOMBSTONE);
+      putRow(Table.DATA, row, ByteString.EMPTY);
+      collector.addCoveringRow(row, commitTimestamp);
+    }
+    if (kind == RecordKind.COUNTER) {
+      byte[] row = recordKey.createStepRow(commitTimestamp, RecordKey.DELTA, id, 0);
+      putRow(Table.DATA, row, unsafeWrap(Longs.toByteArray(mutation.getDelta())));
+    } else if (kind == RecordKind.LOG) {
+      for (Append append : mutation.getAppendsList()) {
+        byte[] row =
+            recordKey.createStepRow(
+                commitTimestamp, RecordKey.LOG_ENTRY, id, append.getStepIndex());
+        putRow(Table.DATA, row, append.getValue());
+      }
+    }
+  }
+
+  @Override
+  public void foldCounter(Key key, long timestamp, long total) {
+    byte[] row = RecordKey.encodeKey(group, key).createRow(timestamp, RecordKey.COUNTER_BASE);
+    putRow(Table.DATA, row, unsafeWrap(Longs.toByteArray(total)));
+    collector.addCoveringRow(row, timestamp);
+  }
+
+  @Override
+  public void loadHead(Key key, Consumer<Head> callback) {
+    loadPoint(view -> new RecordReader(group, view).readHead(key), callback);
+  }
+
+  @Override
+  public void findWriteSince(Key range, long snapshot, Consumer<Optional<KeyRecord>> callback) {
+    loadRange(view -> new RecordReader(group, view).findWriteSince(range, snapshot), callback);
+  }
+
+  @Override
+  public void readRecords(ReadRequest request, Consumer<Response> callback) {
+    Query<Response> query = view -> new RecordReader(group, view).readRecords(request);
+    if (request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT) {
+      loadPoint(query, callback);
+    } else {
+      loadRange(query, callback);
+    }
+  }
+
+  @Override
+  public void scanRecords(ScanRequest request, Consumer<Response> callback) {
+    loadRange(view -> new RecordReader(group, view).scanRecords(request), callback);
+  }
+
+  @Override
+  public void putFinalRecord(TransactionId id, FinalRecord finalRecord) {
+    putRow(Table.FINAL_RECORDS, keys.createFinalKey(id), finalRecord.toByteString());
+  }
+
+  @Override
+  public void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback) {
+    loadPoint(
+        view ->
+            readMessage(view, Table.FINAL_RECORDS, keys.createFinalKey(id), FinalRecord.parser()),
+        callback);
+  }
+
+  @Override
+  public void putStagedStep(TransactionId id, int stepIndex, ByteString digest, Step step) {
+    putRow(Table.METADATA, keys.createStagedKey(id, stepIndex, digest), step.toByteString());
+  }
+
+  @Override
+  public void deleteStagedStep(TransactionId id, int stepIndex, ByteString digest) {
+    store.write(new Write.Delete(Table.METADATA, keys.createStagedKey(id, stepIndex, digest)));
+  }
+
+  @Override
+  public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
+    loadPoint(view -> readStagedSteps(view, id), callback);
+  }
+
+  @Override
+  public void putStateRow(StateRow row) {
+    putRow(Table.METADATA, keys.createStateKey(row.table(), row.key()), row.value());
+  }
+
+  @Override
+  public void deleteStateRow(int table, ByteString key) {
+    store.write(new Write.Delete(Table.METADATA, keys.createStateKey(table, key)));
+  }
+
+  @Override
+  public void loadStateRows(Consumer<List<StateRow>> callback) {
+    loadRange(this::readStateRows, callback);
+  }
+
+  @Override
+  public void collectGarbage(long horizon) {
+    collector.collectGarbage(horizon);
+  }
+
+  @Override
+  public void loadCheckpoint(Consumer<Optional<SnapshotMetadata>> callback) {
+    byte[] key = keys.createCheckpointKey();
+    loadPoint(
+        view -> readMessage(view, Table.METADATA, key, SnapshotMetadata.parser()),
+        checkpoint -> {
+          if (checkpoint.isEmpty()) {
+            deleteAllRows();
+          }
+          callback.accept(checkpoint);
+        });
+  }
+
+  @Override
+  public void writeCheckpoint(SnapshotMetadata checkpoint) {
+    collector.writeLists(checkpoint.getIndex());
+    putRow(Table.METADATA, keys.createCheckpointKey(), checkpoint.toByteString());
+  }
+
+  @Override
+  public Export openExport() {
+    return new GroupExport(keys, store);
+  }
+
+  @Override
+  public void deleteAllRows() {
+    collector.stop();
+    collector = new GarbageCollector(keys, store, environment);
+    // Every iterator pays for range tombstones, so a table without rows of the group gets none.
+    store.submitBarrier(
+        keyValueStore -> {
+          var deletes = new ArrayList<Write>();
+          try (View view = keyValueStore.openSnapshot(keys.createEnd())) {
+            for (Table table : Table.values()) {
+              if (view.getCursor(table).seek(keys.createStart()) != null) {
+                deletes.add(new Write.DeleteRange(table, keys.createStart(), keys.createEnd()));
+              }
+            }
+          }
+          keyValueStore.write(deletes);
+        });
+  }
+
+  @Override
+  public void installChunk(ByteString chunk) {
+    if (chunk.isEmpty()) {
+      return;
+    }
+    RowChunk rows;
+    try {
+      rows = RowChunk.parseFrom(chunk);
+    } catch (InvalidProtocolBufferException error) {
+      throw new IllegalArgumentException("malformed chunk for group=" + group, error);
+    }
+    checkArgument(
+        rows.getFormatVersion() == KeyValueStore.FORMAT_VERSION,
+        "chunk has format_version=%s; expected %s",
+        rows.getFormatVersion(),
+        KeyValueStore.FORMAT_VERSION);
+    Table[] tables = Table.values();
+    for (RowChunk.Row row : rows.getRowsList()) {
+      byte[] key = row.getKey().toByteArray();
+      checkArgument(Ints.fromByteArray(key) == group, "chunk has a row outside group=%s", group);
+      putRow(tables[row.getTable()], key, row.getValue());
+    }
+  }
+
+  @Override
+  public void finishInstall(SnapshotMetadata checkpoint, Runnable callback) {
+    writeCheckpoint(checkpoint);
+    store.flush(callback);
+  }
+
+  private void putValue(RecordKey recordKey, Mutation mutation, long commitTimestamp) {
+    byte[] row = recordKey.createRow(commitTimestamp, RecordKey.VALUE);
+    putRow(Table.DATA, row, mutation.getValue());
+    RecordKind previousKind = mutation.getPreviousKind();
+    long previousVersion = mutation.getPreviousVersion();
+    if (previousKind == RecordKind.VALUE && previousVersion < commitTimestamp) {
+      collector.addRow(recordKey.createRow(previousVersion, RecordKey.VALUE), commitTimestamp);
+    } else if (previousKind != RecordKind.ABSENT) {
+      collector.addCoveringRow(row, commitTimestamp);
+    }
+  }
+
+  private void putRow(Table table, byte[] key, ByteString value) {
+    store.write(new Write.Put(table, key, value));
+  }
+
+  private <T> void loadPoint(Query<T> query, Consumer<T> callback) {
+    store.loadPoint(query, trackLoad(callback));
+  }
+
+  private <T> void loadRange(Query<T> query, Consumer<T> callback) {
+    store.loadRange(query, trackLoad(callback));
+  }
+
+  private <T> Consumer<T> trackLoad(Consumer<T> callback) {
+    GarbageCollector loadCollector = collector;
+    GarbageCollector.LoadEpoch epoch = loadCollector.startLoad();
+    return result -> {
+      GarbageCollector.finishLoad(epoch);
+      if (!loadCollector.isStopped()) {
+        callback.accept(result);
+      }
+    };
+  }
+
+  private static <T> Optional<T> readMessage(View view, Table table, byte[] key, Parser<T> parser)
+      throws IOException {
+    byte[] value = view.getValue(table, key);
+    return value == null ? Optional.empty() : Optional.of(parser.parseFrom(value));
+  }
+
+  private List<StagedStep> readStagedSteps(View view, TransactionId id) throws IOException {
+    var steps = new ArrayList<StagedStep>();
+    Cursor cursor = view.getCursor(Table.METADATA);
+    byte[] firstKey = keys.createStagedKey(id, 0, ByteString.EMPTY);
+    byte[] key = cursor.seek(firstKey);
+    for (; key != null && GroupKeys.haveSameTransaction(firstKey, key); key = cursor.next()) {
+      Step step = Step.parseFrom(cursor.getValue());
+      steps.add(
+          StagedStep.newBuilder()
+              .setStepIndex(GroupKeys.getStagedIndex(key))
+              .setDigest(GroupKeys.getStagedDigest(key))
+              .setKey(step.getKey())
+              .setStep(step)
+              .build());
+    }
+    return steps;
+  }
+
+  private List<StateRow> readStateRows(View view) {
+    var rows = new ArrayList<StateRow>();
+    Cursor cursor = view.getCursor(Table.METADATA);
+    byte[] firstKey = keys.createStateKey(0, ByteString.EMPTY);
+    for (byte[] key = cursor.seek(firstKey); key != null; key = cursor.next()) {
+      rows.add(GroupKeys.decodeStateRow(key, unsafeWrap(cursor.getValue())));
+    }
+    return rows;
+  }
+}

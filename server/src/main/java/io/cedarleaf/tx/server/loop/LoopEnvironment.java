@@ -11,8 +11,11 @@ public interface LoopEnvironment {
 
   RandomGenerator getRandom();
 
-  /** Runs task on this loop after the tasks and network input that are ready now. */
+  /** Runs task on this loop after the tasks and network input that are ready now. Thread-safe. */
   void execute(Runnable task);
+
+  /** Runs a blocking storage task on a cached thread pool. Thread-safe. */
+  void executeInBackground(Runnable task);
 
   /** Runs task on this loop after delayNanos. */
   void schedule(long delayNanos, Runnable task);
@@ -26,6 +29,9 @@ public interface LoopEnvironment {
   /** Delivers frame to another loop of this node. */
   void sendToLoop(int loopIndex, Frame frame);
 
-  /** Stops the node with a nonzero exit code, as after a failed fsync. The loop has gone silent. */
+  /**
+   * Stops the node with a nonzero exit code, as after a failed fsync. The loop runs no more tasks.
+   * Thread-safe.
+   */
   void reportFatalError(String message, Throwable cause);
 }

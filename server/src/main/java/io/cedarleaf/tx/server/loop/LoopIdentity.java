@@ -9,6 +9,6 @@ package io.cedarleaf.tx.server.loop;
 public record LoopIdentity(int nodeId, int loopIndex, int loopCount, long incarnation) {
   /** Returns the index of the loop that owns group on this node. */
   public int getLoopIndexOf(int group) {
-    return group % loopCount;
+    return Math.floorMod(group, loopCount);
   }
 }

@@ -1,51 +1,404 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.storage.ReplicaStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.transaction.Environment;
+import io.cedarleaf.tx.transaction.TransactionService;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic core of one event loop. Every method must be called on the loop's thread, and
- * every callback runs there. An exception that escapes from a method or from a task of this loop is
- * a violated invariant: the caller must stop the node.
+ * The deterministic core of one event loop. Except for the constructor and close, every method must
+ * be called on the loop's thread, and every callback runs there. A violated invariant or a storage
+ * failure silences the loop and goes to {@link LoopEnvironment#reportFatalError}.
+ *
+ * <p>A turn consists of all tasks that are ready, which only change state in memory, and one task
+ * that ends it. That task applies committed entries, takes one batch of proposals per group, sends
+ * one frame per node and starts one log sync. Batches therefore grow with the load.
  */
-public final class NodeLoop {
-  /** The last parameters will be this loop's disk and store, once the storage module has them. */
-  public NodeLoop(
-      LoopIdentity identity, ClusterMap map, LoopOptions options, LoopEnvironment environment) {}
+public final class NodeLoop implements AutoCloseable {
+  private static final long TICK_NANOS = Duration.ofMillis(RaftOptions.TICK_MILLIS).toNanos();
 
-  /** Reads the log and the checkpoints, and starts the timers. Must be the first call. */
-  public void start() {}
+  /** How often local messages are delivered within one turn, so that their effects share it. */
+  private static final int MAX_LOCAL_ROUND_COUNT = 4;
+
+  private final LoopIdentity identity;
+  private final ClusterMap map;
+  private final LoopContext context;
+  private final LoopDisk disk;
+  private final Outbox outbox;
+  private final SiblingFrames localSiblingFrames;
+  private final SiblingFrames routedSiblingFrames;
+  private final TransactionService transactions;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotReceiver snapshotReceiver;
+  private final LogCompactor compactor;
+  private final LeaderBalancer balancer;
+  private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
+  private final ArrayDeque<TransactionMessage> localMessages = new ArrayDeque<>();
+  private final List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
+  // These have committed entries that wait for the store's backlog to shrink.
+  private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
+  private int loadingReplicaCount;
+  private boolean started;
+  private long tickNumber;
+  private long nextTickNanos;
+
+  /**
+   * Recovers the log, which blocks. If the log is corrupt, its replicas are rebuilt from their
+   * peers. Takes ownership of store unless it throws.
+   */
+  public NodeLoop(
+      LoopIdentity identity,
+      ClusterMap map,
+      LoopOptions options,
+      LoopEnvironment environment,
+      LogDirectory logDirectory,
+      KeyValueStore store)
+      throws IOException {
+    this.identity = identity;
+    this.map = map;
+    context = new LoopContext(identity, options, environment, this::endTurn);
+    disk = new LoopDisk(context, logDirectory, store);
+    outbox = new Outbox(context, environment);
+    localSiblingFrames = new SiblingFrames(context, environment, identity.loopCount());
+    routedSiblingFrames = new SiblingFrames(context, environment, identity.loopCount());
+    transactions =
+        new TransactionService(
+            new TransactionEnvironment(environment), map, options.transactions());
+    snapshotSender = new SnapshotSender(context, outbox);
+    snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
+    compactor = new LogCompactor(context, disk, replicasByGroup.values());
+    balancer =
+        new LeaderBalancer(context, map, disk, outbox, snapshotSender, replicasByGroup.values());
+  }
+
+  /** Loads the checkpoints and starts the timers. Until that is done, input is refused. */
+  public void start() {
+    context.runTask(
+        () -> {
+          for (int group = 0; group <= Sharding.getMetadataGroup(map); group++) {
+            if (identity.getLoopIndexOf(group) == identity.loopIndex()
+                && Sharding.getReplicaNodes(map, group).contains(identity.nodeId())) {
+              loadReplica(group);
+            }
+          }
+          startIfLoaded();
+        });
+  }
 
   /** Accepts a frame from another node or a sibling loop. */
-  public void receive(Frame frame) {}
+  public void receive(Frame frame) {
+    context.runTask(() -> routeFrame(frame));
+  }
 
   /** Runs a client request. Calls callback exactly once, by the request's timeout. */
-  public void submit(Request request, Consumer<Response> callback) {}
+  public void submit(Request request, Consumer<Response> callback) {
+    if (started) {
+      context.runTask(() -> transactions.submit(request, callback));
+      return;
+    }
+    callback.accept(
+        Response.newBuilder()
+            .setRequestId(request.getRequestId())
+            .setRefusal(
+                Refusal.newBuilder()
+                    .setCode(RefusalCode.UNAVAILABLE)
+                    .setMessage("node %d is starting".formatted(identity.nodeId())))
+            .build());
+  }
 
   public List<ReplicaStatus> getReplicaStatuses() {
-    return List.of();
+    return replicasByGroup.values().stream().map(ReplicaDriver::getStatus).toList();
   }
 
   /** Adds this loop's counts of protocol events to counts. */
-  public void addEventCounts(Map<String, Long> counts) {}
+  public void addEventCounts(Map<String, Long> counts) {
+    context.addEventCounts(counts);
+    transactions.addEventCounts(counts);
+  }
 
   /** Returns whether every replica of this loop has recovered and knows its leader. */
   public boolean isReady() {
-    return false;
+    return started
+        && replicasByGroup.values().stream()
+            .allMatch(
+                replica ->
+                    replica.isRunning()
+                        && !replica.isRecovering()
+                        && replica.getLeaderId() != RaftReplica.NO_NODE);
   }
 
   /** Declares the disk of every recovering replica current. */
-  public void trustDisk() {}
+  public void trustDisk() {
+    for (ReplicaDriver replica : replicasByGroup.values()) {
+      if (replica.isRecovering()) {
+        replica.getRaft().trustDisk();
+        replica.noteRaftChange();
+      }
+    }
+  }
+
+  /** Starts a transfer of the leadership of group. Returns false if that is not possible now. */
+  public boolean transferLeadership(int group, int nodeId) {
+    ReplicaDriver replica = findReplica(group);
+    if (replica == null || !replica.getRaft().transferLeadership(nodeId)) {
+      return false;
+    }
+    replica.noteRaftChange();
+    return true;
+  }
 
   /**
    * Prepares for a stop: transfers every leadership away, and runs callback when that is done or
    * after about two seconds. The loop keeps running as a follower.
    */
-  public void handOverLeadership(Runnable callback) {}
+  public void handOverLeadership(Runnable callback) {
+    context.runTask(() -> balancer.handOverLeadership(callback));
+  }
+
+  /** Waits for running storage tasks and closes the files. The loop's thread must have stopped. */
+  @Override
+  public void close() throws IOException {
+    context.stop();
+    snapshotSender.close();
+    disk.close();
+  }
+
+  private void loadReplica(int group) {
+    loadingReplicaCount++;
+    ReplicaStore store = disk.getStore().openReplica(group);
+    SnapshotMetadata emptyCheckpoint =
+        SnapshotMetadata.newBuilder()
+            .setMembership(
+                Membership.newBuilder().addAllVoterIds(Sharding.getReplicaNodes(map, group)))
+            .build();
+    store.loadCheckpoint(
+        checkpoint -> {
+          var replica =
+              new ReplicaDriver(
+                  group,
+                  context,
+                  disk,
+                  new ReplicaHost(),
+                  store,
+                  checkpoint.orElse(emptyCheckpoint),
+                  log -> transactions.addReplica(group, log, store));
+          replicasByGroup.put(group, replica);
+          replica.restoreStateMachine();
+          loadingReplicaCount--;
+          startIfLoaded();
+        });
+  }
+
+  private void startIfLoaded() {
+    if (loadingReplicaCount == 0 && !started) {
+      started = true;
+      nextTickNanos = context.getNowNanos();
+      tick();
+    }
+  }
+
+  private void tick() {
+    // Ticks that a pause has skipped are not made up for: they would expire election timeouts
+    // before
+    // the heartbeats that arrived meanwhile are read.
+    long nowNanos = context.getNowNanos();
+    long delayNanos = Math.clamp(nextTickNanos + TICK_NANOS - nowNanos, TICK_NANOS / 2, TICK_NANOS);
+    nextTickNanos = nowNanos + delayNanos;
+    context.schedule(delayNanos, this::tick);
+    tickNumber++;
+    for (ReplicaDriver replica : replicasByGroup.values()) {
+      replica.getRaft().tick(tickNumber);
+      replica.noteRaftChange();
+    }
+    transactions.tick();
+    disk.tick();
+    compactor.tick(tickNumber);
+    balancer.tick(tickNumber);
+    snapshotSender.tick();
+    snapshotReceiver.tick();
+  }
+
+  private void endTurn() {
+    if (started) {
+      if (!blockedReplicas.isEmpty() && !disk.isStoreBacklogFull()) {
+        blockedReplicas.forEach(ReplicaDriver::markDirty);
+        blockedReplicas.clear();
+      }
+      int roundCount = 0;
+      do {
+        advanceStateMachines();
+      } while (!localMessages.isEmpty() && ++roundCount < MAX_LOCAL_ROUND_COUNT);
+      List<ReplicaDriver> flushedReplicas = List.copyOf(dirtyReplicas);
+      dirtyReplicas.clear();
+      flushedReplicas.forEach(ReplicaDriver::flush);
+      disk.syncLog();
+      outbox.flush();
+      localSiblingFrames.flush(identity.nodeId());
+    }
+    context.finishTurn();
+    if (started && !(dirtyReplicas.isEmpty() && localMessages.isEmpty())) {
+      context.requestTurnEnd();
+    }
+  }
+
+  private void advanceStateMachines() {
+    for (int count = localMessages.size(); count > 0; count--) {
+      transactions.receive(identity.nodeId(), localMessages.remove());
+    }
+    // The list may grow during the iteration.
+    for (int index = 0; index < dirtyReplicas.size(); index++) {
+      ReplicaDriver replica = dirtyReplicas.get(index);
+      if (!replica.advance() && !blockedReplicas.contains(replica)) {
+        blockedReplicas.add(replica);
+      }
+    }
+    transactions.finishTurn();
+  }
+
+  private void routeFrame(Frame frame) {
+    int sourceId = frame.getSourceNodeId();
+    for (RaftMessage message : frame.getRaftMessagesList()) {
+      ReplicaDriver replica = findReplica(message.getGroup());
+      if (replica != null) {
+        replica.getRaft().receive(message);
+        replica.noteRaftChange();
+      } else if (isOnSibling(message.getGroup())) {
+        getRoutedFrame(message.getGroup()).addRaftMessages(message);
+      }
+    }
+    for (TransactionMessage message : frame.getTransactionMessagesList()) {
+      int loopIndex = getTargetLoopIndex(message);
+      if (loopIndex != identity.loopIndex()) {
+        routedSiblingFrames.getFrame(loopIndex).addTransactionMessages(message);
+      } else if (started) {
+        transactions.receive(sourceId, message);
+      }
+    }
+    for (SnapshotMessage message : frame.getSnapshotMessagesList()) {
+      ReplicaDriver replica = findReplica(message.getGroup());
+      if (isOnSibling(message.getGroup())) {
+        getRoutedFrame(message.getGroup()).addSnapshotMessages(message);
+      } else if (message.hasStatus()) {
+        snapshotSender.receiveStatus(message);
+      } else if (replica != null) {
+        snapshotReceiver.receive(replica, sourceId, message);
+      }
+    }
+    for (ReplicaReport report : frame.getReplicaReportsList()) {
+      ReplicaDriver replica = findReplica(report.getGroup());
+      if (replica != null) {
+        replica.getPeerReports().addReport(sourceId, report, context.getNowNanos());
+      } else if (isOnSibling(report.getGroup())) {
+        getRoutedFrame(report.getGroup()).addReplicaReports(report);
+      }
+    }
+    routedSiblingFrames.flush(sourceId);
+  }
+
+  private @Nullable ReplicaDriver findReplica(int group) {
+    return started ? replicasByGroup.get(group) : null;
+  }
+
+  private boolean isOnSibling(int group) {
+    return identity.getLoopIndexOf(group) != identity.loopIndex();
+  }
+
+  private Frame.Builder getRoutedFrame(int group) {
+    return routedSiblingFrames.getFrame(identity.getLoopIndexOf(group));
+  }
+
+  private int getTargetLoopIndex(TransactionMessage message) {
+    // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
+    // then discards it, as it knows no such call.
+    return identity.getLoopIndexOf(
+        message.hasReply() ? message.getLoopIndex() : message.getGroup());
+  }
+
+  private final class ReplicaHost implements ReplicaDriver.Host {
+    @Override
+    public void markDirty(ReplicaDriver replica) {
+      dirtyReplicas.add(replica);
+      context.requestTurnEnd();
+    }
+
+    @Override
+    public void sendMessage(RaftMessage message) {
+      outbox.send(message);
+    }
+
+    @Override
+    public void sendSnapshot(ReplicaDriver replica, int targetId, long term) {
+      snapshotSender.addRequest(replica, targetId, term);
+    }
+  }
+
+  private final class TransactionEnvironment implements Environment {
+    private final LoopEnvironment environment;
+
+    TransactionEnvironment(LoopEnvironment environment) {
+      this.environment = environment;
+    }
+
+    @Override
+    public int getNodeId() {
+      return identity.nodeId();
+    }
+
+    @Override
+    public int getLoopIndex() {
+      return identity.loopIndex();
+    }
+
+    @Override
+    public long getIncarnation() {
+      return identity.incarnation();
+    }
+
+    @Override
+    public long getNowNanos() {
+      return environment.getNowNanos();
+    }
+
+    @Override
+    public long getEpochMicros() {
+      return environment.getEpochMicros();
+    }
+
+    @Override
+    public void send(int nodeId, TransactionMessage message) {
+      if (nodeId != identity.nodeId()) {
+        outbox.send(nodeId, message);
+      } else if (getTargetLoopIndex(message) == identity.loopIndex()) {
+        localMessages.add(message);
+      } else {
+        localSiblingFrames.getFrame(getTargetLoopIndex(message)).addTransactionMessages(message);
+      }
+    }
+  }
 }

@@ -1,0 +1,122 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.raft.RaftReplica;
+import java.util.Collection;
+
+/**
+ * Writes checkpoints, flushes the store and truncates the log.
+ *
+ * <p>Each replica, leader or not, keeps the flushed entries that another replica has not reported,
+ * so that one which was down briefly needs no snapshot. It stops doing so when they are too old and
+ * that replica does not respond, or when the log is too large.
+ */
+final class LogCompactor {
+  private static final int CHECKPOINT_INTERVAL_TICKS = 100;
+  private static final int TRUNCATION_INTERVAL_TICKS = 25;
+
+  private final LoopContext context;
+  private final LoopDisk disk;
+  private final Collection<ReplicaDriver> replicas;
+  private final LoopOptions.Retention options;
+  private boolean flushing;
+  private long lastFlushNanos;
+  private long lastFlushAppendedBytes;
+
+  LogCompactor(LoopContext context, LoopDisk disk, Collection<ReplicaDriver> replicas) {
+    this.context = context;
+    this.disk = disk;
+    this.replicas = replicas;
+    this.options = context.getOptions().retention();
+    this.lastFlushNanos = context.getNowNanos();
+  }
+
+  void tick(long tickNumber) {
+    for (ReplicaDriver replica : replicas) {
+      // The offset spreads the work of the groups over the interval.
+      if ((tickNumber + replica.getGroup()) % CHECKPOINT_INTERVAL_TICKS == 0) {
+        replica.writeCheckpoint();
+      }
+    }
+    if (tickNumber % TRUNCATION_INTERVAL_TICKS == 0) {
+      if (!flushing && isFlushDue()) {
+        flushStore();
+      }
+      truncateLog();
+    }
+  }
+
+  private boolean isFlushDue() {
+    return (context.getNowNanos() - lastFlushNanos >= options.flushInterval().toNanos()
+            || disk.getAppendedBytes() - lastFlushAppendedBytes >= options.flushBytes())
+        && replicas.stream().anyMatch(LogCompactor::hasUnflushedEntries);
+  }
+
+  private static boolean hasUnflushedEntries(ReplicaDriver replica) {
+    return replica.isRunning()
+        && replica.getRaft().getAppliedIndex() > replica.getRetention().getFlushedIndex();
+  }
+
+  private void flushStore() {
+    flushing = true;
+    lastFlushNanos = context.getNowNanos();
+    lastFlushAppendedBytes = disk.getAppendedBytes();
+    context.countEvent(LoopEvent.STORE_FLUSH);
+    for (ReplicaDriver replica : replicas) {
+      replica.writeCheckpoint();
+      replica.getRetention().beginFlush(replica.getCheckpointIndex());
+    }
+    disk.getStore()
+        .flush(
+            () -> {
+              flushing = false;
+              replicas.forEach(
+                  replica -> replica.getRetention().finishFlush(context.getNowNanos()));
+            });
+  }
+
+  private void truncateLog() {
+    long nowNanos = context.getNowNanos();
+    for (ReplicaDriver replica : replicas) {
+      LogRetention retention = replica.getRetention();
+      long expiredIndex = retention.getIndexFlushedBy(nowNanos - options.maxAge().toNanos());
+      long index = Math.min(retention.getFlushedIndex(), getLowestReportedIndex(replica));
+      if (expiredIndex > index) {
+        index = Math.max(index, Math.min(expiredIndex, replica.getRaft().getReplicatedIndex()));
+      }
+      truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED);
+    }
+    if (disk.getLog().getSizeBytes() > options.maxLogBytes()) {
+      long ageNanos =
+          replicas.stream()
+              .mapToLong(replica -> replica.getRetention().getOldestFlushAgeNanos(nowNanos))
+              .max()
+              .orElse(-1);
+      for (ReplicaDriver replica : replicas) {
+        long index = replica.getRetention().getIndexFlushedBy(nowNanos - ageNanos);
+        truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED_BY_SIZE);
+      }
+    }
+  }
+
+  private long getLowestReportedIndex(ReplicaDriver replica) {
+    long index = Long.MAX_VALUE;
+    for (int nodeId : replica.getVoterIds()) {
+      if (nodeId != context.getNodeId()) {
+        index = Math.min(index, replica.getPeerReports().getIndex(nodeId));
+      }
+    }
+    return index;
+  }
+
+  private void truncateGroup(ReplicaDriver replica, long flushedIndex, LoopEvent event) {
+    // An applied entry may not have reached the log yet.
+    long index = Math.min(flushedIndex, replica.getCompletedIndex());
+    if (replica.isRunning() && replica.getRetention().advanceTruncatedIndex(index)) {
+      RaftReplica raft = replica.getRaft();
+      raft.compactLog(index);
+      disk.getLog().releaseEntries(replica.getGroup(), index);
+      replica.noteRaftChange();
+      context.countEvent(event);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.cedarleaf.tx.server.loop;
+
+import java.util.ArrayDeque;
+
+/** The flushed checkpoints of one replica up to which its log has not yet been truncated. */
+final class LogRetention {
+  private record FlushPoint(long index, long flushedNanos) {}
+
+  private final ArrayDeque<FlushPoint> flushPoints = new ArrayDeque<>();
+  private long truncatedIndex;
+  private long flushedIndex;
+  private long flushingIndex;
+
+  LogRetention(long baseIndex, long checkpointIndex, long nowNanos) {
+    truncatedIndex = baseIndex;
+    flushingIndex = checkpointIndex;
+    finishFlush(nowNanos);
+  }
+
+  /** Records that the store's content was replaced. Voids a running flush. */
+  void reset(long checkpointIndex, long nowNanos) {
+    flushPoints.clear();
+    flushedIndex = 0;
+    flushingIndex = checkpointIndex;
+    truncatedIndex = Math.max(truncatedIndex, checkpointIndex);
+    finishFlush(nowNanos);
+  }
+
+  void beginFlush(long checkpointIndex) {
+    flushingIndex = checkpointIndex;
+  }
+
+  void finishFlush(long nowNanos) {
+    if (flushingIndex > Math.max(flushedIndex, truncatedIndex)) {
+      flushPoints.add(new FlushPoint(flushingIndex, nowNanos));
+    }
+    flushedIndex = flushingIndex;
+  }
+
+  long getFlushedIndex() {
+    return flushedIndex;
+  }
+
+  /** Returns the highest untruncated index that was flushed at or before timeNanos, or 0. */
+  long getIndexFlushedBy(long timeNanos) {
+    long index = 0;
+    for (FlushPoint point : flushPoints) {
+      if (point.flushedNanos() - timeNanos > 0) {
+        break;
+      }
+      index = point.index();
+    }
+    return index;
+  }
+
+  /** Returns the time since the oldest flush whose entries are still in the log, or -1. */
+  long getOldestFlushAgeNanos(long nowNanos) {
+    return flushPoints.isEmpty() ? -1 : nowNanos - flushPoints.getFirst().flushedNanos();
+  }
+
+  /** Records a truncation up to index. Returns false if it would remove nothing. */
+  boolean advanceTruncatedIndex(long index) {
+    if (index <= truncatedIndex) {
+      return false;
+    }
+    truncatedIndex = index;
+    flushPoints.removeIf(point -> point.index() <= index);
+    return true;
+  }
+}

@@ -1,0 +1,118 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.storage.StorageEnvironment;
+import java.util.Locale;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * The task scheduling and event counts that the parts of one loop share. Each storage task is
+ * followed by the end of a turn, because its callbacks may leave messages or proposals behind.
+ * After the first exception no task runs, so a loop with a violated invariant sends nothing more.
+ */
+final class LoopContext implements StorageEnvironment {
+  private final LoopIdentity identity;
+  private final LoopOptions options;
+  private final LoopEnvironment environment;
+  private final Runnable turnTask;
+  private final long[] eventCounts = new long[LoopEvent.values().length];
+  private boolean turnScheduled;
+  private volatile boolean stopped;
+
+  LoopContext(
+      LoopIdentity identity, LoopOptions options, LoopEnvironment environment, Runnable endTurn) {
+    this.identity = identity;
+    this.options = options;
+    this.environment = environment;
+    this.turnTask = () -> runGuarded(endTurn);
+  }
+
+  int getNodeId() {
+    return identity.nodeId();
+  }
+
+  LoopOptions getOptions() {
+    return options;
+  }
+
+  RandomGenerator getRandom() {
+    return environment.getRandom();
+  }
+
+  /** Ensures that the turn ends after the tasks that are ready now. */
+  void requestTurnEnd() {
+    if (!turnScheduled) {
+      turnScheduled = true;
+      environment.execute(turnTask);
+    }
+  }
+
+  /** Called last in a turn. Requests made during the end of the turn were ignored. */
+  void finishTurn() {
+    turnScheduled = false;
+    countEvent(LoopEvent.LOOP_TURN);
+  }
+
+  /** Runs task now, as part of the current turn. */
+  void runTask(Runnable task) {
+    requestTurnEnd();
+    runGuarded(task);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void countEvent(LoopEvent event) {
+    eventCounts[event.ordinal()]++;
+  }
+
+  void addEventCounts(Map<String, Long> counts) {
+    for (LoopEvent event : LoopEvent.values()) {
+      counts.merge(event.name().toLowerCase(Locale.ROOT), eventCounts[event.ordinal()], Long::sum);
+    }
+  }
+
+  @Override
+  public long getNowNanos() {
+    return environment.getNowNanos();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    environment.execute(() -> runTask(task));
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    environment.schedule(delayNanos, () -> runTask(task));
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    environment.executeInBackground(task);
+  }
+
+  @Override
+  public void reportFatalError(Throwable error) {
+    fail("had a storage failure", error);
+  }
+
+  private void runGuarded(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException | Error error) {
+      fail("had an internal error", error);
+    }
+  }
+
+  private void fail(String description, Throwable error) {
+    stopped = true;
+    environment.reportFatalError(
+        "Loop %d of node %d %s".formatted(identity.loopIndex(), identity.nodeId(), description),
+        error);
+  }
+}

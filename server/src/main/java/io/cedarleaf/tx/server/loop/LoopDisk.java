@@ -1,0 +1,146 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.raft.LogWrite;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.LoopStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.wal.CorruptLogException;
+import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The log and the store of one loop: one log sync per turn, and the detection of stalls. */
+final class LoopDisk implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(LoopDisk.class);
+
+  /** A sync or a full store backlog that lasts this long is a stall. */
+  private static final long STALL_NANOS = Duration.ofMillis(750).toNanos();
+
+  /** How long after a stall the disk counts as healthy again. */
+  private static final long QUARANTINE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final LoopContext context;
+  private final WriteAheadLog log;
+  private final LoopStore store;
+  private final ArrayDeque<Long> syncStartNanos = new ArrayDeque<>();
+  private List<Runnable> durabilityCallbacks = new ArrayList<>();
+  private long appendedBytes;
+  private long storeAvailableNanos;
+  private long healthyFromNanos;
+
+  /**
+   * Blocks while the log is recovered. A corrupt log is deleted. That leaves the equivalent of an
+   * old disk, from which each replica recovers through its peers; the store's checkpoints hold only
+   * committed entries and stay valid.
+   */
+  LoopDisk(LoopContext context, LogDirectory directory, KeyValueStore keyValueStore)
+      throws IOException {
+    this.context = context;
+    this.log = openLog(context, directory);
+    this.store = new LoopStore(keyValueStore, context);
+    storeAvailableNanos = context.getNowNanos();
+    healthyFromNanos = storeAvailableNanos;
+  }
+
+  WriteAheadLog getLog() {
+    return log;
+  }
+
+  LoopStore getStore() {
+    return store;
+  }
+
+  /** Returns the size of the entry data that was appended since the start. */
+  long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  /** Buffers write, and runs callback once the sync of this turn has made it durable. */
+  void writeLog(int group, LogWrite write, Runnable callback) {
+    if (write.hardState() != null) {
+      log.saveHardState(group, write.hardState());
+    }
+    if (write.reset() != null) {
+      log.resetGroup(group);
+    }
+    if (!write.entries().isEmpty()) {
+      log.appendEntries(group, write.entries());
+      for (Entry entry : write.entries()) {
+        appendedBytes += entry.getData().size();
+      }
+    }
+    durabilityCallbacks.add(callback);
+  }
+
+  /** Starts the sync of this turn's writes. */
+  void syncLog() {
+    if (durabilityCallbacks.isEmpty()) {
+      return;
+    }
+    List<Runnable> callbacks = durabilityCallbacks;
+    durabilityCallbacks = new ArrayList<>();
+    syncStartNanos.add(context.getNowNanos());
+    context.countEvent(LoopEvent.LOG_SYNC);
+    log.sync(
+        () -> {
+          syncStartNanos.remove();
+          callbacks.forEach(Runnable::run);
+        });
+  }
+
+  boolean isStoreBacklogFull() {
+    return store.getBacklogBytes() >= context.getOptions().maxStoreBacklogBytes();
+  }
+
+  void tick() {
+    long nowNanos = context.getNowNanos();
+    if (!isStoreBacklogFull()) {
+      storeAvailableNanos = nowNanos;
+    }
+    Long oldestSyncNanos = syncStartNanos.peek();
+    if (isStoreStalled() || (oldestSyncNanos != null && nowNanos - oldestSyncNanos > STALL_NANOS)) {
+      healthyFromNanos = nowNanos + QUARANTINE_NANOS;
+    }
+  }
+
+  boolean isStoreStalled() {
+    return isStoreBacklogFull() && context.getNowNanos() - storeAvailableNanos > STALL_NANOS;
+  }
+
+  /** Returns whether neither the log nor the store has stalled recently. */
+  boolean isHealthy() {
+    return context.getNowNanos() - healthyFromNanos >= 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (store) {
+      log.close();
+    }
+  }
+
+  private static WriteAheadLog openLog(LoopContext context, LogDirectory directory)
+      throws IOException {
+    WriteAheadLog.Options options = context.getOptions().log();
+    try {
+      return WriteAheadLog.open(directory, options, context);
+    } catch (CorruptLogException exception) {
+      logger.warn(
+          "Deleting the corrupt log in {}; its replicas will be rebuilt from their peers: {}",
+          directory,
+          exception.getMessage());
+      context.countEvent(LoopEvent.LOG_CORRUPTION_FOUND);
+      for (String name : directory.listFiles()) {
+        directory.deleteFile(name);
+      }
+      directory.sync();
+      return WriteAheadLog.open(directory, options, context);
+    }
+  }
+}

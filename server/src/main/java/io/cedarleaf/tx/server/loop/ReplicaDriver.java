@@ -1,0 +1,345 @@
+package io.cedarleaf.tx.server.loop;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.raft.EntryFetch;
+import io.cedarleaf.tx.raft.LogWrite;
+import io.cedarleaf.tx.raft.RaftEffects;
+import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.StoredState;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.ReplicaStore;
+import io.cedarleaf.tx.storage.wal.RecoveredLog;
+import io.cedarleaf.tx.transaction.GroupStateMachine;
+import io.cedarleaf.tx.transaction.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Function;
+
+/** Connects the Raft replica, the state machine and the store of one group. */
+final class ReplicaDriver implements ReplicatedLog, RaftEffects {
+  /** What the loop does for its replicas. */
+  interface Host {
+    /** Asks for advance and flush at the end of this turn. */
+    void markDirty(ReplicaDriver replica);
+
+    void sendMessage(RaftMessage message);
+
+    void sendSnapshot(ReplicaDriver replica, int targetId, long term);
+  }
+
+  private enum Phase {
+    /** The state machine is loading the store's checkpoint. */
+    RESTORING,
+    RUNNING,
+    /** The store holds no checkpoint, because an install is running or was aborted. */
+    ERASED
+  }
+
+  private record Confirmation(long round, Runnable callback) {}
+
+  private static final long NOT_LEADING = -1;
+
+  private final int group;
+  private final LoopContext context;
+  private final LoopDisk disk;
+  private final Host host;
+  private final ReplicaStore store;
+  private final RaftReplica raft;
+  private final GroupStateMachine stateMachine;
+  private final LogRetention retention;
+  private final PeerReports peerReports = new PeerReports();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private Phase phase = Phase.RESTORING;
+  private long leadingTerm = NOT_LEADING;
+  private long checkpointIndex;
+  private long durableIndex;
+  private boolean proposalRequested;
+  private boolean dirty;
+
+  ReplicaDriver(
+      int group,
+      LoopContext context,
+      LoopDisk disk,
+      Host host,
+      ReplicaStore store,
+      SnapshotMetadata checkpoint,
+      Function<ReplicatedLog, GroupStateMachine> stateMachineFactory) {
+    this.group = group;
+    this.context = context;
+    this.disk = disk;
+    this.host = host;
+    this.store = store;
+    StoredState stored = toStoredState(disk.getLog().recoverGroup(group, checkpoint), checkpoint);
+    raft =
+        new RaftReplica(
+            group, context.getNodeId(), context.getOptions().raft(), context.getRandom(), stored);
+    retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
+    checkpointIndex = checkpoint.getIndex();
+    durableIndex = raft.getLastIndex();
+    stateMachine = stateMachineFactory.apply(this);
+  }
+
+  int getGroup() {
+    return group;
+  }
+
+  /** After a call of a mutator, call {@link #noteRaftChange}. */
+  RaftReplica getRaft() {
+    return raft;
+  }
+
+  ReplicaStore getStore() {
+    return store;
+  }
+
+  LogRetention getRetention() {
+    return retention;
+  }
+
+  PeerReports getPeerReports() {
+    return peerReports;
+  }
+
+  long getCheckpointIndex() {
+    return checkpointIndex;
+  }
+
+  /** Returns the highest index that is both applied and durable here. */
+  long getCompletedIndex() {
+    return phase == Phase.ERASED ? 0 : Math.min(durableIndex, raft.getAppliedIndex());
+  }
+
+  boolean isRunning() {
+    return phase == Phase.RUNNING;
+  }
+
+  boolean isRestoring() {
+    return phase == Phase.RESTORING;
+  }
+
+  ReplicaStatus getStatus() {
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setGroup(group)
+            .setTerm(raft.getTerm())
+            .setLeaderId(raft.getLeaderId())
+            .setRecovering(raft.isRecovering())
+            .setLastIndex(raft.getLastIndex())
+            .setCommitIndex(raft.getCommitIndex())
+            .setAppliedIndex(raft.getAppliedIndex());
+    if (isRunning()) {
+      stateMachine.describe(status);
+    }
+    return status.build();
+  }
+
+  void restoreStateMachine() {
+    phase = Phase.RESTORING;
+    stateMachine.restore(
+        () -> {
+          phase = Phase.RUNNING;
+          markDirty();
+        });
+  }
+
+  /**
+   * Ends the state machine's leadership at once if Raft's has ended, so that it never acts as
+   * leader while getTerm returns a later term.
+   */
+  void noteRaftChange() {
+    if (leadingTerm != NOT_LEADING && !(raft.isLeader() && raft.getTerm() == leadingTerm)) {
+      leadingTerm = NOT_LEADING;
+      confirmations.clear();
+      stateMachine.stopLeading();
+    }
+    markDirty();
+  }
+
+  void markDirty() {
+    if (!dirty) {
+      dirty = true;
+      host.markDirty(this);
+    }
+  }
+
+  /** Applies committed entries and completes confirmations. Returns false if the store is full. */
+  boolean advance() {
+    boolean completed = applyEntries();
+    // A callback may add a confirmation, which must not complete before the next flush.
+    for (int count = confirmations.size(); count > 0 && hasCompletedConfirmation(); count--) {
+      confirmations.remove().callback().run();
+    }
+    return completed;
+  }
+
+  /** Takes proposals and starts the I/O that Raft requests. */
+  void flush() {
+    while (proposalRequested && leadingTerm != NOT_LEADING && raft.canPropose()) {
+      proposalRequested = false;
+      ByteString data = stateMachine.takeProposal();
+      if (data != null) {
+        raft.propose(data);
+        proposalRequested = true;
+        context.countEvent(LoopEvent.ENTRY_PROPOSED);
+      }
+    }
+    raft.flush(this);
+    dirty = false;
+    if (hasCompletedConfirmation()) {
+      markDirty();
+    }
+  }
+
+  /** Writes a checkpoint if an entry was applied since the last one. */
+  void writeCheckpoint() {
+    if (isRunning() && raft.getAppliedIndex() > checkpointIndex) {
+      stateMachine.writeCheckpoint();
+      store.writeCheckpoint(raft.getAppliedMetadata());
+      checkpointIndex = raft.getAppliedIndex();
+    }
+  }
+
+  /** Erases the store for a snapshot that Raft has accepted. */
+  void eraseStore() {
+    phase = Phase.ERASED;
+    checkpointIndex = 0;
+    retention.reset(0, context.getNowNanos());
+    store.deleteAllRows();
+  }
+
+  /** Continues from a snapshot that the store holds durably. */
+  void finishInstall(SnapshotMetadata metadata) {
+    checkpointIndex = metadata.getIndex();
+    durableIndex = metadata.getIndex();
+    retention.reset(metadata.getIndex(), context.getNowNanos());
+    raft.finishSnapshotInstall();
+    noteRaftChange();
+    restoreStateMachine();
+  }
+
+  @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return raft.getLeaderId();
+  }
+
+  @Override
+  public List<Integer> getVoterIds() {
+    return raft.getMembership().getVoterIdsList();
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return raft.isRecovering();
+  }
+
+  @Override
+  public boolean hasRecentMajorityContact() {
+    return raft.hasRecentMajorityContact();
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    if (leadingTerm != NOT_LEADING) {
+      confirmations.add(new Confirmation(raft.requestConfirmation(), callback));
+      markDirty();
+    }
+  }
+
+  @Override
+  public void requestProposal() {
+    proposalRequested = true;
+    markDirty();
+  }
+
+  @Override
+  public void sendMessage(RaftMessage message) {
+    host.sendMessage(message);
+  }
+
+  @Override
+  public void writeLog(LogWrite write) {
+    long writeId = write.id();
+    long lastIndex = write.entries().isEmpty() ? 0 : write.entries().getLast().getIndex();
+    disk.writeLog(
+        group,
+        write,
+        () -> {
+          durableIndex = Math.max(durableIndex, lastIndex);
+          raft.reportDurable(writeId);
+          noteRaftChange();
+        });
+  }
+
+  @Override
+  public void fetchEntries(EntryFetch fetch) {
+    context.countEvent(LoopEvent.LOG_FETCH);
+    disk.getLog()
+        .readEntries(
+            group,
+            fetch.firstIndex(),
+            fetch.lastIndex(),
+            fetch.maxBytes(),
+            entries -> {
+              raft.reportFetched(fetch, entries);
+              noteRaftChange();
+            });
+  }
+
+  @Override
+  public void sendSnapshot(int targetId, long term) {
+    host.sendSnapshot(this, targetId, term);
+  }
+
+  private boolean applyEntries() {
+    while (isRunning() && raft.getAppliedIndex() < raft.getCommitIndex()) {
+      if (disk.isStoreBacklogFull()) {
+        context.countEvent(LoopEvent.APPLY_BLOCKED_BY_STORE);
+        return false;
+      }
+      Entry entry = raft.pollCommittedEntry();
+      if (entry == null) {
+        break;
+      }
+      if (entry.hasData()) {
+        stateMachine.applyEntry(entry.getIndex(), entry.getData());
+      }
+      if (leadingTerm == NOT_LEADING && raft.isLeader() && entry.getTerm() == raft.getTerm()) {
+        leadingTerm = entry.getTerm();
+        context.countEvent(LoopEvent.LEADERSHIP_STARTED);
+        stateMachine.startLeading(leadingTerm);
+      }
+    }
+    return true;
+  }
+
+  private boolean hasCompletedConfirmation() {
+    Confirmation oldest = confirmations.peek();
+    return oldest != null && oldest.round() <= raft.getConfirmedRound();
+  }
+
+  /** The log does not know the term before its first entry, which may have to serve as the base. */
+  private static StoredState toStoredState(RecoveredLog log, SnapshotMetadata checkpoint) {
+    List<Entry> entries = log.entries();
+    if (entries.isEmpty() || entries.getFirst().getIndex() > checkpoint.getIndex()) {
+      return new StoredState(
+          log.hardState(), checkpoint, checkpoint.getIndex(), checkpoint.getTerm(), entries);
+    }
+    Entry first = entries.getFirst();
+    return first.getIndex() == 1
+        ? new StoredState(log.hardState(), checkpoint, 0, 0, entries)
+        : new StoredState(
+            log.hardState(),
+            checkpoint,
+            first.getIndex(),
+            first.getTerm(),
+            entries.subList(1, entries.size()));
+  }
+}

@@ -1,0 +1,154 @@
+package io.cedarleaf.tx.server.loop;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.server.proto.SnapshotOffer;
+import io.cedarleaf.tx.server.proto.SnapshotStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Installs the snapshots that one loop receives, a few at a time. A chunk is acknowledged once the
+ * store has accepted it, so a slow store slows the sender down. The final, empty chunk is
+ * acknowledged only by the status INSTALLED, which the sender obtains again by resending it.
+ */
+final class SnapshotReceiver {
+  private static final int MAX_INSTALL_COUNT = 8;
+
+  private record Result(long transferId, SnapshotStatus status) {}
+
+  private final LoopContext context;
+  private final LoopDisk disk;
+  private final Outbox outbox;
+  private final Map<Integer, Install> installsByGroup = new TreeMap<>();
+  private final Map<Integer, Result> lastResultsByGroup = new HashMap<>();
+
+  SnapshotReceiver(LoopContext context, LoopDisk disk, Outbox outbox) {
+    this.context = context;
+    this.disk = disk;
+    this.outbox = outbox;
+  }
+
+  /** Processes an offer or a chunk. */
+  void receive(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
+    int group = replica.getGroup();
+    long transferId = message.getTransferId();
+    Install install = installsByGroup.get(group);
+    Result result = lastResultsByGroup.get(group);
+    if (install != null && install.transferId == transferId) {
+      install.receive(message);
+    } else if (result != null && result.transferId() == transferId) {
+      sendStatus(group, sourceId, transferId, 0, result.status());
+    } else if (install == null && message.hasOffer() && acceptOffer(replica, sourceId, message)) {
+      replica.eraseStore();
+      install = new Install(replica, sourceId, transferId, message.getOffer().getMetadata());
+      installsByGroup.put(group, install);
+      install.receive(message);
+    } else {
+      sendStatus(group, sourceId, transferId, 0, SnapshotStatus.REFUSED);
+    }
+  }
+
+  void tick() {
+    List.copyOf(installsByGroup.values()).forEach(Install::tick);
+  }
+
+  private boolean acceptOffer(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
+    if (replica.isRestoring() || installsByGroup.size() >= MAX_INSTALL_COUNT) {
+      return false;
+    }
+    SnapshotOffer offer = message.getOffer();
+    boolean accepted =
+        replica.getRaft().beginSnapshotInstall(sourceId, offer.getTerm(), offer.getMetadata());
+    replica.noteRaftChange();
+    return accepted;
+  }
+
+  private void sendStatus(
+      int group, int targetId, long transferId, long sequence, SnapshotStatus status) {
+    outbox.send(
+        targetId,
+        SnapshotMessage.newBuilder()
+            .setGroup(group)
+            .setTransferId(transferId)
+            .setSequence(sequence)
+            .setStatus(status)
+            .build());
+  }
+
+  private final class Install {
+    private final ReplicaDriver replica;
+    private final int sourceId;
+    private final long transferId;
+    private final SnapshotMetadata metadata;
+    private final Map<Long, ByteString> chunksBySequence = new HashMap<>();
+    private long nextSequence = 1;
+    private long lastMessageNanos;
+    private boolean finishing;
+
+    Install(ReplicaDriver replica, int sourceId, long transferId, SnapshotMetadata metadata) {
+      this.replica = replica;
+      this.sourceId = sourceId;
+      this.transferId = transferId;
+      this.metadata = metadata;
+    }
+
+    void receive(SnapshotMessage message) {
+      lastMessageNanos = context.getNowNanos();
+      long offset = message.getSequence() - nextSequence;
+      if (message.hasChunk() && offset >= 0 && offset < SnapshotSender.WINDOW_SIZE) {
+        chunksBySequence.put(message.getSequence(), message.getChunk());
+      }
+      installChunks();
+      reportStatus(SnapshotStatus.RECEIVING);
+    }
+
+    void tick() {
+      if (installChunks()) {
+        reportStatus(SnapshotStatus.RECEIVING);
+      } else if (!finishing
+          && context.getNowNanos() - lastMessageNanos > SnapshotSender.SILENCE_TIMEOUT_NANOS) {
+        replica.getRaft().abortSnapshotInstall();
+        replica.noteRaftChange();
+        finish(SnapshotStatus.REFUSED, LoopEvent.SNAPSHOT_INSTALL_ABORTED);
+      }
+    }
+
+    /** Returns whether nextSequence has advanced. */
+    private boolean installChunks() {
+      long firstSequence = nextSequence;
+      while (!finishing && !disk.isStoreBacklogFull()) {
+        ByteString chunk = chunksBySequence.remove(nextSequence);
+        if (chunk == null) {
+          break;
+        } else if (chunk.isEmpty()) {
+          finishing = true;
+          replica.getStore().finishInstall(metadata, this::finishInstall);
+        } else {
+          replica.getStore().installChunk(chunk);
+          nextSequence++;
+        }
+      }
+      return nextSequence > firstSequence;
+    }
+
+    private void finishInstall() {
+      replica.finishInstall(metadata);
+      finish(SnapshotStatus.INSTALLED, LoopEvent.SNAPSHOT_INSTALLED);
+    }
+
+    private void finish(SnapshotStatus status, LoopEvent event) {
+      installsByGroup.remove(replica.getGroup());
+      lastResultsByGroup.put(replica.getGroup(), new Result(transferId, status));
+      context.countEvent(event);
+      reportStatus(status);
+    }
+
+    private void reportStatus(SnapshotStatus status) {
+      sendStatus(replica.getGroup(), sourceId, transferId, nextSequence, status);
+    }
+  }
+}

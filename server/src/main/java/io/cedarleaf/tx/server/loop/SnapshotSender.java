@@ -1,0 +1,178 @@
+package io.cedarleaf.tx.server.loop;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.server.proto.SnapshotOffer;
+import io.cedarleaf.tx.storage.ReplicaStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Streams the snapshots of one loop, a few at a time. A transfer has a window of unacknowledged
+ * messages, and resends the oldest of them when the receiver makes no progress.
+ */
+final class SnapshotSender {
+  static final int WINDOW_SIZE = 8;
+
+  /** Either side abandons a transfer after this long without a message from the other. */
+  static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final int MAX_TRANSFER_COUNT = 4;
+  private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private record Request(ReplicaDriver replica, int targetId, long term) {
+    boolean isCurrent() {
+      return replica.getRaft().isLeader() && replica.getTerm() == term;
+    }
+
+    void reportResult(boolean installed) {
+      replica.getRaft().reportSnapshotSent(targetId, term, installed);
+      replica.noteRaftChange();
+    }
+  }
+
+  private final LoopContext context;
+  private final Outbox outbox;
+  // Raft has at most one current request per group and follower.
+  private final List<Request> queuedRequests = new ArrayList<>();
+  private final List<Transfer> transfers = new ArrayList<>();
+
+  SnapshotSender(LoopContext context, Outbox outbox) {
+    this.context = context;
+    this.outbox = outbox;
+  }
+
+  /** Queues a transfer, which starts at a later tick. */
+  void addRequest(ReplicaDriver replica, int targetId, long term) {
+    queuedRequests.add(new Request(replica, targetId, term));
+  }
+
+  boolean isSending(ReplicaDriver replica) {
+    return Stream.concat(queuedRequests.stream(), transfers.stream().map(Transfer::getRequest))
+        .anyMatch(request -> request.replica() == replica);
+  }
+
+  void receiveStatus(SnapshotMessage message) {
+    transfers.stream()
+        .filter(transfer -> transfer.id == message.getTransferId())
+        .findFirst()
+        .ifPresent(transfer -> transfer.receiveStatus(message));
+  }
+
+  void tick() {
+    List.copyOf(transfers).forEach(Transfer::checkTimeouts);
+    for (var iterator = queuedRequests.iterator(); iterator.hasNext(); ) {
+      Request request = iterator.next();
+      if (!request.isCurrent()) {
+        iterator.remove();
+        request.reportResult(false);
+      } else if (transfers.size() < MAX_TRANSFER_COUNT && request.replica().isRunning()) {
+        iterator.remove();
+        transfers.add(new Transfer(request));
+      }
+    }
+  }
+
+  /** Releases the storage snapshots of running transfers. */
+  void close() {
+    transfers.forEach(transfer -> transfer.export.close());
+  }
+
+  private final class Transfer {
+    private final Request request;
+    private final long id = context.getRandom().nextLong();
+    private final ReplicaStore.Export export;
+    private final ArrayDeque<SnapshotMessage> unacknowledged = new ArrayDeque<>();
+    private long nextSequence;
+    private boolean reading;
+    private boolean exhausted;
+    private long lastStatusNanos = context.getNowNanos();
+    private long lastProgressNanos = lastStatusNanos;
+    private long lastResendNanos = lastStatusNanos;
+
+    Transfer(Request request) {
+      this.request = request;
+      ReplicaDriver replica = request.replica();
+      replica.writeCheckpoint();
+      export = replica.getStore().openExport();
+      send(
+          SnapshotMessage.newBuilder()
+              .setOffer(
+                  SnapshotOffer.newBuilder()
+                      .setTerm(request.term())
+                      .setMetadata(replica.getRaft().getAppliedMetadata())));
+    }
+
+    Request getRequest() {
+      return request;
+    }
+
+    void receiveStatus(SnapshotMessage message) {
+      switch (message.getStatus()) {
+        case RECEIVING -> acknowledge(message.getSequence());
+        case INSTALLED -> finish(true);
+        case REFUSED, UNRECOGNIZED -> finish(false);
+      }
+    }
+
+    void checkTimeouts() {
+      long nowNanos = context.getNowNanos();
+      SnapshotMessage oldest = unacknowledged.peek();
+      if (!request.isCurrent()
+          || nowNanos - lastStatusNanos > SILENCE_TIMEOUT_NANOS
+          || nowNanos - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {
+        finish(false);
+      } else if (oldest != null && nowNanos - lastResendNanos > RESEND_INTERVAL_NANOS) {
+        lastResendNanos = nowNanos;
+        context.countEvent(LoopEvent.SNAPSHOT_CHUNK_RESENT);
+        outbox.send(request.targetId(), oldest);
+      }
+    }
+
+    private void acknowledge(long sequence) {
+      lastStatusNanos = context.getNowNanos();
+      while (!unacknowledged.isEmpty() && unacknowledged.getFirst().getSequence() < sequence) {
+        unacknowledged.remove();
+        lastProgressNanos = lastStatusNanos;
+        lastResendNanos = lastStatusNanos;
+      }
+      readNextChunk();
+    }
+
+    private void readNextChunk() {
+      if (!reading && !exhausted && unacknowledged.size() < WINDOW_SIZE) {
+        reading = true;
+        export.readChunk(context.getOptions().snapshotChunkBytes(), this::sendChunk);
+      }
+    }
+
+    private void sendChunk(ByteString chunk) {
+      reading = false;
+      exhausted = chunk.isEmpty();
+      send(SnapshotMessage.newBuilder().setChunk(chunk));
+      readNextChunk();
+    }
+
+    private void send(SnapshotMessage.Builder builder) {
+      SnapshotMessage message =
+          builder
+              .setGroup(request.replica().getGroup())
+              .setTransferId(id)
+              .setSequence(nextSequence++)
+              .build();
+      unacknowledged.add(message);
+      outbox.send(request.targetId(), message);
+    }
+
+    private void finish(boolean installed) {
+      transfers.remove(this);
+      export.close();
+      context.countEvent(installed ? LoopEvent.SNAPSHOT_SENT : LoopEvent.SNAPSHOT_SEND_FAILED);
+      request.reportResult(installed);
+    }
+  }
+}

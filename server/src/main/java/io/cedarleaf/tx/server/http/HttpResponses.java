@@ -1,0 +1,86 @@
+package io.cedarleaf.tx.server.http;
+
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+
+/** Chooses the status code and headers of each reply. */
+final class HttpResponses {
+  private HttpResponses() {}
+
+  static AggregatedHttpResponse createResponse(Route route, Response response) {
+    HttpStatus status =
+        switch (response.getBodyCase()) {
+          case REFUSAL -> getStatus(response.getRefusal().getCode());
+          case OUTCOME -> getStatus(route, response.getOutcome().getStatus());
+          default -> HttpStatus.OK;
+        };
+    return createJsonResponse(buildHeaders(status), JsonResponses.formatResponse(response));
+  }
+
+  static AggregatedHttpResponse createError(HttpStatus status, String code, String message) {
+    return createJsonResponse(buildHeaders(status), JsonResponses.formatError(code, message));
+  }
+
+  static AggregatedHttpResponse createMethodError(Route route, String method) {
+    return createJsonResponse(
+        buildHeaders(HttpStatus.METHOD_NOT_ALLOWED).set(HttpHeaderNames.ALLOW, route.method.name()),
+        JsonResponses.formatError(
+            "METHOD_NOT_ALLOWED",
+            "method is %s; %s needs %s".formatted(method, route.path, route.method)));
+  }
+
+  static AggregatedHttpResponse createRouteError(String path) {
+    return createError(
+        HttpStatus.NOT_FOUND,
+        "UNKNOWN_ROUTE",
+        "path %s is unknown; data routes: %s (percent-encode a \"/\" in an ID)"
+            .formatted(JsonReader.abbreviateText(path), Route.describeRoutes()));
+  }
+
+  private static HttpStatus getStatus(RefusalCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, LIMIT_EXCEEDED -> HttpStatus.BAD_REQUEST;
+      // Not 409, after which a client reruns the transaction under a new ID.
+      case ID_REUSED, STEP_MISSING -> HttpStatus.UNPROCESSABLE_ENTITY;
+      case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
+      case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
+      case SNAPSHOT_EXPIRED -> HttpStatus.GONE;
+      case REFUSAL_CODE_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.INTERNAL_SERVER_ERROR;
+    };
+  }
+
+  private static HttpStatus getStatus(Route route, TransactionStatus status) {
+    if (status == TransactionStatus.UNKNOWN) {
+      return HttpStatus.SERVICE_UNAVAILABLE;
+    }
+    // A stage request gets an outcome only if the transaction is final, so nothing was staged.
+    boolean failed =
+        route == Route.STAGE || (route == Route.COMMIT && status != TransactionStatus.COMMITTED);
+    return failed ? HttpStatus.CONFLICT : HttpStatus.OK;
+  }
+
+  private static ResponseHeadersBuilder buildHeaders(HttpStatus status) {
+    ResponseHeadersBuilder headers =
+        ResponseHeaders.builder(status)
+            .contentType(MediaType.JSON_UTF_8)
+            .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+    if (status.equals(HttpStatus.TOO_MANY_REQUESTS)) {
+      headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    }
+    return headers;
+  }
+
+  private static AggregatedHttpResponse createJsonResponse(
+      ResponseHeadersBuilder headers, byte[] body) {
+    return AggregatedHttpResponse.of(
+        headers.contentLength(body.length).build(), HttpData.wrap(body));
+  }
+}

@@ -1,0 +1,209 @@
+package io.cedarleaf.tx.server.http;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Parses JSON request bodies, throwing {@link InvalidRequestException}. It checks only what the
+ * conversion would hide from {@link RequestValidator}, such as an omitted delta.
+ */
+public final class JsonRequests {
+  private static final List<String> COMMIT_FIELDS = List.of("steps", "priority");
+  private static final List<String> STEP_FIELDS =
+      List.of(
+          "op",
+          "partition",
+          "item",
+          "value",
+          "value_base64",
+          "expected_version",
+          "delta",
+          "prefix",
+          "snapshot",
+          "staged");
+  private static final List<String> KEY_FIELDS = List.of("partition", "item");
+  private static final List<String> READ_FIELDS =
+      List.of("keys", "snapshot", "entry_limit", "cursor", "allow_stale");
+  private static final List<String> SCAN_FIELDS =
+      List.of("partition", "prefix", "limit", "cursor", "snapshot");
+  private static final String OPERATION_NAMES = "put, delete, add, append, check or check_range";
+
+  private JsonRequests() {}
+
+  public static CommitRequest parseCommit(TransactionId id, byte[] body) {
+    return JsonReader.readDocument(body, reader -> readCommit(reader, id));
+  }
+
+  /** Parses a cursor as {@link JsonResponses#formatCursor} wrote it. */
+  public static ByteString parseCursor(String text) {
+    try {
+      return ByteString.copyFrom(Base64.getUrlDecoder().decode(text));
+    } catch (IllegalArgumentException exception) {
+      throw InvalidRequestException.createInvalid(
+          "cursor is \"%s\"; expected the cursor of the previous page"
+              .formatted(JsonReader.abbreviateText(text)));
+    }
+  }
+
+  static Step parseStep(byte[] body) {
+    return JsonReader.readDocument(body, JsonRequests::readStep);
+  }
+
+  static ReadRequest parseRead(byte[] body) {
+    return JsonReader.readDocument(body, JsonRequests::readRead);
+  }
+
+  static ScanRequest parseScan(byte[] body) {
+    return JsonReader.readDocument(body, JsonRequests::readScan);
+  }
+
+  /** Accepts no body, or an object without fields. */
+  static void checkEmpty(byte[] body) {
+    if (body.length > 0) {
+      JsonReader.readDocument(body, reader -> reader.readObject(List.of(), _ -> {}));
+    }
+  }
+
+  private static CommitRequest readCommit(JsonReader reader, TransactionId id) {
+    var commit = CommitRequest.newBuilder().setId(id);
+    reader.readObject(
+        COMMIT_FIELDS,
+        name -> {
+          switch (name) {
+            case "steps" ->
+                reader.readArray(Limits.MAX_STEP_COUNT, () -> commit.addSteps(readStep(reader)));
+            case "priority" -> commit.setPriority(reader.readLong());
+            default -> throw new IllegalStateException(name);
+          }
+        });
+    return commit.build();
+  }
+
+  private static Step readStep(JsonReader reader) {
+    var step = Step.newBuilder();
+    var key = Key.newBuilder();
+    List<String> names =
+        reader.readObject(
+            STEP_FIELDS,
+            name -> {
+              switch (name) {
+                case "op" -> step.setOperation(readOperation(reader));
+                case "partition" -> key.setPartition(reader.readString());
+                case "item", "prefix" -> key.setItem(reader.readString());
+                case "value" -> step.setValue(reader.readUtf8());
+                case "value_base64" ->
+                    step.setValue(
+                        reader.readBytes(
+                            "standard base64, without line breaks", Base64.getDecoder()::decode));
+                case "expected_version" -> step.setExpectedVersion(reader.readVersion());
+                case "delta" -> step.setDelta(reader.readLong());
+                case "snapshot" -> step.setSnapshot(reader.readLong());
+                case "staged" ->
+                    step.setDigest(
+                        reader.readBytes(
+                            "the digest that staging returned", HexFormat.of()::parseHex));
+                default -> throw new IllegalStateException(name);
+              }
+            });
+    if (names.contains("staged")) {
+      if (names.size() > 1) {
+        throw reader.createFieldError("staged", "must be the only field of its step");
+      }
+      return step.setOperation(Operation.STAGED).build();
+    }
+    if (!names.contains("op")) {
+      throw reader.createFieldError("op", "is required: " + OPERATION_NAMES);
+    }
+    checkStepFields(reader, StepForm.getForm(step.getOperation()), names);
+    return step.setKey(key).build();
+  }
+
+  private static Operation readOperation(JsonReader reader) {
+    StepForm form = StepForm.findForm(reader.readString());
+    if (form == null) {
+      throw reader.createValueError(OPERATION_NAMES);
+    }
+    return form.operation;
+  }
+
+  private static void checkStepFields(JsonReader reader, StepForm form, List<String> names) {
+    for (String name : names) {
+      if (!name.equals("op") && !form.fieldNames.contains(name)) {
+        throw reader.createFieldError(
+            name,
+            "does not apply to the operation %s; valid fields: op, %s"
+                .formatted(form.jsonName, String.join(", ", form.fieldNames)));
+      }
+    }
+    if (form.fieldNames.contains("value")
+        && names.contains("value") == names.contains("value_base64")) {
+      throw reader.createFieldError("value", "or value_base64 is required, but not both");
+    }
+    for (String name : List.of("delta", "snapshot")) {
+      if (form.fieldNames.contains(name) && !names.contains(name)) {
+        throw reader.createFieldError(name, "is required for the operation " + form.jsonName);
+      }
+    }
+  }
+
+  private static ReadRequest readRead(JsonReader reader) {
+    var read = ReadRequest.newBuilder();
+    reader.readObject(
+        READ_FIELDS,
+        name -> {
+          switch (name) {
+            case "keys" ->
+                reader.readArray(Limits.MAX_READ_KEY_COUNT, () -> read.addKeys(readKey(reader)));
+            case "snapshot" -> read.setSnapshot(reader.readLong());
+            case "entry_limit" -> read.setEntryLimit(reader.readCount(Limits.MAX_PAGE_SIZE));
+            case "cursor" -> read.setCursor(parseCursor(reader.readString()));
+            case "allow_stale" -> read.setAllowStale(reader.readBoolean());
+            default -> throw new IllegalStateException(name);
+          }
+        });
+    return read.build();
+  }
+
+  private static Key readKey(JsonReader reader) {
+    var key = Key.newBuilder();
+    reader.readObject(
+        KEY_FIELDS,
+        name -> {
+          switch (name) {
+            case "partition" -> key.setPartition(reader.readString());
+            case "item" -> key.setItem(reader.readString());
+            default -> throw new IllegalStateException(name);
+          }
+        });
+    return key.build();
+  }
+
+  private static ScanRequest readScan(JsonReader reader) {
+    var scan = ScanRequest.newBuilder();
+    reader.readObject(
+        SCAN_FIELDS,
+        name -> {
+          switch (name) {
+            case "partition" -> scan.setPartition(reader.readString());
+            case "prefix" -> scan.setPrefix(reader.readString());
+            case "limit" -> scan.setLimit(reader.readCount(Limits.MAX_PAGE_SIZE));
+            case "cursor" -> scan.setCursor(parseCursor(reader.readString()));
+            case "snapshot" -> scan.setSnapshot(reader.readLong());
+            default -> throw new IllegalStateException(name);
+          }
+        });
+    return scan.build();
+  }
+}

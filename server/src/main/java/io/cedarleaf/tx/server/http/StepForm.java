@@ -1,0 +1,41 @@
+package io.cedarleaf.tx.server.http;
+
+import com.google.common.collect.ImmutableList;
+import io.cedarleaf.tx.api.proto.Operation;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON fields of each operation, apart from op. */
+enum StepForm {
+  PUT(Operation.PUT, "partition", "item", "value", "value_base64", "expected_version"),
+  DELETE(Operation.DELETE, "partition", "item", "expected_version"),
+  ADD(Operation.ADD, "partition", "item", "delta"),
+  APPEND(Operation.APPEND, "partition", "item", "value", "value_base64"),
+  CHECK(Operation.CHECK, "partition", "item", "expected_version"),
+  CHECK_RANGE(Operation.CHECK_RANGE, "partition", "prefix", "snapshot");
+
+  private static final ImmutableList<StepForm> FORMS = ImmutableList.copyOf(values());
+
+  final Operation operation;
+  final String jsonName;
+  final ImmutableList<String> fieldNames;
+
+  StepForm(Operation operation, String... fieldNames) {
+    this.operation = operation;
+    this.jsonName = operation.name().toLowerCase(Locale.ROOT);
+    this.fieldNames = ImmutableList.copyOf(fieldNames);
+  }
+
+  static @Nullable StepForm findForm(String jsonName) {
+    for (StepForm form : FORMS) {
+      if (form.jsonName.equals(jsonName)) {
+        return form;
+      }
+    }
+    return null;
+  }
+
+  static StepForm getForm(Operation operation) {
+    return valueOf(operation.name());
+  }
+}

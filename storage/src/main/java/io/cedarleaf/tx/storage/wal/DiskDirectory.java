@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /** A directory of the real file system. */
@@ -32,6 +33,11 @@ public final class DiskDirectory implements LogDirectory {
   @Override
   public LogFile openFile(String name) throws IOException {
     return new DiskFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    Files.move(path.resolve(name), path.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
@@ -86,11 +92,6 @@ public final class DiskDirectory implements LogDirectory {
       while (source.hasRemaining()) {
         position += channel.write(source, position);
       }
-    }
-
-    @Override
-    public void truncate(long size) throws IOException {
-      channel.truncate(size);
     }
 
     @Override

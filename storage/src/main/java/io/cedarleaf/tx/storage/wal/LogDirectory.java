@@ -17,8 +17,6 @@ public interface LogDirectory {
     /** Writes the remainder of source. */
     void write(long position, ByteBuffer source) throws IOException;
 
-    void truncate(long size) throws IOException;
-
     /** Makes the content and size durable. */
     void sync() throws IOException;
   }
@@ -28,8 +26,10 @@ public interface LogDirectory {
   /** Opens the file, creating it if it does not exist. */
   LogFile openFile(String name) throws IOException;
 
+  void renameFile(String name, String newName) throws IOException;
+
   void deleteFile(String name) throws IOException;
 
-  /** Makes earlier creations and deletions durable. */
+  /** Makes earlier creations, renames and deletions durable. */
   void sync() throws IOException;
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -34,8 +35,8 @@ public final class MemoryDirectory implements LogDirectory {
   }
 
   /**
-   * Flips a random bit of a random file. Recovery reports that as corruption, except in the last
-   * batch, where it is indistinguishable from a torn write.
+   * Flips a random bit of a random file. Recovery reports that as corruption, except in unused
+   * space and in the last batch, where it is indistinguishable from a torn write.
    */
   public void corruptBlock(RandomGenerator random) {
     List<MemoryFile> candidates = files.values().stream().filter(file -> file.size > 0).toList();
@@ -83,6 +84,11 @@ public final class MemoryDirectory implements LogDirectory {
   @Override
   public LogFile openFile(String name) {
     return files.computeIfAbsent(name, _ -> new MemoryFile());
+  }
+
+  @Override
+  public void renameFile(String name, String newName) {
+    files.put(newName, Objects.requireNonNull(files.remove(name), name));
   }
 
   @Override
@@ -148,15 +154,6 @@ public final class MemoryDirectory implements LogDirectory {
     }
 
     @Override
-    public void truncate(long newSize) {
-      if (newSize < size) {
-        saveBlocks((int) newSize, size);
-        Arrays.fill(content, (int) newSize, size, (byte) 0);
-        size = (int) newSize;
-      }
-    }
-
-    @Override
     public void sync() throws IOException {
       checkSyncFault();
       markDurable();
@@ -174,7 +171,7 @@ public final class MemoryDirectory implements LogDirectory {
             }
           });
       if (random.nextBoolean()) {
-        size = random.nextInt(Math.min(size, durableSize), Math.max(size, durableSize) + 1);
+        size = random.nextInt(durableSize, size + 1);
       }
       Arrays.fill(content, size, content.length, (byte) 0);
       markDurable();

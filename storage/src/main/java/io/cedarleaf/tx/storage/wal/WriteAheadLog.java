@@ -1,32 +1,86 @@
 package io.cedarleaf.tx.storage.wal;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.WorkerGroup;
+import io.cedarleaf.tx.storage.proto.LogRecord;
+import io.cedarleaf.tx.storage.wal.LogIndex.Location;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log of all Raft groups of one event loop. Only open and close block; call the other methods
  * on the loop. Callbacks run on the loop, in a later task. Changes are buffered until sync.
  */
 public final class WriteAheadLog implements AutoCloseable {
+  private static final int READ_WORKER_COUNT = 2;
+
   /** minSyncIntervalNanos is the least time between the starts of two syncs. */
   public record Options(long segmentBytes, long minSyncIntervalNanos) {
     public static final Options DEFAULT = new Options(64 << 20, 0);
   }
 
+  private final Options options;
+  private final StorageEnvironment environment;
+  private final SegmentFiles files;
+  private final LogIndex index = new LogIndex();
+  private final Deque<Segment> segments = new ArrayDeque<>();
+  private final BackgroundTasks backgroundTasks;
+  private final WorkerGroup writer;
+  private final WorkerGroup readers;
+
+  /** Collects changes while at most one earlier frame is being written. */
+  private @Nullable Frame openFrame;
+
+  private List<Runnable> syncCallbacks = new ArrayList<>();
+
+  /** Whether a batch is scheduled or being written. */
+  private boolean syncing;
+
+  private long nextSyncNanos;
+  private int writingBytes;
+
+  private WriteAheadLog(SegmentFiles files, Options options, StorageEnvironment environment) {
+    this.files = files;
+    this.options = options;
+    this.environment = environment;
+    backgroundTasks = new BackgroundTasks(environment);
+    writer = new WorkerGroup(backgroundTasks, 1);
+    readers = new WorkerGroup(backgroundTasks, READ_WORKER_COUNT);
+    nextSyncNanos = environment.getNowNanos();
+  }
+
   /** Recovers the log. Throws CorruptLogException if it is damaged before its last batch. */
   public static WriteAheadLog open(
       LogDirectory directory, Options options, StorageEnvironment environment) throws IOException {
-    throw new UnsupportedOperationException();
+    var files = new SegmentFiles(directory);
+    try {
+      var log = new WriteAheadLog(files, options, environment);
+      log.segments.addAll(new LogRecovery(directory, files, log.index).recoverSegments());
+      // The new segment records where the last one ends, which cuts off a torn tail for good.
+      Frame firstFrame = log.startSegment();
+      firstFrame.finishFrame(log.segments.getFirst().sequence);
+      files.writeFrame(firstFrame);
+      return log;
+    } catch (IOException | RuntimeException error) {
+      files.closeFiles();
+      throw error;
+    }
   }
 
   /** Returns the groups that have entries or a hard state, in ascending order. */
   public List<Integer> getGroups() {
-    return List.of();
+    return index.getGroups();
   }
 
   /**
@@ -34,46 +88,215 @@ public final class WriteAheadLog implements AutoCloseable {
    * Entries that do not connect to checkpoint, as after a crash during an install, are discarded.
    */
   public RecoveredLog recoverGroup(int group, SnapshotMetadata checkpoint) {
-    throw new UnsupportedOperationException();
+    List<Location> locations = index.getLocations(group);
+    if (!locations.isEmpty() && !connectsTo(locations, checkpoint)) {
+      resetGroup(group);
+    }
+    return new RecoveredLog(
+        index.getHardState(group),
+        index.getLocations(group).stream().map(Location::createOutline).toList());
   }
 
   /** Appends contiguous entries, replacing all entries from the first one's index on. */
-  public void appendEntries(int group, List<Entry> entries) {}
+  public void appendEntries(int group, List<Entry> entries) {
+    for (Entry entry : entries) {
+      addRecord(createRecord(group).setEntry(entry));
+    }
+  }
 
-  public void saveHardState(int group, HardState hardState) {}
+  public void saveHardState(int group, HardState hardState) {
+    addRecord(createRecord(group).setHardState(hardState));
+  }
 
   /** Discards all entries of group, once the store holds a durable snapshot that replaces them. */
-  public void resetGroup(int group) {}
+  public void resetGroup(int group) {
+    addRecord(createRecord(group).setReleasedIndex(Long.MAX_VALUE));
+  }
 
   /** Discards the entries and the hard state of group. */
-  public void removeGroup(int group) {}
+  public void removeGroup(int group) {
+    addRecord(createRecord(group).setRemoved(true));
+  }
 
-  /**
-   * Runs callback once all earlier changes are durable. Callbacks run in the order of the calls.
-   */
-  public void sync(Runnable callback) {}
+  /** Runs callback once all earlier changes are durable. Callbacks run in call order. */
+  public void sync(Runnable callback) {
+    syncCallbacks.add(callback);
+    if (!syncing) {
+      scheduleBatch();
+    }
+  }
 
   /**
    * Reads the entries from firstIndex to lastIndex, inclusive, as they are at this call. Stops
    * before maxBytes is exceeded, but returns at least one. The range must be retained.
    */
   public void readEntries(
-      int group, long firstIndex, long lastIndex, long maxBytes, Consumer<List<Entry>> callback) {}
+      int group, long firstIndex, long lastIndex, long maxBytes, Consumer<List<Entry>> callback) {
+    List<Location> locations = selectLocations(group, firstIndex, lastIndex, maxBytes);
+    locations.forEach(location -> location.segment().referenceCount++);
+    BackgroundTasks.Task read =
+        () -> {
+          List<Entry> entries = readLocations(locations);
+          environment.execute(
+              () -> {
+                locations.forEach(location -> location.segment().referenceCount--);
+                callback.accept(entries);
+              });
+        };
+    // The range may include entries that are still buffered.
+    sync(() -> readers.submitTask(read));
+  }
 
-  /** Discards the entries up to and including index, which a flushed checkpoint must cover. */
-  public void releaseEntries(int group, long index) {}
+  /** Discards the entries up to and including lastIndex, which a flushed checkpoint must cover. */
+  public void releaseEntries(int group, long lastIndex) {
+    addRecord(createRecord(group).setReleasedIndex(lastIndex));
+    if (isOldestSegmentUnused()) {
+      sync(() -> {});
+    }
+  }
 
   /** Returns the size of all segments. Flush the store and release entries when it is large. */
   public long getSizeBytes() {
-    return 0;
+    return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
   }
 
   /** Returns the size of the changes that are not yet durable. */
   public long getBacklogBytes() {
-    return 0;
+    return (long) writingBytes + (openFrame == null ? 0 : openFrame.payloadBytes);
   }
 
   /** Waits for running background tasks and closes the files. Does not sync. */
   @Override
-  public void close() throws IOException {}
+  public void close() throws IOException {
+    backgroundTasks.close();
+    files.closeFiles();
+  }
+
+  private static LogRecord.Builder createRecord(int group) {
+    return LogRecord.newBuilder().setGroup(group);
+  }
+
+  private void addRecord(LogRecord.Builder builder) {
+    if (openFrame == null) {
+      Segment last = segments.getLast();
+      openFrame = last.sizeBytes < options.segmentBytes() ? new Frame(last) : startSegment();
+    }
+    LogRecord record = builder.build();
+    index.applyRecord(record, openFrame.segment, openFrame.addRecord(record));
+  }
+
+  /** Returns the new segment's first frame, which carries all hard states forward. */
+  private Frame startSegment() {
+    Segment last = segments.peekLast();
+    long salt = environment.getNowNanos();
+    segments.add(
+        last == null
+            ? new Segment(1, salt, 0)
+            : new Segment(last.sequence + 1, salt, last.sizeBytes));
+    var frame = new Frame(segments.getLast());
+    for (int group : index.getGroups()) {
+      frame.addRecord(createRecord(group).setHardState(index.getHardState(group)).build());
+    }
+    return frame;
+  }
+
+  private boolean isOldestSegmentUnused() {
+    return segments.size() > 1 && segments.getFirst().referenceCount == 0;
+  }
+
+  private void scheduleBatch() {
+    syncing = true;
+    long delayNanos = nextSyncNanos - environment.getNowNanos();
+    if (delayNanos > 0) {
+      environment.schedule(delayNanos, this::startBatch);
+    } else {
+      environment.execute(this::startBatch);
+    }
+  }
+
+  private void startBatch() {
+    List<Runnable> callbacks = syncCallbacks;
+    syncCallbacks = new ArrayList<>();
+    Frame frame = openFrame;
+    if (frame == null) {
+      finishBatch(callbacks);
+      return;
+    }
+    openFrame = null;
+    writingBytes = frame.payloadBytes;
+    nextSyncNanos = environment.getNowNanos() + options.minSyncIntervalNanos();
+    // They are retired only after this frame, which may hold their entries' replacements.
+    var unusedSegments = new ArrayList<Segment>();
+    while (isOldestSegmentUnused()) {
+      unusedSegments.add(segments.removeFirst());
+    }
+    frame.finishFrame(segments.getFirst().sequence);
+    writer.submitTask(
+        () -> {
+          files.writeFrame(frame);
+          environment.execute(() -> finishBatch(callbacks));
+          for (Segment segment : unusedSegments) {
+            files.retireSegment(segment);
+          }
+        });
+  }
+
+  private void finishBatch(List<Runnable> callbacks) {
+    writingBytes = 0;
+    syncing = false;
+    if (!syncCallbacks.isEmpty()) {
+      scheduleBatch();
+    }
+    callbacks.forEach(Runnable::run);
+  }
+
+  private static boolean connectsTo(List<Location> locations, SnapshotMetadata checkpoint) {
+    long offset = checkpoint.getIndex() - locations.getFirst().index();
+    return offset == -1
+        || (offset >= 0
+            && offset < locations.size()
+            && locations.get((int) offset).term() == checkpoint.getTerm());
+  }
+
+  private List<Location> selectLocations(
+      int group, long firstIndex, long lastIndex, long maxBytes) {
+    List<Location> retained = index.getLocations(group);
+    checkArgument(
+        !retained.isEmpty()
+            && retained.getFirst().index() <= firstIndex
+            && firstIndex <= lastIndex
+            && lastIndex <= retained.getLast().index(),
+        "group=%s does not retain firstIndex=%s to lastIndex=%s",
+        group,
+        firstIndex,
+        lastIndex);
+    var locations = new ArrayList<Location>();
+    long totalBytes = 0;
+    for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
+      Location location = retained.get((int) (entryIndex - retained.getFirst().index()));
+      totalBytes += location.sizeBytes();
+      if (totalBytes > maxBytes && !locations.isEmpty()) {
+        break;
+      }
+      locations.add(location);
+    }
+    return locations;
+  }
+
+  private static List<Entry> readLocations(List<Location> locations) throws IOException {
+    var entries = new ArrayList<Entry>(locations.size());
+    for (Location location : locations) {
+      Segment segment = location.segment();
+      LogRecord record =
+          LogFormat.decodeRecord(
+              LogRecovery.readBytes(segment.getFile(), location.position(), location.sizeBytes()));
+      if (record == null || record.getEntry().getIndex() != location.index()) {
+        throw new CorruptLogException(
+            "log segment %s has a damaged record at position %d"
+                .formatted(segment.getName(), location.position()));
+      }
+      entries.add(record.getEntry());
+    }
+    return entries;
+  }
 }

@@ -1,0 +1,90 @@
+package io.cedarleaf.tx.storage.wal;
+
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Creates, writes and retires segment files, on one background thread at a time.
+ *
+ * <p>Retired files are reused, because a sync that allocates no blocks costs less than half as
+ * much; see journal/write-ahead-log.md.
+ */
+final class SegmentFiles {
+  private static final int MAX_SPARE_COUNT = 8;
+  private static final int MAX_REUSED_BUFFER_BYTES = 8 << 20;
+
+  private final LogDirectory directory;
+  private final List<LogFile> openFiles = new ArrayList<>();
+  private final Queue<String> spareNames = new ArrayDeque<>();
+  private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
+
+  SegmentFiles(LogDirectory directory) {
+    this.directory = directory;
+  }
+
+  LogFile openFile(String name) throws IOException {
+    LogFile file = directory.openFile(name);
+    openFiles.add(file);
+    return file;
+  }
+
+  /** Writes frame durably. The first frame of a segment creates its file. */
+  void writeFrame(Frame frame) throws IOException {
+    Segment segment = frame.segment;
+    if (frame.position > LogFormat.SEGMENT_HEADER_BYTES) {
+      writeAndSync(frame);
+      return;
+    }
+    String name =
+        spareNames.isEmpty()
+            ? Segment.formatName(segment.sequence, Segment.SPARE_SUFFIX)
+            : spareNames.remove();
+    segment.setFile(openFile(name));
+    segment.getFile().write(0, LogFormat.encodeSegmentHeader(segment));
+    writeAndSync(frame);
+    directory.renameFile(name, segment.getName());
+    directory.sync();
+  }
+
+  /** Removes the oldest segment durably, so that a crash cannot leave a gap in the sequence. */
+  void retireSegment(Segment segment) throws IOException {
+    openFiles.remove(segment.getFile());
+    segment.getFile().close();
+    if (spareNames.size() < MAX_SPARE_COUNT) {
+      String spareName = Segment.formatName(segment.sequence, Segment.SPARE_SUFFIX);
+      directory.renameFile(segment.getName(), spareName);
+      spareNames.add(spareName);
+    } else {
+      directory.deleteFile(segment.getName());
+    }
+    directory.sync();
+  }
+
+  void closeFiles() throws IOException {
+    for (LogFile file : openFiles) {
+      file.close();
+    }
+  }
+
+  private void writeAndSync(Frame frame) throws IOException {
+    ByteBuffer buffer = reserveBuffer(LogFormat.getFrameBytes(frame.payloadBytes));
+    LogFormat.encodeFrame(frame, buffer);
+    frame.segment.getFile().write(frame.position, buffer);
+    frame.segment.getFile().sync();
+  }
+
+  private ByteBuffer reserveBuffer(int sizeBytes) {
+    if (sizeBytes > MAX_REUSED_BUFFER_BYTES) {
+      return ByteBuffer.allocate(sizeBytes);
+    }
+    if (sizeBytes > reusedBuffer.capacity()) {
+      reusedBuffer = ByteBuffer.allocateDirect(Math.min(2 * sizeBytes, MAX_REUSED_BUFFER_BYTES));
+    }
+    return reusedBuffer;
+  }
+}

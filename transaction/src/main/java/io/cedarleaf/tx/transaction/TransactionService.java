@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.transaction;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -12,31 +14,95 @@ import java.util.function.Consumer;
 public final class TransactionService {
   public static final long TICK_INTERVAL_NANOS = 10_000_000;
 
-  public TransactionService(Environment environment, ClusterMap map, TransactionOptions options) {}
+  private final LoopContext context;
+  private final Router router;
+  private final TickClient ticks;
+  private final Gateway gateway;
+  private final Map<Integer, GroupReplica> replicas = new LinkedHashMap<>();
+
+  public TransactionService(Environment environment, ClusterMap map, TransactionOptions options) {
+    this.context = new LoopContext(environment, map, options);
+    this.router = new Router(context);
+    this.ticks = new TickClient(context);
+    this.gateway = new Gateway(context, router, ticks);
+  }
 
   /** Creates the state machine of a shard or the metadata group that this loop owns. */
   public GroupStateMachine addReplica(int group, ReplicatedLog log, ShardStore store) {
-    throw new UnsupportedOperationException();
+    GroupReplica replica =
+        group == Sharding.getMetadataGroup(context.map)
+            ? new Oracle(context, log, store)
+            : new Shard(group, context, router, ticks, log, store);
+    replicas.put(group, replica);
+    return replica;
   }
 
   /** Returns the group to whose loop a request is best submitted. Any loop can serve it. */
   public static int getPreferredGroup(Request request, int shardCount) {
-    throw new UnsupportedOperationException();
+    return switch (request.getBodyCase()) {
+      case COMMIT -> Sharding.getHomeShard(request.getCommit().getId(), shardCount);
+      case STAGE -> Sharding.getHomeShard(request.getStage().getId(), shardCount);
+      case GET_STATUS -> Sharding.getHomeShard(request.getGetStatus(), shardCount);
+      case ABORT -> Sharding.getHomeShard(request.getAbort(), shardCount);
+      case INSPECT -> Sharding.getHomeShard(request.getInspect().getId(), shardCount);
+      case READ ->
+          request.getRead().getKeysCount() == 0
+              ? 0
+              : Sharding.getShard(request.getRead().getKeys(0).getPartition(), shardCount);
+      case SCAN -> Sharding.getShard(request.getScan().getPartition(), shardCount);
+      case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
+    };
   }
 
   /** Validates and runs a client request. Calls callback exactly once, by the request's timeout. */
-  public void submit(Request request, Consumer<Response> callback) {}
+  public void submit(Request request, Consumer<Response> callback) {
+    gateway.submit(request, callback);
+  }
 
-  public void receive(int sourceNodeId, TransactionMessage message) {}
+  public void receive(int sourceNodeId, TransactionMessage message) {
+    int group = message.getGroup();
+    if (message.hasCall()) {
+      GroupReplica replica = replicas.get(group);
+      var responder =
+          new Responder(
+              context.environment,
+              sourceNodeId,
+              group,
+              message.getLoopIndex(),
+              message.getCallId(),
+              replica == null ? 0 : replica.getTerm());
+      if (replica == null) {
+        responder.sendNotLeader(-1);
+      } else {
+        replica.handleCall(message.getCall(), responder);
+      }
+    } else if (group == Sharding.getMetadataGroup(context.map)) {
+      ticks.receiveReply(sourceNodeId, message.getCallId(), message.getReply());
+    } else {
+      router.receiveReply(sourceNodeId, group, message.getCallId(), message.getReply());
+    }
+    context.runDeferredTasks();
+  }
 
   /** Must be called every TICK_INTERVAL_NANOS. */
-  public void tick() {}
+  public void tick() {
+    gateway.tick();
+    router.tick();
+    ticks.tick();
+    replicas.values().forEach(GroupReplica::tick);
+    context.runDeferredTasks();
+  }
 
   /**
    * Must be called at the end of each loop turn, before proposals are taken and frames are sent.
    */
-  public void finishTurn() {}
+  public void finishTurn() {
+    replicas.values().forEach(GroupReplica::finishTurn);
+    ticks.finishTurn();
+  }
 
   /** Adds this loop's counts of protocol events to counts. */
-  public void addEventCounts(Map<String, Long> counts) {}
+  public void addEventCounts(Map<String, Long> counts) {
+    context.addEventCounts(counts);
+  }
 }

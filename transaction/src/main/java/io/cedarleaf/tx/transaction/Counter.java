@@ -1,0 +1,77 @@
+package io.cedarleaf.tx.transaction;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import io.cedarleaf.tx.storage.ShardStore.Delta;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The committed adds of one counter: a folded base, and the later deltas in timestamp order. */
+final class Counter {
+  private final List<Delta> deltas;
+  private long baseTimestamp;
+  private long total;
+
+  /** The earliest tick at which to try the next fold. */
+  long nextFoldTick;
+
+  Counter(long baseTimestamp, long baseTotal, List<Delta> deltas) {
+    this.baseTimestamp = baseTimestamp;
+    this.deltas = new ArrayList<>(deltas);
+    this.total = baseTotal;
+    deltas.forEach(delta -> total += delta.amount());
+  }
+
+  long getTotal() {
+    return total;
+  }
+
+  int getDeltaCount() {
+    return deltas.size();
+  }
+
+  void addDelta(long timestamp, long amount) {
+    verify(timestamp > baseTimestamp, "add at timestamp=%s is inside a fold", timestamp);
+    deltas.add(countDeltasUpTo(timestamp), new Delta(timestamp, amount));
+    total += amount;
+  }
+
+  /** Returns the version and total at snapshot, or null if they are not in memory. */
+  @Nullable Delta getTotalAt(long snapshot) {
+    int count = countDeltasUpTo(snapshot);
+    if (snapshot < baseTimestamp || (count == 0 && baseTimestamp == 0)) {
+      return null;
+    }
+    long sum = total;
+    for (Delta later : deltas.subList(count, deltas.size())) {
+      sum -= later.amount();
+    }
+    return new Delta(count == 0 ? baseTimestamp : deltas.get(count - 1).timestamp(), sum);
+  }
+
+  /**
+   * Folds the deltas up to closedTimestamp, if there are at least minDeltaCount, and returns the
+   * new base. No add may arrive at or below closedTimestamp.
+   */
+  @Nullable Delta foldDeltas(long closedTimestamp, int minDeltaCount) {
+    int count = countDeltasUpTo(closedTimestamp);
+    if (count < minDeltaCount) {
+      return null;
+    }
+    Delta base = requireNonNull(getTotalAt(closedTimestamp));
+    baseTimestamp = base.timestamp();
+    deltas.subList(0, count).clear();
+    return base;
+  }
+
+  /** Searches from the end, since callers ask about recent timestamps. */
+  private int countDeltasUpTo(long timestamp) {
+    int count = deltas.size();
+    while (count > 0 && deltas.get(count - 1).timestamp() > timestamp) {
+      count--;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,124 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.LeaderHint;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Accepts client requests, forwards them to shard leaders, and answers each by its deadline. */
+final class Gateway {
+  private final LoopContext context;
+  private final Router router;
+  private final TickClient ticks;
+  private final Admission admission;
+  private final Set<ClientRequest> requests = new LinkedHashSet<>();
+
+  Gateway(LoopContext context, Router router, TickClient ticks) {
+    this.context = context;
+    this.router = router;
+    this.ticks = ticks;
+    this.admission = new Admission(context);
+  }
+
+  void submit(Request request, Consumer<Response> callback) {
+    var immediate = Response.newBuilder().setRequestId(request.getRequestId());
+    try {
+      RequestValidator.validateRequest(request);
+    } catch (InvalidRequestException exception) {
+      callback.accept(immediate.setRefusal(exception.toRefusal()).build());
+      return;
+    }
+    if (request.hasGetClusterMap()) {
+      callback.accept(immediate.setClusterMap(context.map).build());
+      return;
+    }
+    var client = new ClientRequest(context, request, callback);
+    Response refusal = admission.admitRequest(client.shards, request.getSerializedSize());
+    if (refusal != null) {
+      client.finish(refusal.toBuilder());
+      return;
+    }
+    requests.add(client);
+    if (request.hasRead()) {
+      new DistributedRead(router, ticks, client, response -> finishRequest(client, response))
+          .start();
+    } else {
+      router.call(
+          client.shards[0],
+          () -> client.createCall(request).build(),
+          client::isActive,
+          (reply, inDoubt) -> finishForwarded(client, reply.getResponse(), inDoubt));
+    }
+  }
+
+  private void finishForwarded(ClientRequest client, Response response, boolean inDoubt) {
+    // A refusal speaks for one send only. ID_REUSED reports a final record, so it speaks for all.
+    if (inDoubt
+        && response.hasRefusal()
+        && response.getRefusal().getCode() != RefusalCode.ID_REUSED
+        && client.request.hasCommit()) {
+      finishRequest(
+          client,
+          createUnknown(
+              "an earlier send is unanswered, and a later one was refused: "
+                  + response.getRefusal().getMessage()));
+    } else {
+      finishRequest(client, response);
+    }
+  }
+
+  private void finishRequest(ClientRequest client, Response response) {
+    requests.remove(client);
+    boolean succeeded =
+        response.hasOutcome()
+            ? response.getOutcome().getStatus() != TransactionStatus.UNKNOWN
+                && response.getOutcome().getReason() != AbortReason.ABORT_REASON_UNAVAILABLE
+            : !response.hasRefusal();
+    admission.releaseRequest(client.shards, client.request.getSerializedSize(), succeeded);
+    Response.Builder builder = response.toBuilder();
+    int leaderId = router.getLeaderId(client.shards[0]);
+    if (succeeded && leaderId != context.environment.getNodeId()) {
+      builder.setLeaderHint(LeaderHint.newBuilder().setShard(client.shards[0]).setNodeId(leaderId));
+    }
+    client.finish(builder);
+  }
+
+  void tick() {
+    for (ClientRequest client :
+        requests.stream().filter(client -> context.hasPassed(client.deadlineNanos)).toList()) {
+      context.countEvent(Event.REQUEST_TIMED_OUT);
+      finishRequest(client, createTimeout(client));
+    }
+  }
+
+  private static Response createTimeout(ClientRequest client) {
+    return switch (client.request.getBodyCase()) {
+      case COMMIT, GET_STATUS, ABORT ->
+          createUnknown(
+              "home shard %d did not report a final outcome in time".formatted(client.shards[0]));
+      case STAGE ->
+          Messages.createRefusal(
+              RefusalCode.UNAVAILABLE,
+              "the request timed out; the step may be staged, and staging it again is harmless");
+      default ->
+          Messages.createRefusal(
+              RefusalCode.UNAVAILABLE,
+              "the request timed out: a shard, the home shard of an unsettled intent or the timestamp oracle did not answer");
+    };
+  }
+
+  private static Response createUnknown(String cause) {
+    return Messages.createResponse(
+        Outcome.newBuilder()
+            .setStatus(TransactionStatus.UNKNOWN)
+            .setMessage(cause + "; resend under the same ID, or ask for the status"));
+  }
+}

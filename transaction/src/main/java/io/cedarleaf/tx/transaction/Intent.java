@@ -1,0 +1,75 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.transaction.proto.Resolution;
+import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A validated intent, proposed or applied, or the home steps of a proposed flip. */
+final class Intent extends Claim {
+  final ValidatedIntent content;
+
+  /** A flip is never settled: it is released when its entry is applied. */
+  final boolean isFlip;
+
+  final long createdNanos;
+
+  /** 0 until the intent's entry is applied. */
+  long logIndex;
+
+  /** The attempt can commit only above this timestamp. */
+  long pushedTimestamp;
+
+  /** The highest timestamp at which a read has waited for this intent. */
+  long readTimestamp;
+
+  boolean blocksWriter;
+  boolean blocksOlderWriter;
+
+  /** A settle request for this intent is due or in flight. */
+  boolean settling;
+
+  /** An entry that removes this intent has been proposed. */
+  boolean resolving;
+
+  private final List<Runnable> appliedCallbacks = new ArrayList<>(1);
+
+  Intent(ValidatedIntent content, boolean isFlip, long createdNanos) {
+    super(
+        Messages.toUuid(content.getId()),
+        content.getPriority(),
+        content.getEffects().getCheckedRangesList());
+    this.content = content;
+    this.isFlip = isFlip;
+    this.createdNanos = createdNanos;
+  }
+
+  /** Returns whether this intent may still become a write at or below snapshot. */
+  boolean blocksRead(long snapshot) {
+    return !isReleased()
+        && content.getMinCommitTimestamp() <= snapshot
+        && pushedTimestamp < snapshot;
+  }
+
+  void runWhenApplied(Runnable callback) {
+    if (logIndex != 0) {
+      callback.run();
+    } else {
+      appliedCallbacks.add(callback);
+    }
+  }
+
+  void markApplied(long index) {
+    logIndex = index;
+    appliedCallbacks.forEach(Runnable::run);
+    appliedCallbacks.clear();
+  }
+
+  /** Returns a resolution that drops exactly this intent. */
+  Resolution.Builder createResolution() {
+    return Resolution.newBuilder()
+        .setId(content.getId())
+        .setAttempt(content.getAttempt())
+        .setLogIndex(logIndex);
+  }
+}

@@ -1,0 +1,103 @@
+package io.cedarleaf.tx.transaction;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.Map;
+
+/** What all protocol objects of one event loop share. */
+@SuppressWarnings("EnumOrdinal") // eventCounts is never stored or sent.
+final class LoopContext {
+  final Environment environment;
+  final ClusterMap map;
+  final TransactionOptions options;
+  final StepDigester digester = new StepDigester();
+
+  private final long[] eventCounts = new long[Event.values().length];
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private boolean runningDeferredTasks;
+  private long nextCallId;
+
+  LoopContext(Environment environment, ClusterMap map, TransactionOptions options) {
+    this.environment = environment;
+    this.map = map;
+    this.options = options;
+    // A reply to a call of an earlier start must not match a call of this one.
+    this.nextCallId = environment.getIncarnation();
+  }
+
+  long getNowNanos() {
+    return environment.getNowNanos();
+  }
+
+  /** Returns the time that is timeoutMillis from now. */
+  long getDeadlineNanos(long timeoutMillis) {
+    return getNowNanos() + MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  boolean hasPassed(long deadlineNanos) {
+    return getNowNanos() - deadlineNanos >= 0;
+  }
+
+  /** Returns the time until deadlineNanos, at least 1 because a timeout of 0 means the default. */
+  int getRemainingMillis(long deadlineNanos) {
+    return (int) Math.max(1, NANOSECONDS.toMillis(deadlineNanos - getNowNanos()));
+  }
+
+  int getShard(String partition) {
+    return Sharding.getShard(partition, map.getShardsCount());
+  }
+
+  int getHomeShard(TransactionId id) {
+    return Sharding.getHomeShard(id, map.getShardsCount());
+  }
+
+  long allocateCallId() {
+    return nextCallId++;
+  }
+
+  void sendCall(int nodeId, int group, long callId, Call call) {
+    environment.send(
+        nodeId,
+        TransactionMessage.newBuilder()
+            .setGroup(group)
+            .setLoopIndex(environment.getLoopIndex())
+            .setCallId(callId)
+            .setCall(call)
+            .build());
+  }
+
+  /** Runs task after the current event is handled, so that it never sees a half-made change. */
+  void defer(Runnable task) {
+    deferredTasks.add(task);
+  }
+
+  /** Must end the handling of every event. */
+  void runDeferredTasks() {
+    if (runningDeferredTasks) {
+      return;
+    }
+    runningDeferredTasks = true;
+    for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
+      task.run();
+    }
+    runningDeferredTasks = false;
+  }
+
+  void countEvent(Event event) {
+    eventCounts[event.ordinal()]++;
+  }
+
+  void addEventCounts(Map<String, Long> counts) {
+    for (Event event : Event.values()) {
+      counts.merge(event.name().toLowerCase(Locale.ROOT), eventCounts[event.ordinal()], Long::sum);
+    }
+  }
+}

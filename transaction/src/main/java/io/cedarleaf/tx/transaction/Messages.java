@@ -1,0 +1,59 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.transaction.proto.Attempt;
+import java.util.Comparator;
+import java.util.UUID;
+
+/** Creates the messages that several classes send. */
+final class Messages {
+  static final Comparator<Attempt> ATTEMPT_ORDER =
+      Comparator.comparingLong(Attempt::getTerm).thenComparingLong(Attempt::getSequenceNumber);
+
+  private Messages() {}
+
+  /** Returns the form of id that serves as a map key, since its hash code is cheap and stable. */
+  static UUID toUuid(TransactionId id) {
+    return new UUID(id.getHigh(), id.getLow());
+  }
+
+  static TransactionId toTransactionId(UUID id) {
+    return TransactionIds.createId(id.getMostSignificantBits(), id.getLeastSignificantBits());
+  }
+
+  static Response createRefusal(RefusalCode code, String message) {
+    return Response.newBuilder()
+        .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+
+  static Response createResponse(Outcome.Builder outcome) {
+    return Response.newBuilder().setOutcome(outcome).build();
+  }
+
+  static Response createResponse(FinalRecord finalRecord) {
+    return createResponse(
+        finalRecord.hasAbort()
+            ? finalRecord.getAbort().toBuilder()
+            : Outcome.newBuilder()
+                .setStatus(TransactionStatus.COMMITTED)
+                .setCommitTimestamp(finalRecord.getCommitTimestamp()));
+  }
+
+  static Outcome.Builder createAbort(AbortReason reason) {
+    return Outcome.newBuilder().setStatus(TransactionStatus.ABORTED).setReason(reason);
+  }
+
+  static String formatKey(Key key) {
+    return "partition=\"%s\" item=\"%s\"".formatted(key.getPartition(), key.getItem());
+  }
+}

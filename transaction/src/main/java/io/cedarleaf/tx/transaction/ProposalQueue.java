@@ -1,0 +1,65 @@
+package io.cedarleaf.tx.transaction;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.CommandBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The commands of one leader, from proposal to application. Packs them into log entries. */
+final class ProposalQueue {
+  /** An entry takes commands until it has reached this size. */
+  private static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+  /** onApplied receives the log index. */
+  record Proposal(Command command, LongConsumer onApplied) {}
+
+  private final ReplicatedLog log;
+  private final ArrayDeque<Proposal> waiting = new ArrayDeque<>();
+  private final ArrayDeque<List<Proposal>> appended = new ArrayDeque<>();
+
+  ProposalQueue(ReplicatedLog log) {
+    this.log = log;
+  }
+
+  void propose(Command.Builder command, LongConsumer onApplied) {
+    proposeLazily(command, onApplied);
+    flush();
+  }
+
+  /** The command goes with the next entry, or at the next {@link #flush}. */
+  void proposeLazily(Command.Builder command, LongConsumer onApplied) {
+    waiting.add(new Proposal(command.build(), onApplied));
+  }
+
+  void flush() {
+    if (!waiting.isEmpty()) {
+      log.requestProposal();
+    }
+  }
+
+  @Nullable ByteString takeEntry() {
+    if (waiting.isEmpty()) {
+      return null;
+    }
+    var batch = CommandBatch.newBuilder();
+    List<Proposal> proposals = new ArrayList<>();
+    for (int sizeBytes = 0; sizeBytes < TARGET_ENTRY_BYTES && !waiting.isEmpty(); ) {
+      Proposal proposal = waiting.remove();
+      proposals.add(proposal);
+      batch.addCommands(proposal.command());
+      sizeBytes += proposal.command().getSerializedSize();
+    }
+    appended.add(proposals);
+    flush();
+    return batch.build().toByteString();
+  }
+
+  /** Returns the content of the next committed entry: a leader's entries commit in order. */
+  List<Proposal> takeCommittedEntry() {
+    return appended.remove();
+  }
+}

@@ -1,0 +1,44 @@
+package io.cedarleaf.tx.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the reads on one shard leader share. */
+final class Reader {
+  final Validator validator;
+  final Leadership leadership;
+  private final List<SnapshotRead> staleReads = new ArrayList<>();
+
+  /** This replica still led at some moment after it learned of this tick. */
+  private long confirmedTick;
+
+  Reader(Validator validator) {
+    this.validator = validator;
+    this.leadership = validator.leadership;
+  }
+
+  /**
+   * Calls back once no later leader can commit at or below snapshot, which must not exceed the
+   * newest tick. A later leader's floor is a tick that it fetches after this confirmation.
+   */
+  void confirmSnapshot(long snapshot, Runnable callback) {
+    if (snapshot <= confirmedTick) {
+      callback.run();
+      return;
+    }
+    long newestTick = leadership.ticks.getNewestTick();
+    leadership.confirmLeadership(
+        () -> {
+          confirmedTick = Math.max(confirmedTick, newestTick);
+          callback.run();
+        });
+  }
+
+  void addStaleRead(SnapshotRead read) {
+    staleReads.add(read);
+  }
+
+  void tick() {
+    staleReads.removeIf(SnapshotRead::offerStaleSnapshot);
+  }
+}

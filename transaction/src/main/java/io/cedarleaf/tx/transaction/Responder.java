@@ -1,0 +1,39 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+
+/** Sends the reply to one call. A call that gets no reply is resent by its {@link Router}. */
+record Responder(
+    Environment environment, int nodeId, int group, int loopIndex, long callId, long term) {
+  void sendReply(Reply.Builder reply) {
+    environment.send(
+        nodeId,
+        TransactionMessage.newBuilder()
+            .setGroup(group)
+            .setLoopIndex(loopIndex)
+            .setCallId(callId)
+            .setReply(reply.setTerm(term))
+            .build());
+  }
+
+  void sendResponse(Response response) {
+    sendReply(Reply.newBuilder().setResponse(response));
+  }
+
+  void sendRefusal(RefusalCode code, String message) {
+    sendResponse(Messages.createRefusal(code, message));
+  }
+
+  void sendDone() {
+    sendReply(Reply.newBuilder().setDone(Empty.getDefaultInstance()));
+  }
+
+  /** States that the call was not executed. leaderId is -1 if it is unknown. */
+  void sendNotLeader(int leaderId) {
+    sendReply(Reply.newBuilder().setNotLeader(leaderId));
+  }
+}

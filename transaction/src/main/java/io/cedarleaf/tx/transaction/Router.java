@@ -1,0 +1,199 @@
+package io.cedarleaf.tx.transaction;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Delivers calls to shard leaders, at least once. It follows redirects, probes a shard's replicas
+ * while a call is overdue, and resends when the leader changes or a call stays unanswered.
+ */
+final class Router {
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long RESEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+  private static final int MAX_RESEND_DOUBLINGS = 3;
+
+  /** Extends the resend timeout by the time that a call takes at 10 MB/s. */
+  private static final long RESEND_NANOS_PER_BYTE = 100;
+
+  private static final int NOT_SENT = -1;
+  private static final Call PROBE = Call.newBuilder().setProbe(Empty.getDefaultInstance()).build();
+
+  /** Receives the first reply of a leader. */
+  interface Callback {
+    /** inDoubt is set if another send of the call went unanswered and may still be executed. */
+    void accept(Reply reply, boolean inDoubt);
+  }
+
+  private static final class PendingCall {
+    final Supplier<Call> call;
+    final BooleanSupplier isActive;
+    final Callback callback;
+    int targetNodeId = NOT_SENT;
+    long sentNanos;
+    int timeoutCount;
+    boolean inDoubt;
+
+    PendingCall(Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
+      this.call = call;
+      this.isActive = isActive;
+      this.callback = callback;
+    }
+  }
+
+  private static final class Route {
+    final int shard;
+    final Map<Long, PendingCall> calls = new LinkedHashMap<>();
+    int leaderId;
+
+    /** The term in which leaderId leads, or 0 if leaderId is a guess. */
+    long term;
+
+    /** Cleared when leaderId refuses a call; new calls then wait for a probe. */
+    boolean serving = true;
+
+    long nextProbeNanos;
+
+    Route(int shard, int leaderId, long nowNanos) {
+      this.shard = shard;
+      this.leaderId = leaderId;
+      this.nextProbeNanos = nowNanos;
+    }
+  }
+
+  private final LoopContext context;
+  private final List<Route> routes = new ArrayList<>();
+  private final long probeCallId;
+
+  Router(LoopContext context) {
+    this.context = context;
+    this.probeCallId = context.allocateCallId();
+    for (int shard = 0; shard < context.map.getShardsCount(); shard++) {
+      int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
+      routes.add(new Route(shard, preferredLeaderId, context.getNowNanos()));
+    }
+  }
+
+  int getLeaderId(int shard) {
+    return routes.get(shard).leaderId;
+  }
+
+  /** Sends call until a leader replies or isActive turns false. call is evaluated for each send. */
+  void call(int shard, Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
+    Route route = routes.get(shard);
+    long callId = context.allocateCallId();
+    var pending = new PendingCall(call, isActive, callback);
+    route.calls.put(callId, pending);
+    if (route.serving) {
+      sendCall(route, callId, pending);
+    }
+  }
+
+  void call(int shard, Call call, BooleanSupplier isActive, Consumer<Reply> callback) {
+    call(shard, () -> call, isActive, (reply, _) -> callback.accept(reply));
+  }
+
+  void receiveReply(int sourceNodeId, int shard, long callId, Reply reply) {
+    Route route = routes.get(shard);
+    if (reply.hasNotLeader()) {
+      receiveRedirect(route, sourceNodeId, callId, reply);
+      return;
+    }
+    PendingCall pending = route.calls.remove(callId);
+    if (reply.getTerm() > route.term
+        || (callId == probeCallId && (reply.getTerm() == route.term || !route.serving))) {
+      setLeader(route, sourceNodeId, reply.getTerm());
+    }
+    if (pending != null && pending.isActive.getAsBoolean()) {
+      pending.callback.accept(reply, pending.inDoubt);
+    }
+  }
+
+  private void receiveRedirect(Route route, int sourceNodeId, long callId, Reply reply) {
+    PendingCall pending = route.calls.get(callId);
+    boolean refused = pending != null && pending.targetNodeId == sourceNodeId;
+    if (pending != null && refused) {
+      pending.targetNodeId = NOT_SENT;
+    }
+    if (reply.getNotLeader() >= 0 && reply.getTerm() > route.term) {
+      setLeader(route, reply.getNotLeader(), reply.getTerm());
+    } else if (pending != null && refused) {
+      if (sourceNodeId == route.leaderId) {
+        route.serving = false;
+      } else if (route.serving) {
+        sendCall(route, callId, pending);
+      }
+    }
+  }
+
+  /** Sends the calls that no leader has, and after a change of leader all others too. */
+  private void setLeader(Route route, int leaderId, long term) {
+    boolean changed = leaderId != route.leaderId || (term != route.term && route.term != 0);
+    route.leaderId = leaderId;
+    route.term = term;
+    route.serving = true;
+    route.calls.forEach(
+        (callId, pending) -> {
+          if ((changed || pending.targetNodeId == NOT_SENT) && pending.isActive.getAsBoolean()) {
+            sendCall(route, callId, pending);
+          }
+        });
+  }
+
+  private void sendCall(Route route, long callId, PendingCall pending) {
+    if (pending.targetNodeId != NOT_SENT) {
+      pending.inDoubt = true;
+      context.countEvent(Event.CALL_RESENT);
+    }
+    pending.targetNodeId = route.leaderId;
+    pending.sentNanos = context.getNowNanos();
+    context.sendCall(route.leaderId, route.shard, callId, pending.call.get());
+  }
+
+  void tick() {
+    for (Route route : routes) {
+      if (route.calls.isEmpty()) {
+        continue;
+      }
+      boolean overdue = context.hasPassed(route.nextProbeNanos) && checkCalls(route);
+      if (overdue || !route.serving) {
+        for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
+          context.sendCall(nodeId, route.shard, probeCallId, PROBE);
+        }
+      }
+    }
+  }
+
+  /** Drops inactive calls, resends those that timed out, and returns whether any is overdue. */
+  private boolean checkCalls(Route route) {
+    long nowNanos = context.getNowNanos();
+    route.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    route.calls.values().removeIf(pending -> !pending.isActive.getAsBoolean());
+    boolean overdue = false;
+    for (Map.Entry<Long, PendingCall> entry : route.calls.entrySet()) {
+      PendingCall pending = entry.getValue();
+      long waitNanos = nowNanos - pending.sentNanos;
+      overdue |= pending.targetNodeId == NOT_SENT || waitNanos >= PROBE_INTERVAL_NANOS;
+      long timeoutNanos =
+          RESEND_TIMEOUT_NANOS << Math.min(pending.timeoutCount, MAX_RESEND_DOUBLINGS);
+      if (route.serving
+          && waitNanos >= timeoutNanos
+          && waitNanos - timeoutNanos
+              >= pending.call.get().getSerializedSize() * RESEND_NANOS_PER_BYTE) {
+        pending.timeoutCount++;
+        sendCall(route, entry.getKey(), pending);
+      }
+    }
+    return overdue;
+  }
+}

@@ -1,0 +1,120 @@
+package io.cedarleaf.tx.transaction;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.CommandBatch;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one shard replica: replicated state, and a leader's state while it leads.
+ */
+final class Shard implements GroupReplica {
+  private final LongFunction<ShardLeader> leaderFactory;
+  private final LoopContext context;
+  private final ReplicatedLog log;
+  private final ShardStore store;
+  private final ShardState state;
+  private @Nullable ShardLeader leader;
+
+  Shard(
+      int shard,
+      LoopContext context,
+      Router router,
+      TickClient ticks,
+      ReplicatedLog log,
+      ShardStore store) {
+    this.context = context;
+    this.log = log;
+    this.store = store;
+    this.state = new ShardState(store);
+    this.leaderFactory =
+        term ->
+            new ShardLeader(new Leadership(shard, term, context, router, ticks, log, store, state));
+  }
+
+  @Override
+  public void restore(Runnable callback) {
+    store.loadStateRows(
+        rows -> {
+          state.restore(rows);
+          callback.run();
+        });
+  }
+
+  @Override
+  public void applyEntry(long index, ByteString data) {
+    if (leader != null) {
+      leader.applyEntry(index);
+      context.runDeferredTasks();
+      return;
+    }
+    for (Command command : Protos.parse(CommandBatch.parser(), data).getCommandsList()) {
+      state.applyCommand(index, command);
+    }
+  }
+
+  @Override
+  public void writeCheckpoint() {
+    state.writeCheckpoint();
+  }
+
+  @Override
+  public void startLeading(long term) {
+    leader = leaderFactory.apply(term);
+    leader.start();
+  }
+
+  @Override
+  public void stopLeading() {
+    if (leader != null) {
+      leader.stop();
+      leader = null;
+    }
+  }
+
+  @Override
+  public @Nullable ByteString takeProposal() {
+    return leader == null ? null : leader.takeProposal();
+  }
+
+  @Override
+  public void describe(ReplicaStatus.Builder status) {
+    status
+        .setServing(leader != null && leader.isServing())
+        .setValidatedIntentCount(state.validatedIntents.getRows().size())
+        .setStagedIntentCount(state.stagedIntents.getRows().size())
+        .setOpenTransactionCount(state.openRecords.getRows().size());
+  }
+
+  @Override
+  public void handleCall(Call call, Responder responder) {
+    if (leader != null && leader.isServing()) {
+      leader.handleCall(call, responder);
+    } else {
+      responder.sendNotLeader(log.getLeaderId());
+    }
+  }
+
+  @Override
+  public long getTerm() {
+    return log.getTerm();
+  }
+
+  @Override
+  public void tick() {
+    if (leader != null) {
+      leader.tick();
+    }
+  }
+
+  @Override
+  public void finishTurn() {
+    if (leader != null) {
+      leader.finishTurn();
+    }
+  }
+}

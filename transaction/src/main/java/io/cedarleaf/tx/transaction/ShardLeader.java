@@ -1,0 +1,146 @@
+package io.cedarleaf.tx.transaction;
+
+import com.google.common.base.VerifyException;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.StoredIntent;
+import org.jspecify.annotations.Nullable;
+
+/** A shard replica during one term of leadership. Dispatches calls to its roles. */
+final class ShardLeader {
+  private final Leadership leadership;
+  private final Validator validator;
+  private final StatusTable records;
+  private final Coordinator coordinator;
+  private final Stager stager;
+  private final Participant participant;
+  private final Reader reader;
+  private final Sweeper sweeper;
+  private boolean serving;
+
+  /** 0 until this leader has applied one of its own proposals. */
+  private long appliedIndex;
+
+  ShardLeader(Leadership leadership) {
+    this.leadership = leadership;
+    this.validator = new Validator(leadership);
+    this.records = new StatusTable(leadership);
+    this.coordinator = new Coordinator(validator, records);
+    this.stager = new Stager(leadership, records);
+    this.participant = new Participant(validator);
+    this.reader = new Reader(validator);
+    this.sweeper = new Sweeper(coordinator, participant);
+  }
+
+  /** Every entry of earlier terms must have been applied. */
+  void start() {
+    leadership.ticks.fetchTick(leadership::isActive, this::startServing);
+  }
+
+  /** tick exceeds every timestamp that an earlier leader has read or committed. */
+  private void startServing(long tick) {
+    leadership.raiseFloor(tick);
+    serving = true;
+    for (StoredIntent stored : leadership.state.validatedIntents.getRows().values()) {
+      Intent intent = validator.claims.addIntent(stored.getIntent(), false);
+      intent.markApplied(stored.getLogIndex());
+      validator.settler.settleIntent(intent);
+    }
+    leadership
+        .state
+        .unresolvedCommits
+        .getRows()
+        .forEach(
+            (id, participants) -> {
+              leadership.context.countEvent(Event.RESOLUTION_RESUMED);
+              records.resolveParticipants(Messages.toTransactionId(id), participants);
+            });
+  }
+
+  void stop() {
+    leadership.stop();
+  }
+
+  boolean isServing() {
+    return serving;
+  }
+
+  @Nullable ByteString takeProposal() {
+    return leadership.proposals.takeEntry();
+  }
+
+  void applyEntry(long index) {
+    appliedIndex = index;
+    for (ProposalQueue.Proposal proposal : leadership.proposals.takeCommittedEntry()) {
+      leadership.state.applyCommand(index, proposal.command());
+      proposal.onApplied().accept(index);
+    }
+  }
+
+  void handleCall(Call call, Responder responder) {
+    switch (call.getBodyCase()) {
+      case REQUEST -> {
+        leadership.ticks.learnTick(call.getKnownTick());
+        handleRequest(call.getRequest(), responder);
+      }
+      case VALIDATE -> participant.validate(call.getValidate(), responder);
+      case RESOLVE -> {
+        if (call.getResolve().getCommitTimestamp() != 0) {
+          participant.resolveCommit(call.getResolve(), appliedIndex, responder);
+        } else {
+          participant.resolveAbort(call.getResolve().getId());
+          responder.sendDone();
+        }
+      }
+      case SETTLE -> new SettleAnswer(leadership, records, call.getSettle(), responder).start();
+      case STAGE -> participant.stage(call.getStage(), responder);
+      case GET_STAGED_STEPS -> participant.getStagedSteps(call.getGetStagedSteps(), responder);
+      case EXPIRE ->
+          coordinator.abort(
+              call.getExpire(),
+              AbortReason.ABORT_REASON_TIMED_OUT,
+              Limits.DEFAULT_TIMEOUT_MILLIS,
+              responder::sendResponse);
+      case PROBE -> responder.sendDone();
+      case GET_TICK, BODY_NOT_SET ->
+          throw new VerifyException("a shard got a call of type " + call.getBodyCase());
+    }
+  }
+
+  private void handleRequest(Request request, Responder responder) {
+    int timeoutMillis = request.getTimeoutMillis();
+    switch (request.getBodyCase()) {
+      case COMMIT -> coordinator.commit(request, responder);
+      case STAGE -> stager.stage(request.getStage(), timeoutMillis, responder);
+      case GET_STATUS -> coordinator.getStatus(request.getGetStatus(), timeoutMillis, responder);
+      case ABORT ->
+          coordinator.abort(
+              request.getAbort(),
+              AbortReason.ABORT_REASON_REQUESTED,
+              timeoutMillis,
+              responder::sendResponse);
+      case INSPECT -> stager.inspect(request.getInspect(), timeoutMillis, responder);
+      case READ, SCAN -> new SnapshotRead(reader, request, responder).start();
+      case GET_CLUSTER_MAP, BODY_NOT_SET ->
+          throw new VerifyException("a shard got a request of type " + request.getBodyCase());
+    }
+  }
+
+  void tick() {
+    if (serving) {
+      records.checkDeadlines();
+      validator.settler.tick();
+      validator.reruns.tick();
+      reader.tick();
+      sweeper.tick();
+      leadership.proposals.flush();
+    }
+  }
+
+  void finishTurn() {
+    validator.settler.finishTurn();
+  }
+}

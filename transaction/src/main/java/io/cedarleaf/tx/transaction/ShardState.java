@@ -1,0 +1,175 @@
+package io.cedarleaf.tx.transaction;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.base.VerifyException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.Effects;
+import io.cedarleaf.tx.transaction.proto.Finish;
+import io.cedarleaf.tx.transaction.proto.Fold;
+import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.proto.Participants;
+import io.cedarleaf.tx.transaction.proto.Resolution;
+import io.cedarleaf.tx.transaction.proto.Stage;
+import io.cedarleaf.tx.transaction.proto.StoredIntent;
+import java.util.List;
+import java.util.UUID;
+
+/** The replicated state of a shard. Applies commands without reading the store. */
+final class ShardState {
+  private static final int HORIZON_TABLE = 0;
+
+  final CheckpointTable<StoredIntent> validatedIntents =
+      new CheckpointTable<>(1, StoredIntent.parser());
+  final CheckpointTable<OpenRecord> stagedIntents = new CheckpointTable<>(2, OpenRecord.parser());
+  final CheckpointTable<OpenRecord> openRecords = new CheckpointTable<>(3, OpenRecord.parser());
+
+  /** Committed transactions that some participant may not have resolved. */
+  final CheckpointTable<Participants> unresolvedCommits =
+      new CheckpointTable<>(4, Participants.parser());
+
+  private final List<CheckpointTable<?>> tables =
+      List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
+  private final ShardStore store;
+  private long horizon;
+
+  ShardState(ShardStore store) {
+    this.store = store;
+  }
+
+  /** Returns the timestamp below which versions may have been removed. */
+  long getHorizon() {
+    return horizon;
+  }
+
+  void applyCommand(long index, Command command) {
+    switch (command.getBodyCase()) {
+      case VALIDATE ->
+          validatedIntents.put(
+              Messages.toUuid(command.getValidate().getId()),
+              StoredIntent.newBuilder()
+                  .setIntent(command.getValidate())
+                  .setLogIndex(index)
+                  .build());
+      case RESOLVE -> applyResolution(command.getResolve());
+      case FINISH -> applyFinish(command.getFinish());
+      case DROP_PARTICIPANTS ->
+          unresolvedCommits.remove(Messages.toUuid(command.getDropParticipants()));
+      case OPEN -> addSteps(openRecords, command.getOpen());
+      case STAGE -> applyStage(command.getStage());
+      case FOLD -> {
+        Fold fold = command.getFold();
+        store.foldCounter(fold.getKey(), fold.getTimestamp(), fold.getTotal());
+      }
+      case ADVANCE_HORIZON -> {
+        horizon = Math.max(horizon, command.getAdvanceHorizon());
+        store.collectGarbage(horizon);
+      }
+      case BODY_NOT_SET ->
+          throw new VerifyException("unknown command in the entry at index=" + index);
+    }
+  }
+
+  private void applyResolution(Resolution resolution) {
+    UUID id = Messages.toUuid(resolution.getId());
+    StoredIntent stored = validatedIntents.get(id);
+    // A duplicate validation can recreate a resolved intent, with the same attempt at a new index.
+    if (stored != null
+        && stored.getLogIndex() == resolution.getLogIndex()
+        && stored.getIntent().getAttempt().equals(resolution.getAttempt())) {
+      validatedIntents.remove(id);
+      if (resolution.getCommitTimestamp() != 0) {
+        verify(
+            resolution.getCommitTimestamp() >= stored.getIntent().getMinCommitTimestamp(),
+            "commit timestamp of transaction %s is below its intent's minimum",
+            id);
+        applyEffects(
+            stored.getIntent().getEffects(), resolution.getCommitTimestamp(), resolution.getId());
+      }
+    }
+    if (resolution.getIsFinal()) {
+      dropStagedIntents(id);
+    }
+  }
+
+  private void applyFinish(Finish finish) {
+    UUID id = Messages.toUuid(finish.getId());
+    verify(unresolvedCommits.get(id) == null, "transaction %s already has a final record", id);
+    store.putFinalRecord(finish.getId(), finish.getFinalRecord());
+    applyEffects(finish.getEffects(), finish.getFinalRecord().getCommitTimestamp(), finish.getId());
+    if (finish.hasParticipants()) {
+      unresolvedCommits.put(id, finish.getParticipants());
+    }
+    openRecords.remove(id);
+    dropStagedIntents(id);
+  }
+
+  private void applyEffects(Effects effects, long commitTimestamp, TransactionId id) {
+    for (Mutation mutation : effects.getMutationsList()) {
+      store.applyMutation(mutation, commitTimestamp, id);
+    }
+  }
+
+  private void applyStage(Stage stage) {
+    StagedStep step = stage.getStep();
+    store.putStagedStep(stage.getId(), step.getStepIndex(), step.getDigest(), step.getStep());
+    addSteps(
+        stagedIntents,
+        OpenRecord.newBuilder()
+            .setId(stage.getId())
+            .setDeadline(stage.getDeadline())
+            // The copy releases the log entry whose memory the digest shares.
+            .addSteps(
+                StagedStep.newBuilder()
+                    .setStepIndex(step.getStepIndex())
+                    .setDigest(ByteString.copyFrom(step.getDigest().toByteArray())))
+            .build());
+  }
+
+  private static void addSteps(CheckpointTable<OpenRecord> table, OpenRecord addition) {
+    UUID id = Messages.toUuid(addition.getId());
+    OpenRecord existing = table.get(id);
+    if (existing == null) {
+      table.put(id, addition);
+    } else if (!existing.getStepsList().containsAll(addition.getStepsList())) {
+      table.put(
+          id,
+          existing.toBuilder()
+              .addAllSteps(addition.getStepsList())
+              .setSizeBytes(existing.getSizeBytes() + addition.getSizeBytes())
+              .build());
+    }
+  }
+
+  private void dropStagedIntents(UUID id) {
+    OpenRecord staged = stagedIntents.remove(id);
+    if (staged != null) {
+      for (StagedStep step : staged.getStepsList()) {
+        store.deleteStagedStep(staged.getId(), step.getStepIndex(), step.getDigest());
+      }
+    }
+  }
+
+  void writeCheckpoint() {
+    tables.forEach(table -> table.writeCheckpoint(store));
+    store.putStateRow(
+        new StateRow(HORIZON_TABLE, ByteString.EMPTY, Int64Value.of(horizon).toByteString()));
+  }
+
+  void restore(List<StateRow> rows) {
+    tables.forEach(table -> table.restore(rows));
+    horizon = 0;
+    for (StateRow row : rows) {
+      if (row.table() == HORIZON_TABLE) {
+        horizon = Protos.parse(Int64Value.parser(), row.value()).getValue();
+      }
+    }
+  }
+}

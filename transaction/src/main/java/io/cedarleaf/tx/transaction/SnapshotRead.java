@@ -1,0 +1,215 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.transaction.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One read or scan on a shard leader. */
+final class SnapshotRead implements Waiter {
+  /** How long a read with allow_stale waits for intents before it offers an older snapshot. */
+  private static final long STALE_DELAY_MILLIS = 250;
+
+  private final Reader reader;
+  private final Leadership leadership;
+  private final Request request;
+  private final Responder responder;
+  private final long deadlineNanos;
+  private final long staleDeadlineNanos;
+  private final ArrayDeque<Intent> blockers = new ArrayDeque<>(0);
+  private long snapshot;
+  private boolean confirmed;
+  private boolean finished;
+
+  SnapshotRead(Reader reader, Request request, Responder responder) {
+    this.reader = reader;
+    this.leadership = reader.leadership;
+    this.request = request;
+    this.responder = responder;
+    this.deadlineNanos = leadership.context.getDeadlineNanos(request.getTimeoutMillis());
+    this.staleDeadlineNanos = leadership.context.getDeadlineNanos(STALE_DELAY_MILLIS);
+  }
+
+  static String describeExpiry(long snapshot, Leadership leadership) {
+    return "snapshot %d has expired; snapshots stay readable for %d s"
+        .formatted(snapshot, leadership.context.options.snapshotLifetime().toSeconds());
+  }
+
+  @Override
+  public boolean isActive() {
+    return !finished && leadership.isActiveBefore(deadlineNanos);
+  }
+
+  void start() {
+    leadership.context.countEvent(Event.READ);
+    long requested = getRequestedSnapshot();
+    if (requested > 0 && requested <= leadership.ticks.getNewestTick()) {
+      startAt(requested);
+      return;
+    }
+    leadership.ticks.fetchTick(
+        this::isActive,
+        tick -> {
+          if (requested >= 0 && requested <= tick) {
+            startAt(requested == 0 ? tick : requested);
+          } else {
+            // Commits could still land below such a snapshot.
+            responder.sendRefusal(
+                RefusalCode.INVALID_ARGUMENT,
+                "snapshot %d was not issued by this cluster; the newest timestamp is %d"
+                    .formatted(requested, tick));
+          }
+        });
+  }
+
+  private long getRequestedSnapshot() {
+    if (request.hasRead()) {
+      return request.getRead().getSnapshot();
+    }
+    ScanRequest scan = request.getScan();
+    return scan.getSnapshot() == 0 && scan.getCursor().size() >= Long.BYTES
+        ? scan.getCursor().asReadOnlyByteBuffer().getLong()
+        : scan.getSnapshot();
+  }
+
+  private void startAt(long timestamp) {
+    snapshot = timestamp;
+    // From here on, new intents commit above the snapshot, so the set of blockers only shrinks.
+    leadership.raiseFloor(snapshot);
+    findBlockers();
+    if (!blockers.isEmpty()) {
+      leadership.context.countEvent(Event.READ_BLOCKED);
+      if (request.getRead().getAllowStale()) {
+        reader.addStaleRead(this);
+      }
+      resume();
+    }
+    reader.confirmSnapshot(
+        snapshot,
+        () -> {
+          confirmed = true;
+          readIfReady();
+        });
+  }
+
+  private void findBlockers() {
+    for (Key key : request.getRead().getKeysList()) {
+      KeyState state = reader.validator.keys.findKey(key);
+      for (KeyUse use : state == null ? List.<KeyUse>of() : state.getUses()) {
+        if (use.access != Access.CHECK) {
+          addBlocker(use.claim);
+        }
+      }
+    }
+    if (request.hasScan()) {
+      Key range = Steps.key(request.getScan().getPartition(), request.getScan().getPrefix());
+      for (Claim claim : reader.validator.claims.getClaims()) {
+        if (claim.writesInRange(range)) {
+          addBlocker(claim);
+        }
+      }
+    }
+  }
+
+  private void addBlocker(Claim claim) {
+    if (claim instanceof Intent intent && intent.blocksRead(snapshot)) {
+      blockers.add(intent);
+      reader.validator.settler.settleForReader(intent, snapshot);
+    }
+  }
+
+  @Override
+  public void resume() {
+    while (!blockers.isEmpty() && !blockers.element().blocksRead(snapshot)) {
+      blockers.remove();
+    }
+    if (blockers.isEmpty()) {
+      readIfReady();
+    } else {
+      blockers.element().addWaiter(this);
+    }
+  }
+
+  /** Offers an older snapshot if that is due. Returns whether this read needs no further check. */
+  boolean offerStaleSnapshot() {
+    if (!isActive() || blockers.isEmpty()) {
+      return true;
+    }
+    if (!leadership.context.hasPassed(staleDeadlineNanos)) {
+      return false;
+    }
+    finished = true;
+    long blockedTimestamp = snapshot;
+    for (Intent intent : blockers) {
+      if (intent.blocksRead(snapshot)) {
+        blockedTimestamp = Math.min(blockedTimestamp, intent.content.getMinCommitTimestamp());
+      }
+    }
+    leadership.context.countEvent(Event.READ_STALE);
+    responder.sendReply(Reply.newBuilder().setBlockedTimestamp(blockedTimestamp));
+    return true;
+  }
+
+  private void readIfReady() {
+    if (!confirmed || !blockers.isEmpty() || !isActive()) {
+      return;
+    }
+    finished = true;
+    if (request.hasScan()) {
+      leadership.store.scanRecords(
+          request.getScan().toBuilder().setSnapshot(snapshot).build(),
+          leadership.guard(this::sendResult));
+      return;
+    }
+    Response cached = readCachedCounters();
+    if (cached != null) {
+      sendResult(cached);
+    } else {
+      leadership.store.readRecords(
+          request.getRead().toBuilder().setSnapshot(snapshot).build(),
+          leadership.guard(this::sendResult));
+    }
+  }
+
+  /** Returns the result if every key is a counter whose recent deltas are in memory. */
+  private @Nullable Response readCachedCounters() {
+    var result = ReadResult.newBuilder().setSnapshot(snapshot);
+    for (Key key : request.getRead().getKeysList()) {
+      KeyState state = reader.validator.keys.findKey(key);
+      Delta total =
+          state == null || state.counter == null ? null : state.counter.getTotalAt(snapshot);
+      if (total == null) {
+        return null;
+      }
+      result.addRecords(
+          KeyRecord.newBuilder()
+              .setKey(key)
+              .setKind(RecordKind.COUNTER)
+              .setVersion(Versions.ofTimestamp(total.timestamp()))
+              .setCounter(total.amount()));
+    }
+    return Response.newBuilder().setReadResult(result).build();
+  }
+
+  /** Checks the horizon last, since garbage collection may have overtaken the read. */
+  private void sendResult(Response response) {
+    if (snapshot < leadership.state.getHorizon()) {
+      leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
+      responder.sendRefusal(RefusalCode.SNAPSHOT_EXPIRED, describeExpiry(snapshot, leadership));
+    } else {
+      responder.sendResponse(response);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.cedarleaf.tx.transaction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+
+/** Computes step digests and commit fingerprints. Both are stored, so the encoding is fixed. */
+final class StepDigester {
+  private final MessageDigest sha256;
+  private final ByteBuffer header = ByteBuffer.allocate(6 * Integer.BYTES + 4 * Long.BYTES);
+
+  StepDigester() {
+    try {
+      sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  ByteString computeDigest(Step step) {
+    if (step.getOperation() == Operation.STAGED) {
+      return step.getDigest();
+    }
+    byte[] partition = step.getKey().getPartition().getBytes(UTF_8);
+    byte[] item = step.getKey().getItem().getBytes(UTF_8);
+    Version expected = step.getExpectedVersion();
+    header.clear().putInt(step.getOperationValue()).putInt(partition.length).putInt(item.length);
+    header.putInt(step.getValue().size()).putInt(expected.getKindCase().getNumber());
+    header.putLong(expected.getTimestamp()).putLong(expected.getAbsentSince());
+    header.putLong(step.getDelta()).putLong(step.getSnapshot());
+    sha256.update(header.flip());
+    sha256.update(partition);
+    sha256.update(item);
+    sha256.update(step.getValue().asReadOnlyByteBuffer());
+    return ByteString.copyFrom(sha256.digest(), 0, Limits.DIGEST_BYTES);
+  }
+
+  /** Returns a digest of the digests, never 0. */
+  long computeFingerprint(List<ByteString> digests) {
+    for (ByteString digest : digests) {
+      sha256.update(digest.asReadOnlyByteBuffer());
+    }
+    return ByteBuffer.wrap(sha256.digest()).getLong() | 1;
+  }
+}

@@ -1,0 +1,91 @@
+package io.cedarleaf.tx.transaction;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import java.util.List;
+
+/** A leader's background work: intents that nobody reads, expired transactions, and the horizon. */
+final class Sweeper {
+  private static final long SWEEP_INTERVAL_MILLIS = 250;
+  private static final int SWEEPS_PER_EXPIRY = 4;
+
+  /** A coordinator resolves its intents well within this time. */
+  private static final long INTENT_AGE_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final int MAX_EXPIRY_COUNT = 2_048;
+  private static final int EXPIRY_TIMEOUT_MILLIS = 1_000;
+
+  /** The horizon advances in steps of this fraction of the snapshot lifetime. */
+  private static final int HORIZON_STEP_DIVISOR = 20;
+
+  private final Leadership leadership;
+  private final Validator validator;
+  private final Coordinator coordinator;
+  private final Participant participant;
+  private long nextSweepNanos;
+  private long sweepCount;
+
+  Sweeper(Coordinator coordinator, Participant participant) {
+    this.leadership = coordinator.leadership;
+    this.validator = coordinator.validator;
+    this.coordinator = coordinator;
+    this.participant = participant;
+    this.nextSweepNanos = leadership.context.getNowNanos();
+  }
+
+  void tick() {
+    if (!leadership.context.hasPassed(nextSweepNanos)) {
+      return;
+    }
+    nextSweepNanos = leadership.context.getDeadlineNanos(SWEEP_INTERVAL_MILLIS);
+    participant.removeExpiredValidations();
+    for (Intent intent : validator.claims.getIntents()) {
+      if (!leadership.context.hasPassed(intent.createdNanos + INTENT_AGE_NANOS)) {
+        break;
+      }
+      intent.removeInactiveWaiters();
+      validator.settler.settleIntent(intent);
+    }
+    if (++sweepCount % SWEEPS_PER_EXPIRY == 0) {
+      long deadlineNanos = leadership.context.getDeadlineNanos(EXPIRY_TIMEOUT_MILLIS);
+      leadership.ticks.fetchTick(
+          () -> leadership.isActiveBefore(deadlineNanos), this::removeExpiredState);
+    }
+  }
+
+  private void removeExpiredState(long tick) {
+    for (TransactionId id : findExpired(leadership.state.openRecords, tick)) {
+      coordinator.abort(id, AbortReason.ABORT_REASON_TIMED_OUT, EXPIRY_TIMEOUT_MILLIS, _ -> {});
+    }
+    long deadlineNanos = leadership.context.getDeadlineNanos(EXPIRY_TIMEOUT_MILLIS);
+    for (TransactionId id : findExpired(leadership.state.stagedIntents, tick)) {
+      // A commit may be using the intents, so they go only once the record is final.
+      leadership.router.call(
+          leadership.context.getHomeShard(id),
+          Call.newBuilder().setExpire(id).build(),
+          () -> leadership.isActiveBefore(deadlineNanos),
+          _ -> {
+            leadership.context.countEvent(Event.STAGED_EXPIRED);
+            participant.dropStagedIntents(id);
+          });
+    }
+    long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
+    if (tick - lifetime - leadership.state.getHorizon() > lifetime / HORIZON_STEP_DIVISOR) {
+      leadership.proposals.proposeLazily(
+          Command.newBuilder().setAdvanceHorizon(tick - lifetime), _ -> {});
+    }
+  }
+
+  private static List<TransactionId> findExpired(CheckpointTable<OpenRecord> table, long tick) {
+    return table.getRows().values().stream()
+        .filter(open -> open.getDeadline() < tick)
+        .limit(MAX_EXPIRY_COUNT)
+        .map(OpenRecord::getId)
+        .toList();
+  }
+}

@@ -1,0 +1,10 @@
+package io.cedarleaf.tx.transaction;
+
+/** A read or validation that waits for a {@link Claim}. */
+interface Waiter {
+  /** Returns false once the work was cancelled or its deadline has passed. */
+  boolean isActive();
+
+  /** Called once when the claim was released or pushed. */
+  void resume();
+}

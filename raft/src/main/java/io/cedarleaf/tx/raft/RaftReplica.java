@@ -1,5 +1,10 @@
 package io.cedarleaf.tx.raft;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.base.Verify.verify;
+import static com.google.common.base.Verify.verifyNotNull;
+
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
@@ -13,32 +18,95 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplica {
   public static final int NO_NODE = -1;
 
+  private final ReplicaState state;
+  private final RaftLog log;
+  private final Applier applier;
+  private final TermDiscovery termDiscovery;
+  private final Elector elector;
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+
   /** Starts recovering. The first voter of the membership is the preferred leader. */
   public RaftReplica(
-      int group, int nodeId, RaftOptions options, RandomGenerator random, StoredState stored) {}
+      int group, int nodeId, RaftOptions options, RandomGenerator random, StoredState stored) {
+    state = new ReplicaState(group, nodeId, random.nextLong(), options, stored);
+    log = state.log;
+    applier = state.applier;
+    termDiscovery = new TermDiscovery(state);
+    elector = new Elector(state, termDiscovery, random);
+    termDiscovery.requestTerms(state.getVoterIds());
+    elector.expediteElection();
+  }
 
   /** Advances time by one tick. All groups of a loop get the same, consecutive tick numbers. */
   public void tick(long tickNumber) {
-    throw new UnsupportedOperationException();
+    state.nowTick++;
+    boolean heartbeatDue = tickNumber % state.options.heartbeatTicks() == 0;
+    if (heartbeatDue) {
+      termDiscovery.requestTerms(state.getVoterIds());
+    }
+    if (leader == null) {
+      elector.tick(heartbeatDue);
+    } else if (!leader.tick(heartbeatDue)) {
+      stepDown();
+    }
+    advanceRole();
   }
 
   public void receive(RaftMessage message) {
-    throw new UnsupportedOperationException();
+    boolean stale = message.getTerm() < getTerm();
+    if (!stale && message.hasVoteRequest() && elector.isDisruptive(message)) {
+      return;
+    }
+    observeTerm(message.getTerm());
+    if (message.hasTermRequest()) {
+      handleTermRequest(message);
+    } else if (message.hasTermResponse()) {
+      handleTermResponse(message);
+    } else if (!stale) {
+      handleCurrentMessage(message);
+    } else if (message.hasAppendRequest() || message.hasVoteRequest()) {
+      state.queueMessage(state.createMessage(message.getSourceId()));
+    }
+    advanceRole();
   }
 
   /** Emits the pending effects. Call it at the end of each turn that called any mutator. */
   public void flush(RaftEffects effects) {
-    throw new UnsupportedOperationException();
+    RaftOptions options = state.options;
+    if (leader != null) {
+      leader.flush(effects);
+    }
+    if (follower != null) {
+      follower.flush(effects);
+    }
+    state.flushMessages(effects);
+    log.getWrites().flush(effects, log.getLastIndex(), state.nowTick);
+    log.evictEntries(Math.min(getAppliedIndex(), getReplicatedIndex()), 0);
+    log.evictEntries(getAppliedIndex(), options.maxCachedBytes());
+    log.evictEntries(getCommitIndex(), options.maxCachedBytes() + options.maxUncommittedBytes());
+    applier.flush(effects, options.maxMessageBytes());
   }
 
   /** Reports that the write with writeId and all earlier writes are durable. */
   public void reportDurable(long writeId) {
-    throw new UnsupportedOperationException();
+    log.getWrites().reportDurable(writeId);
+    if (leader != null) {
+      leader.updateQuorumState();
+    }
+    advanceRole();
   }
 
   /** Completes fetch. entries is empty if the log no longer holds the first index. */
   public void reportFetched(EntryFetch fetch, List<Entry> entries) {
-    throw new UnsupportedOperationException();
+    if (fetch.consumerId() == state.nodeId) {
+      applier.getReader().reportFetched(entries);
+      return;
+    }
+    Replicator replicator = getReplicator(fetch.consumerId());
+    if (replicator != null) {
+      replicator.getReader().reportFetched(entries);
+    }
   }
 
   /**
@@ -47,22 +115,23 @@ public final class RaftReplica {
    * entry may be returned before it is durable on this replica. Do not poll while restoring.
    */
   public @Nullable Entry pollCommittedEntry() {
-    throw new UnsupportedOperationException();
+    return applier.pollEntry();
   }
 
   /** Returns the position of the last polled entry, to be stored with a checkpoint. */
   public SnapshotMetadata getAppliedMetadata() {
-    throw new UnsupportedOperationException();
+    return applier.getAppliedMetadata();
   }
 
   /** Returns whether this replica leads, with no transfer in progress and no backpressure. */
   public boolean canPropose() {
-    throw new UnsupportedOperationException();
+    return leader != null && leader.canPropose();
   }
 
   /** Appends data and returns its index. Requires {@link #canPropose}. */
   public long propose(ByteString data) {
-    throw new UnsupportedOperationException();
+    checkState(canPropose(), "nodeId=%s accepts no proposal now", state.nodeId);
+    return requireLeader().appendEntry(Entry.newBuilder().setData(data));
   }
 
   /**
@@ -70,7 +139,7 @@ public final class RaftReplica {
    * possible now: another change is uncommitted, or a new voter is not yet a caught-up learner.
    */
   public boolean proposeMembership(Membership membership) {
-    throw new UnsupportedOperationException();
+    return leader != null && leader.proposeMembership(membership);
   }
 
   /**
@@ -78,12 +147,12 @@ public final class RaftReplica {
    * is confirmed once {@link #getConfirmedRound} reaches it in the same term. Requires isLeader.
    */
   public long requestConfirmation() {
-    throw new UnsupportedOperationException();
+    return requireLeader().requestConfirmation();
   }
 
   /** Returns the highest confirmed round of the current leadership, or 0 if not leading. */
   public long getConfirmedRound() {
-    throw new UnsupportedOperationException();
+    return leader == null ? 0 : leader.getConfirmedRound();
   }
 
   /**
@@ -91,17 +160,25 @@ public final class RaftReplica {
    * this replica leads and targetId is a recovered, responsive voter that is nearly caught up.
    */
   public boolean transferLeadership(int targetId) {
-    throw new UnsupportedOperationException();
+    return leader != null && leader.startTransfer(targetId);
   }
 
   /** Declares this replica's disk current, which ends its recovering state. */
   public void trustDisk() {
-    throw new UnsupportedOperationException();
+    if (state.recovering) {
+      finishRecovery();
+      elector.expediteElection();
+      advanceRole();
+    }
   }
 
   /** Forgets the entries up to index, which a durable checkpoint must cover. */
   public void compactLog(long index) {
-    throw new UnsupportedOperationException();
+    checkArgument(
+        index <= getCommitIndex(), "index=%s exceeds commitIndex=%s", index, getCommitIndex());
+    if (!applier.isStoreErased()) {
+      log.compactThrough(Math.min(index, getAppliedIndex()));
+    }
   }
 
   /**
@@ -109,17 +186,20 @@ public final class RaftReplica {
    * but costs a snapshot.
    */
   public long getReplicatedIndex() {
-    throw new UnsupportedOperationException();
+    return leader == null ? getCommitIndex() : leader.getReplicatedIndex();
   }
 
   /** Returns the term at index, which is between the base index and the last index. */
   public long getTermAt(long index) {
-    throw new UnsupportedOperationException();
+    return log.getTermAt(index);
   }
 
   /** Reports the end of {@link RaftEffects#sendSnapshot} with the same targetId and term. */
   public void reportSnapshotSent(int targetId, long term, boolean installed) {
-    throw new UnsupportedOperationException();
+    Replicator replicator = getReplicator(targetId);
+    if (replicator != null && term == getTerm()) {
+      replicator.reportSnapshotSent(installed);
+    }
   }
 
   /**
@@ -128,62 +208,176 @@ public final class RaftReplica {
    * #abortSnapshotInstall}. Until then no entry is appended or applied.
    */
   public boolean beginSnapshotInstall(int sourceId, long term, SnapshotMetadata metadata) {
-    throw new UnsupportedOperationException();
+    if (term < getTerm()) {
+      return false;
+    }
+    observeTerm(term);
+    followLeader(sourceId);
+    return applier.beginInstall(metadata);
   }
 
   /** Reports that the store durably holds the accepted snapshot as its checkpoint. */
   public void finishSnapshotInstall() {
-    throw new UnsupportedOperationException();
+    applier.finishInstall();
   }
 
   /** Reports a failed install. The store counts as erased, so another snapshot is requested. */
   public void abortSnapshotInstall() {
-    throw new UnsupportedOperationException();
+    applier.abortInstall();
   }
 
   /** Returns whether this replica leads. It may not yet have applied an entry of its term. */
   public boolean isLeader() {
-    throw new UnsupportedOperationException();
+    return leader != null;
   }
 
   /** Unless recovering, this is at least every term that this node acknowledged in any start. */
   public long getTerm() {
-    throw new UnsupportedOperationException();
+    return state.getTerm();
   }
 
   /** Returns the leader's node ID, or {@link #NO_NODE}. */
   public int getLeaderId() {
-    throw new UnsupportedOperationException();
+    return elector.getLeaderId();
   }
 
   public boolean isRecovering() {
-    throw new UnsupportedOperationException();
+    return state.recovering;
   }
 
   /** Returns the voters whose answer this recovering replica still waits for. */
   public List<Integer> getAwaitedVoterIds() {
-    throw new UnsupportedOperationException();
+    return state.recovering ? termDiscovery.getAwaitedIds() : List.of();
   }
 
   /** Returns whether this leader heard from a majority within the last election timeout. */
   public boolean hasRecentMajorityContact() {
-    throw new UnsupportedOperationException();
+    return leader != null && leader.hasRecentMajorityContact();
   }
 
   /** Returns the newest membership in the log, which is in effect even if uncommitted. */
   public Membership getMembership() {
-    throw new UnsupportedOperationException();
+    return log.getMembership();
   }
 
   public long getLastIndex() {
-    throw new UnsupportedOperationException();
+    return log.getLastIndex();
   }
 
   public long getCommitIndex() {
-    throw new UnsupportedOperationException();
+    return log.getCommitIndex();
   }
 
   public long getAppliedIndex() {
-    throw new UnsupportedOperationException();
+    return applier.getAppliedIndex();
+  }
+
+  private void handleCurrentMessage(RaftMessage message) {
+    switch (message.getBodyCase()) {
+      case APPEND_REQUEST ->
+          followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
+      case APPEND_RESPONSE -> handleAppendResponse(message);
+      case VOTE_REQUEST -> {
+        if (leader == null) {
+          elector.handleVoteRequest(message);
+        }
+      }
+      case VOTE_GRANT -> elector.handleGrant(message);
+      case TIMEOUT_NOW -> elector.handleTimeoutNow();
+      case TERM_REQUEST, TERM_RESPONSE, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void handleAppendResponse(RaftMessage message) {
+    if (leader == null) {
+      return;
+    }
+    leader.handleAppendResponse(message);
+    if (leader.isBlockedByRecovery()) {
+      stepDown();
+      elector.startPreVote();
+    }
+  }
+
+  private void handleTermRequest(RaftMessage message) {
+    int sourceId = message.getSourceId();
+    termDiscovery.handleRequest(message);
+    Replicator replicator = getReplicator(sourceId);
+    if (replicator != null) {
+      replicator.requestHeartbeat();
+    } else if (sourceId == getLeaderId()) {
+      // Only a recovering replica asks, so the leader has restarted.
+      elector.forgetLeader();
+      elector.expediteElection();
+    }
+  }
+
+  private void handleTermResponse(RaftMessage message) {
+    if (!termDiscovery.handleResponse(message)) {
+      return;
+    }
+    RaftMessage deferredRequest = elector.takeDeferredRequest();
+    if (deferredRequest != null) {
+      receive(deferredRequest);
+    }
+    if (state.recovering && termDiscovery.hasAnswersFrom(state.getVoterIds())) {
+      elector.expediteElection();
+    }
+  }
+
+  private void observeTerm(long term) {
+    if (term > getTerm()) {
+      state.setHardState(term, NO_NODE);
+      stepDown();
+    }
+  }
+
+  private void stepDown() {
+    leader = null;
+    follower = null;
+    elector.forgetLeader();
+  }
+
+  private Follower followLeader(int leaderId) {
+    verify(leader == null, "nodes %s and %s both lead term=%s", state.nodeId, leaderId, getTerm());
+    elector.recordLeaderContact(leaderId);
+    if (follower == null) {
+      follower = new Follower(state, leaderId);
+    }
+    return follower;
+  }
+
+  /** Makes the transitions that the last input enabled. */
+  private void advanceRole() {
+    Election wonElection = elector.advanceElection();
+    if (follower != null && follower.getTerm() != getTerm()) {
+      follower = null;
+    }
+    if (wonElection != null) {
+      // A recovering candidate wins only with all votes, which prove its log complete.
+      finishRecovery();
+      elector.recordLeaderContact(state.nodeId);
+      leader = new Leader(state, wonElection.getUnanimousNonces());
+    } else if (state.recovering
+        && follower != null
+        && follower.hasReachedRecoveryPoint()
+        && termDiscovery.hasAnswersFrom(state.getVoterIds())) {
+      finishRecovery();
+    }
+  }
+
+  private void finishRecovery() {
+    state.recovering = false;
+    if (follower != null) {
+      follower.requestResponse();
+    }
+  }
+
+  private @Nullable Replicator getReplicator(int nodeId) {
+    return leader == null ? null : leader.getReplicator(nodeId);
+  }
+
+  private Leader requireLeader() {
+    return verifyNotNull(leader, "nodeId=%s does not lead", state.nodeId);
   }
 }

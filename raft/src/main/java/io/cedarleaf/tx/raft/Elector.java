@@ -1,0 +1,209 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.proto.VoteGrant;
+import io.cedarleaf.tx.raft.proto.VoteRequest;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when this replica campaigns, and whom it votes for. */
+final class Elector {
+  private static final int MAX_BACKOFF_EXPONENT = 3;
+
+  private final ReplicaState state;
+  private final TermDiscovery termDiscovery;
+  private final RandomGenerator random;
+  private @Nullable Election election;
+  private @Nullable RaftMessage deferredRequest;
+  private int leaderId = RaftReplica.NO_NODE;
+  private long leaderContactTick;
+  private long deadlineTick;
+  private int failedElectionCount;
+
+  Elector(ReplicaState state, TermDiscovery termDiscovery, RandomGenerator random) {
+    this.state = state;
+    this.termDiscovery = termDiscovery;
+    this.random = random;
+    resetDeadline();
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  /** Records that nodeId, which may be this node, leads the current term. */
+  void recordLeaderContact(int nodeId) {
+    leaderId = nodeId;
+    leaderContactTick = state.nowTick;
+    election = null;
+    failedElectionCount = 0;
+    resetDeadline();
+  }
+
+  /** Forgets the leader and any election, because the term or this node's leadership ended. */
+  void forgetLeader() {
+    if (election != null) {
+      scheduleRetry();
+    } else if (leaderId == state.nodeId) {
+      resetDeadline();
+    }
+    leaderId = RaftReplica.NO_NODE;
+    election = null;
+  }
+
+  /** Campaigns without a full timeout if no leader is known: at once on the preferred leader. */
+  void expediteElection() {
+    if (leaderId != RaftReplica.NO_NODE || election != null) {
+      return;
+    }
+    if (state.getVoterIds().indexOf(state.nodeId) == 0) {
+      startPreVote();
+    } else {
+      int heartbeatTicks = state.options.heartbeatTicks();
+      deadlineTick = state.nowTick + random.nextInt(2 * heartbeatTicks, 4 * heartbeatTicks);
+    }
+  }
+
+  /** Must not be called on a leader. */
+  void tick(boolean heartbeatDue) {
+    if (election != null && !state.isHardStateDurable()) {
+      // The requests have not left yet, so the timeout has not begun.
+      deadlineTick++;
+    } else if (state.nowTick >= deadlineTick) {
+      startPreVote();
+    } else if (election != null && heartbeatDue) {
+      election.requestVotes();
+    }
+  }
+
+  void startPreVote() {
+    leaderId = RaftReplica.NO_NODE;
+    resetDeadline();
+    election = canCampaign() ? new Election(state, true, false) : null;
+    if (election != null) {
+      election.requestVotes();
+    }
+  }
+
+  void handleTimeoutNow() {
+    if (!state.recovering && canCampaign()) {
+      startVote(true);
+    }
+  }
+
+  void handleGrant(RaftMessage message) {
+    if (election != null) {
+      election.handleGrant(message);
+    }
+  }
+
+  /** Moves from a won pre-vote to the vote. Returns the election once that is won too. */
+  @Nullable Election advanceElection() {
+    if (election == null || !election.isWon()) {
+      return null;
+    }
+    if (election.isPreVote()) {
+      startVote(false);
+      return null;
+    }
+    return election;
+  }
+
+  /** Returns whether a leader is presumed alive, so that request must not even raise the term. */
+  boolean isDisruptive(RaftMessage request) {
+    boolean leaderAlive =
+        leaderId == state.nodeId
+            || (leaderId != RaftReplica.NO_NODE
+                && state.nowTick - leaderContactTick < state.options.minElectionTicks());
+    return leaderAlive
+        && request.getSourceId() != leaderId
+        && !request.getVoteRequest().getTransfer();
+  }
+
+  /** Handles a request of the current term. A refusal is not answered. */
+  void handleVoteRequest(RaftMessage message) {
+    VoteRequest request = message.getVoteRequest();
+    if (state.recovering && !termDiscovery.hasAnswersFrom(request.getVoterIdsList())) {
+      termDiscovery.requestTerms(request.getVoterIdsList());
+      deferredRequest = message;
+      return;
+    }
+    int candidateId = message.getSourceId();
+    int logOrder = state.log.compareWith(request.getLastPosition());
+    if (logOrder > 0) {
+      if (request.getPreVote() && election == null) {
+        // The candidate also misses a leader, and this replica is the better choice.
+        startPreVote();
+      }
+      return;
+    }
+    if (request.getPreVote()) {
+      boolean outranked = logOrder < 0 || candidateId < state.nodeId;
+      if (outranked && (state.recovering || !message.getRecovering())) {
+        withdrawPreVote();
+      }
+    } else if (state.getVotedFor() == RaftReplica.NO_NODE || state.getVotedFor() == candidateId) {
+      state.setHardState(state.getTerm(), candidateId);
+      election = null;
+      resetDeadline();
+    } else {
+      return;
+    }
+    var grant =
+        VoteGrant.newBuilder().setPreVote(request.getPreVote()).setRequestNonce(message.getNonce());
+    state.queueMessage(state.createMessage(candidateId).setVoteGrant(grant));
+  }
+
+  /** Returns the newest vote request that had to wait for the voters' terms, once. */
+  @Nullable RaftMessage takeDeferredRequest() {
+    RaftMessage request = deferredRequest;
+    if (request == null
+        || !termDiscovery.hasAnswersFrom(request.getVoteRequest().getVoterIdsList())) {
+      return null;
+    }
+    deferredRequest = null;
+    return request;
+  }
+
+  /** Of two simultaneous pre-votes only one continues, which avoids most split votes. */
+  private void withdrawPreVote() {
+    if (election != null && election.isPreVote()) {
+      election = null;
+      scheduleRetry();
+    }
+  }
+
+  private void startVote(boolean transfer) {
+    leaderId = RaftReplica.NO_NODE;
+    state.setHardState(state.getTerm() + 1, state.nodeId);
+    election = new Election(state, false, transfer);
+    election.requestVotes();
+    scheduleRetry();
+    failedElectionCount++;
+  }
+
+  private boolean canCampaign() {
+    RaftLog log = state.log;
+    // A replica whose removal is uncommitted may have the only log that can win.
+    boolean voter =
+        state.getVoterIds().contains(state.nodeId)
+            || log.getMembershipAt(log.getCommitIndex()).getVoterIdsList().contains(state.nodeId);
+    return voter
+        && !state.applier.isStoreErased()
+        && !state.isDiskStalled()
+        && (!state.recovering || termDiscovery.hasAnswersFrom(state.getVoterIds()));
+  }
+
+  private void resetDeadline() {
+    RaftOptions options = state.options;
+    deadlineTick =
+        state.nowTick + random.nextInt(options.minElectionTicks(), options.maxElectionTicks() + 1);
+  }
+
+  /** A failed election is retried sooner than a leader is suspected, with exponential backoff. */
+  private void scheduleRetry() {
+    int minTicks =
+        state.options.heartbeatTicks() << Math.min(failedElectionCount, MAX_BACKOFF_EXPONENT);
+    deadlineTick = state.nowTick + random.nextInt(minTicks, 3 * minTicks);
+  }
+}

@@ -1,0 +1,142 @@
+package io.cedarleaf.tx.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of one run. Set either a rate or a concurrency. */
+public final class WorkloadOptions {
+  /** Open-loop saves, and reads, beyond this many in flight are not sent and count as failed. */
+  static final int MAX_IN_FLIGHT_COUNT = 100_000;
+
+  private static final int MAX_RATE = 1_000_000;
+  private static final Duration MAX_DURATION = Duration.ofHours(24);
+
+  final Profile profile;
+  int rate;
+  int concurrency;
+  int readRate;
+  int userCount;
+  boolean preload;
+  long seed = 1;
+  Duration duration = Duration.ofSeconds(30);
+  Duration warmUp = Duration.ofSeconds(5);
+  Duration maxStall = Duration.ofSeconds(10);
+
+  /** How long verification waits for the outcomes, and then for each record. */
+  Duration verificationTimeout = Duration.ofSeconds(60);
+
+  String runId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 12);
+  int generatorIndex;
+  int generatorCount = 1;
+  @Nullable Instant startTime;
+  @Nullable Path historyFile;
+
+  public WorkloadOptions(Profile profile) {
+    this.profile = profile;
+    userCount = profile.getDefaultUserCount();
+    preload = profile.isPreloadedByDefault();
+    readRate = profile == Profile.HOT_COUNTER ? 1_000 : 0;
+  }
+
+  /** Selects open-loop load of this many saves per second. */
+  public WorkloadOptions setRate(int rate) {
+    this.rate = checkRange("rate", rate, 1, MAX_RATE);
+    return this;
+  }
+
+  /** Selects closed-loop load from this many clients. */
+  public WorkloadOptions setConcurrency(int concurrency) {
+    this.concurrency = checkRange("concurrency", concurrency, 1, MAX_IN_FLIGHT_COUNT);
+    return this;
+  }
+
+  /** Sets the snapshot reads of the hot counter per second, besides the reads of each save. */
+  public WorkloadOptions setReadRate(int readRate) {
+    this.readRate = checkRange("read rate", readRate, 0, MAX_RATE);
+    return this;
+  }
+
+  /** Sets the active users of all generators together. */
+  public WorkloadOptions setUserCount(int userCount) {
+    this.userCount = checkRange("user count", userCount, 1, DataSet.ACCOUNT_COUNT);
+    return this;
+  }
+
+  public WorkloadOptions setPreload(boolean preload) {
+    this.preload = preload;
+    return this;
+  }
+
+  public WorkloadOptions setSeed(long seed) {
+    this.seed = seed;
+    return this;
+  }
+
+  /** Sets the length of the measured window, which follows the warm-up. */
+  public WorkloadOptions setDuration(Duration duration) {
+    this.duration = checkRange("duration", duration, Duration.ofMillis(1), MAX_DURATION);
+    return this;
+  }
+
+  public WorkloadOptions setWarmUp(Duration warmUp) {
+    this.warmUp = checkRange("warm-up", warmUp, Duration.ZERO, MAX_DURATION);
+    return this;
+  }
+
+  /** Records every request and its reply in historyFile. */
+  public WorkloadOptions setHistoryFile(Path historyFile) {
+    this.historyFile = historyFile;
+    return this;
+  }
+
+  /** Makes this one of generatorCount generators. No earlier run may have used runId. */
+  public WorkloadOptions setSharedRun(String runId, int generatorIndex, int generatorCount) {
+    checkArgument(
+        runId.matches("[\\w.-]{1,64}"),
+        "run ID is \"%s\"; expected 1 to 64 letters, digits, '_', '.' or '-'",
+        runId);
+    this.runId = runId;
+    this.generatorCount = checkRange("generator count", generatorCount, 1, 1_000);
+    this.generatorIndex = checkRange("generator index", generatorIndex, 0, generatorCount - 1);
+    return this;
+  }
+
+  /** Delays the warm-up until startTime, so that generators measure the same window. */
+  public WorkloadOptions setStartTime(Instant startTime) {
+    this.startTime = startTime;
+    return this;
+  }
+
+  /** Throws IllegalArgumentException if the options do not fit together. */
+  public void validateOptions() {
+    checkArgument((rate > 0) != (concurrency > 0), "set exactly one of rate and concurrency");
+    if (profile == Profile.CONTENDED) {
+      checkArgument(
+          rate == 0 && readRate == 0 && generatorCount == 1 && !preload,
+          "profile contended takes a concurrency, and no rate, read rate, preload or shared run");
+    } else {
+      checkArgument(
+          userCount / generatorCount >= Math.max(1, concurrency),
+          "user count is %s; expected at least %s, one for each client of each generator",
+          userCount,
+          (long) Math.max(1, concurrency) * generatorCount);
+    }
+  }
+
+  private static <T extends Comparable<T>> T checkRange(String name, T value, T min, T max) {
+    checkArgument(
+        value.compareTo(min) >= 0 && value.compareTo(max) <= 0,
+        "%s is %s; expected %s to %s",
+        name,
+        value,
+        min,
+        max);
+    return value;
+  }
+}

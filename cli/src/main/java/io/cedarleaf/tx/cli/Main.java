@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     showDefaultValues = true,
     usageHelpWidth = 100,
     subcommands = {
+      WorkloadCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -49,7 +49,6 @@ final class Latencies {
 
   ByteString encodeHistogram() {
     ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-    return ByteString.copyFrom(
-        buffer.array(), 0, histogram.encodeIntoCompressedByteBuffer(buffer));
+    return ByteString.copyFrom(buffer.array(), 0, histogram.encodeIntoCompressedByteBuffer(buffer));
   }
 }

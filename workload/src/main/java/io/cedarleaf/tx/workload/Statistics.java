@@ -26,8 +26,10 @@ final class Statistics {
     LOG_CONFLICT,
     /** Aborted for another reason than a conflict. */
     ABORT,
+    /** Refused as overloaded or unavailable. */
     REFUSAL,
     UNKNOWN,
+    /** Any other refusal. */
     ERROR,
     /** Not sent, because too many requests were in flight or no user was idle. */
     DROP
@@ -104,12 +106,7 @@ final class Statistics {
 
   /** Describes the saves that ended since the previous call, which was intervalNanos ago. */
   String describeProgress(long intervalNanos) {
-    Latencies latencies = new Latencies();
-    synchronized (this) {
-      Latencies empty = latencies;
-      latencies = progressLatencies;
-      progressLatencies = empty;
-    }
+    Latencies latencies = replaceProgressLatencies(new Latencies());
     return String.format(
         Locale.ROOT,
         "%,7.0f commits/s, p50 %6.1f ms, p99 %6.1f ms, %,d failed",
@@ -136,6 +133,12 @@ final class Statistics {
       result.addLongestShardGapNanos(gap.endGap(durationNanos));
     }
     return result.build();
+  }
+
+  private synchronized Latencies replaceProgressLatencies(Latencies replacement) {
+    Latencies previous = progressLatencies;
+    progressLatencies = replacement;
+    return previous;
   }
 
   private void recordSave(long dueNanos, long nowNanos, long commitNanos, long saveNanos) {

@@ -14,6 +14,8 @@ public final class WorkloadOptions {
   /** Open-loop saves, and reads, beyond this many in flight are not sent and count as failed. */
   static final int MAX_IN_FLIGHT_COUNT = 100_000;
 
+  static final Duration DEFAULT_VERIFICATION_TIMEOUT = Duration.ofSeconds(60);
+
   private static final int MAX_RATE = 1_000_000;
   private static final Duration MAX_DURATION = Duration.ofHours(24);
 
@@ -29,13 +31,15 @@ public final class WorkloadOptions {
   Duration maxStall = Duration.ofSeconds(10);
 
   /** How long verification waits for the outcomes, and then for each record. */
-  Duration verificationTimeout = Duration.ofSeconds(60);
+  Duration verificationTimeout = DEFAULT_VERIFICATION_TIMEOUT;
 
   String runId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 12);
+  private boolean runIdSet;
   int generatorIndex;
   int generatorCount = 1;
   @Nullable Instant startTime;
   @Nullable Path historyFile;
+  @Nullable Path resultFile;
 
   public WorkloadOptions(Profile profile) {
     this.profile = profile;
@@ -95,13 +99,25 @@ public final class WorkloadOptions {
     return this;
   }
 
-  /** Makes this one of generatorCount generators. No earlier run may have used runId. */
-  public WorkloadOptions setSharedRun(String runId, int generatorIndex, int generatorCount) {
+  /** Writes this generator's result to resultFile, for {@link Workload#mergeResults}. */
+  public WorkloadOptions setResultFile(Path resultFile) {
+    this.resultFile = resultFile;
+    return this;
+  }
+
+  /** Sets the item of every key. No earlier run on the cluster may have used it. */
+  public WorkloadOptions setRunId(String runId) {
     checkArgument(
         runId.matches("[\\w.-]{1,64}"),
         "run ID is \"%s\"; expected 1 to 64 letters, digits, '_', '.' or '-'",
         runId);
     this.runId = runId;
+    runIdSet = true;
+    return this;
+  }
+
+  /** Makes this one of generatorCount generators, which need the same run ID and user count. */
+  public WorkloadOptions setGenerator(int generatorIndex, int generatorCount) {
     this.generatorCount = checkRange("generator count", generatorCount, 1, 1_000);
     this.generatorIndex = checkRange("generator index", generatorIndex, 0, generatorCount - 1);
     return this;
@@ -116,6 +132,9 @@ public final class WorkloadOptions {
   /** Throws IllegalArgumentException if the options do not fit together. */
   public void validateOptions() {
     checkArgument((rate > 0) != (concurrency > 0), "set exactly one of rate and concurrency");
+    checkArgument(
+        generatorCount == 1 || (runIdSet && resultFile != null),
+        "a run with several generators needs a run ID and a result file");
     if (profile == Profile.CONTENDED) {
       checkArgument(
           rate == 0 && readRate == 0 && generatorCount == 1 && !preload,

@@ -79,7 +79,8 @@ public record WorkloadReport(
           text, "Reads", "%,.0f/s, p50 %.2f ms, p99 %.2f ms", readsPerSecond, readP50Ms, readP99Ms);
     }
     if (minCommitsPerClient != null && maxCommitsPerClient != null) {
-      appendLine(text, "Per client", "%,d to %,d commits", minCommitsPerClient, maxCommitsPerClient);
+      appendLine(
+          text, "Per client", "%,d to %,d commits", minCommitsPerClient, maxCommitsPerClient);
     }
     appendLine(
         text,
@@ -109,7 +110,8 @@ public record WorkloadReport(
         longestGapMs,
         longestShardGapMs);
     if (serverCores != null && serverCpuUsPerSave != null) {
-      appendLine(text, "Server CPU", "%.2f cores, %.0f us per save", serverCores, serverCpuUsPerSave);
+      appendLine(
+          text, "Server CPU", "%.2f cores, %.0f us per save", serverCores, serverCpuUsPerSave);
     }
     appendLine(text, "Generator CPU", "%.2f cores", generatorCores);
     appendLine(

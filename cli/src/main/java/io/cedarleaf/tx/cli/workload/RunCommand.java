@@ -1,0 +1,177 @@
+package io.cedarleaf.tx.cli.workload;
+
+import static picocli.CommandLine.Help.Visibility.NEVER;
+
+import io.cedarleaf.tx.cli.DurationConverter;
+import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.workload.Profile;
+import io.cedarleaf.tx.workload.Workload;
+import io.cedarleaf.tx.workload.WorkloadOptions;
+import io.cedarleaf.tx.workload.WorkloadReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Runs one load generator. */
+@Command(
+    name = "run",
+    sortOptions = false,
+    description = "Run load, then verify every record that it touched.")
+final class RunCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+
+  @Option(
+      names = "--profile",
+      required = true,
+      description = "cedarleaf, uniform, zipf, viral, hot-counter or contended.")
+  private String profile;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      showDefaultValue = NEVER,
+      description = "Open loop: N saves per second.")
+  private Optional<Integer> rate;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      showDefaultValue = NEVER,
+      description = "Closed loop: N clients.")
+  private Optional<Integer> concurrency;
+
+  @Option(
+      names = "--duration",
+      defaultValue = "30s",
+      converter = DurationConverter.class,
+      description = "Length of the measured window.")
+  private Duration duration;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "<duration>",
+      defaultValue = "5s",
+      converter = DurationConverter.class,
+      description = "Load before the measured window: verified, but not measured.")
+  private Duration warmUp;
+
+  @Option(names = "--seed", defaultValue = "1", description = "Seed of the traffic and values.")
+  private long seed;
+
+  @Option(
+      names = "--users",
+      paramLabel = "N",
+      showDefaultValue = NEVER,
+      description = "Active users. Default: 2,000,000 for cedarleaf, otherwise 200,000.")
+  private Optional<Integer> userCount;
+
+  @Option(
+      names = "--preload",
+      negatable = true,
+      showDefaultValue = NEVER,
+      description = "Create each active user's note first. Default for uniform, zipf and viral.")
+  private Optional<Boolean> preload;
+
+  @Option(
+      names = "--read-rate",
+      paramLabel = "N",
+      showDefaultValue = NEVER,
+      description =
+          "Additional snapshot reads of the hot counter per second."
+              + " Default: 1,000 for hot-counter, otherwise 0.")
+  private Optional<Integer> readRate;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      showDefaultValue = NEVER,
+      description = "Record every request and response, for 'workload check'.")
+  private Optional<Path> historyFile;
+
+  @Option(
+      names = "--result",
+      paramLabel = "FILE",
+      showDefaultValue = NEVER,
+      description = "Write this generator's result, for 'workload merge'.")
+  private Optional<Path> resultFile;
+
+  @Option(
+      names = "--run-id",
+      paramLabel = "ID",
+      showDefaultValue = NEVER,
+      description = "The item of every key. No earlier run may have used it. Default: random.")
+  private Optional<String> runId;
+
+  @Option(
+      names = "--generator-count",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Generators that share the run ID. Rates and concurrency are per generator.")
+  private int generatorCount;
+
+  @Option(
+      names = "--generator-index",
+      paramLabel = "I",
+      defaultValue = "0",
+      description = "Selects this generator's users.")
+  private int generatorIndex;
+
+  @Option(
+      names = "--start-time",
+      paramLabel = "TIME",
+      showDefaultValue = NEVER,
+      description = "When the warm-up begins, such as 2030-01-31T12:00:00Z.")
+  private Optional<Instant> startTime;
+
+  @Mixin private EndpointOptions endpoints;
+  @Mixin private OutputOptions output;
+
+  /** Prints report and returns the exit code. */
+  static int printReport(OutputOptions output, WorkloadReport report) {
+    output.printResult(report, report.formatText());
+    return report.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    WorkloadOptions options;
+    try {
+      options = createOptions();
+    } catch (IllegalArgumentException exception) {
+      throw new ParameterException(command.commandLine(), exception.getMessage(), exception);
+    }
+    return printReport(
+        output, Workload.runWorkload(endpoints.getEndpoints(), options, output.getErr()::println));
+  }
+
+  private WorkloadOptions createOptions() {
+    WorkloadOptions options =
+        new WorkloadOptions(Profile.parseProfile(profile))
+            .setDuration(duration)
+            .setWarmUp(warmUp)
+            .setSeed(seed)
+            .setGenerator(generatorIndex, generatorCount);
+    rate.ifPresent(options::setRate);
+    concurrency.ifPresent(options::setConcurrency);
+    userCount.ifPresent(options::setUserCount);
+    preload.ifPresent(options::setPreload);
+    readRate.ifPresent(options::setReadRate);
+    historyFile.ifPresent(options::setHistoryFile);
+    resultFile.ifPresent(options::setResultFile);
+    runId.ifPresent(options::setRunId);
+    startTime.ifPresent(options::setStartTime);
+    options.validateOptions();
+    return options;
+  }
+}

@@ -1,0 +1,13 @@
+package io.cedarleaf.tx.cli.workload;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the load generator's commands. */
+@Command(
+    name = "workload",
+    description = "Generate load and verify the results.",
+    subcommands = {
+      RunCommand.class,
+      MergeCommand.class,
+    })
+public final class WorkloadCommand {}

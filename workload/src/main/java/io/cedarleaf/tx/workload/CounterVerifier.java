@@ -1,0 +1,100 @@
+package io.cedarleaf.tx.workload;
+
+import static io.cedarleaf.tx.workload.Violations.formatKey;
+
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.workload.proto.CounterEvidence;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Checks the counters against the combined evidence of all generators of a run. */
+final class CounterVerifier {
+  private static final int BATCH_SIZE = 200;
+  private static final int CONCURRENCY = 16;
+
+  private final String runId;
+  private final List<CounterEvidence> evidence;
+  private final Violations violations;
+
+  CounterVerifier(String runId, List<CounterEvidence> evidence, Violations violations) {
+    this.runId = runId;
+    this.evidence = evidence;
+    this.violations = violations;
+  }
+
+  static CounterEvidence collectEvidence(Ledger ledger, Observations observations) {
+    CounterEvidence.Builder result = CounterEvidence.newBuilder();
+    Map<Integer, Long> totals = new HashMap<>();
+    for (int saveIndex = 0; saveIndex < ledger.getSaveCount(); saveIndex++) {
+      int counterIndex = ledger.getCounterIndex(saveIndex);
+      long commitTimestamp = ledger.getCommitTimestamp(saveIndex);
+      totals.merge(counterIndex, commitTimestamp > 0 ? 1L : 0L, Long::sum);
+      if (commitTimestamp > 0 && counterIndex == Profile.HOT_COUNTER_INDEX) {
+        result.addHotCommitTimestamps(commitTimestamp);
+      }
+    }
+    observations.copyHotCounterReads(result);
+    return result.putAllTotals(totals).build();
+  }
+
+  /** Checks that each read counted exactly the commits up to its snapshot. Returns their count. */
+  long verifyHotCounterReads() {
+    long[] commitTimestamps =
+        evidence.stream()
+            .flatMap(part -> part.getHotCommitTimestampsList().stream())
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
+    long readCount = 0;
+    for (CounterEvidence part : evidence) {
+      for (int index = 0; index < part.getHotReadSnapshotsCount(); index++) {
+        long snapshot = part.getHotReadSnapshots(index);
+        int expected =
+            BinarySearch.findFirst(0, commitTimestamps.length, i -> commitTimestamps[i] > snapshot);
+        if (part.getHotReadValues(index) != expected) {
+          violations.addViolation(
+              "counter %s at snapshot %d was %d; expected %d",
+              formatKey(DataSet.getCounterKey(runId, Profile.HOT_COUNTER_INDEX)),
+              snapshot,
+              part.getHotReadValues(index),
+              expected);
+        }
+      }
+      readCount += part.getHotReadSnapshotsCount();
+    }
+    return readCount;
+  }
+
+  /** Reads every counter that the run touched. Returns their count. */
+  long verifyTotals(Requester requester) {
+    Map<Integer, Long> totals = new TreeMap<>();
+    for (CounterEvidence part : evidence) {
+      part.getTotalsMap().forEach((index, total) -> totals.merge(index, total, Long::sum));
+    }
+    List<Map.Entry<Integer, Long>> entries = List.copyOf(totals.entrySet());
+    Batches.runBatches(
+        entries.size(),
+        BATCH_SIZE,
+        CONCURRENCY,
+        (start, end) -> verifyBatch(requester, entries.subList(start, end)));
+    return entries.size();
+  }
+
+  private void verifyBatch(Requester requester, List<Map.Entry<Integer, Long>> totals) {
+    ReadRequest.Builder read = ReadRequest.newBuilder();
+    totals.forEach(total -> read.addKeys(DataSet.getCounterKey(runId, total.getKey())));
+    ReadResult result = requester.readRecords(read.build());
+    for (int index = 0; index < totals.size(); index++) {
+      long actual = result.getRecords(index).getCounter();
+      long expected = totals.get(index).getValue();
+      if (actual != expected) {
+        violations.addViolation(
+            "counter %s has total %d; expected %d",
+            formatKey(read.getKeys(index)), actual, expected);
+      }
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.cedarleaf.tx.workload;
+
+import io.cedarleaf.tx.client.CedartxClient;
+
+/** What the parts of one generator share. */
+record RunContext(
+    WorkloadOptions options,
+    CedartxClient client,
+    Requester requester,
+    DataSet dataSet,
+    Ledger ledger,
+    Violations violations,
+    int shardCount) {}

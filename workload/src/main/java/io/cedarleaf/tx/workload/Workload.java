@@ -1,0 +1,93 @@
+package io.cedarleaf.tx.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.client.RequestInterceptor;
+import io.cedarleaf.tx.workload.history.HistoryRecorder;
+import io.cedarleaf.tx.workload.proto.GeneratorResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs load against a cluster and verifies every record that the load touched. */
+public final class Workload {
+  private Workload() {}
+
+  /**
+   * Blocks until the run is verified. The counters of a shared run are left to mergeResults.
+   *
+   * @param endpoints HOST:PORT of one or more nodes
+   * @param progress receives one line a second, and one for each phase, from any thread
+   */
+  public static WorkloadReport runWorkload(
+      List<String> endpoints, WorkloadOptions options, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    options.validateOptions();
+    // The files are opened first, so that a wrong path fails before the run.
+    try (OutputStream resultStream =
+            options.resultFile == null ? null : Files.newOutputStream(options.resultFile);
+        HistoryRecorder recorder =
+            options.historyFile == null ? null : HistoryRecorder.createInFile(options.historyFile);
+        CedartxClient client = connectClient(endpoints, recorder)) {
+      GeneratorResult result = Generator.runGenerator(client, options, progress);
+      if (resultStream != null) {
+        result.writeTo(resultStream);
+      }
+      return options.generatorCount == 1
+          ? Generator.completeRun(client, List.of(result), options.verificationTimeout)
+          : new Reports(List.of(result)).createReport();
+    }
+  }
+
+  /** Merges the result files of all generators of a run, and verifies their shared counters. */
+  public static WorkloadReport mergeResults(List<String> endpoints, List<Path> resultFiles)
+      throws IOException {
+    List<GeneratorResult> results = new ArrayList<>();
+    for (Path file : resultFiles) {
+      results.add(readResult(file));
+    }
+    try (CedartxClient client = connectClient(endpoints, null)) {
+      return Generator.completeRun(client, results, WorkloadOptions.DEFAULT_VERIFICATION_TIMEOUT);
+    }
+  }
+
+  /** Returns an interceptor that records each request and its response. */
+  static RequestInterceptor createRecordingInterceptor(HistoryRecorder recorder) {
+    return (request, next) -> {
+      Consumer<Response> recordResponse = recorder.recordRequest(request);
+      return next.apply(request).whenComplete((response, _) -> recordResponse.accept(response));
+    };
+  }
+
+  private static CedartxClient connectClient(
+      List<String> endpoints, @Nullable HistoryRecorder recorder) {
+    ClientOptions options = ClientOptions.create(endpoints);
+    return CedartxClient.connect(
+        recorder == null ? options : options.withInterceptor(createRecordingInterceptor(recorder)));
+  }
+
+  private static GeneratorResult readResult(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      GeneratorResult result = GeneratorResult.parseFrom(input);
+      checkArgument(
+          result.getFormatVersion() == Generator.RESULT_FORMAT_VERSION,
+          "%s has result format version %s; expected %s",
+          file,
+          result.getFormatVersion(),
+          Generator.RESULT_FORMAT_VERSION);
+      return result;
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException(file + " is not a result file", exception);
+    }
+  }
+}

@@ -33,11 +33,12 @@ final class AbortChecker {
               bodies.stream().anyMatch(body -> explainsConflicts(transaction, body.getSteps()));
           case ABORT_REASON_WRONG_KIND, ABORT_REASON_COUNTER_OVERFLOW ->
               bodies.stream().anyMatch(body -> explainsFailure(transaction, body.getSteps()));
+          case ABORT_REASON_REQUESTED -> transaction.isAbortRequested();
           default -> true;
         };
     if (!explained) {
       findings.reportViolation(
-          Anomaly.FALSE_ABORT, "no committed write explains the abort", transaction);
+          Anomaly.FALSE_ABORT, "nothing in the history explains the abort", transaction);
     }
   }
 

@@ -28,7 +28,7 @@ public enum Anomaly {
   UNREQUESTED_COMMIT,
   /** ID_REUSED was missing or had no cause, or two steps were staged at one index. */
   WRONG_DEDUPLICATION,
-  /** A conflict, wrong kind or overflow that no committed state explains. */
+  /** An abort whose reason no committed state or request explains. */
   FALSE_ABORT,
   /** A response that does not fit its request. */
   MALFORMED_RESPONSE

@@ -86,6 +86,7 @@ final class FileEventLog implements EventLog {
     mapping.putInt(sizeOffset, sizeBytes);
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The next call or close() closes the arena.
   private void reserveSpace(int sizeBytes) {
     if (mapping.remaining() >= sizeBytes) {
       return;

@@ -2,20 +2,24 @@ package io.cedarleaf.tx.workload.history;
 
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.client.RequestInterceptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * Records what clients send and get back. Thread-safe; any number of clients may share it.
+ * Records what clients send and get back. Thread-safe; any number of clients may share it, through
+ * {@code ClientOptions.withInterceptor}.
  *
  * <p>The checker assumes that every key starts absent, so a run must use keys of its own and record
  * every write to them, those of a preload included.
  */
-public final class HistoryRecorder implements History, AutoCloseable {
+public final class HistoryRecorder implements History, RequestInterceptor, AutoCloseable {
   private final EventLog log;
   private final LongSupplier nanoClock;
   private long lastEventNanos = Long.MIN_VALUE;
@@ -44,6 +48,18 @@ public final class HistoryRecorder implements History, AutoCloseable {
   public Consumer<Response> recordRequest(Request request) {
     long startNanos = appendRequest(ValueHashes.hashValues(request));
     return response -> appendResponse(startNanos, ValueHashes.hashValues(response));
+  }
+
+  @Override
+  public CompletableFuture<Response> intercept(
+      Request request, Function<Request, CompletableFuture<Response>> next) {
+    Consumer<Response> recordResponse = recordRequest(request);
+    return next.apply(request)
+        .thenApply(
+            response -> {
+              recordResponse.accept(response);
+              return response;
+            });
   }
 
   @Override

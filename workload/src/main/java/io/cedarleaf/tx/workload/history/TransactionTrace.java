@@ -56,6 +56,7 @@ final class TransactionTrace {
   private List<Body> bodies = new ArrayList<>(1);
   private @Nullable StagedSteps stagedSteps;
   private int historyIndex;
+  private boolean abortRequested;
   private Outcome outcome = Outcome.getDefaultInstance();
   private long acknowledgmentNanos = Call.UNANSWERED;
 
@@ -91,10 +92,15 @@ final class TransactionTrace {
     return bodies.stream().mapToLong(Body::getSendNanos).min().orElse(Call.UNANSWERED);
   }
 
+  boolean isAbortRequested() {
+    return abortRequested;
+  }
+
   void addCall(int callHistoryIndex, Call call, Findings findings) {
     if (callHistoryIndex != historyIndex) {
       historyIndex = RealTimeOrder.ANY_HISTORY;
     }
+    abortRequested |= call.request().hasAbort() || call.request().hasGetStatus();
     Response response = call.response();
     TransactionStatus status = response.getOutcome().getStatus();
     boolean isFinal = status == TransactionStatus.COMMITTED || status == TransactionStatus.ABORTED;
@@ -139,8 +145,12 @@ final class TransactionTrace {
           Anomaly.WRONG_DEDUPLICATION, "different steps under one ID were acknowledged", this);
     }
     for (Body body : bodies) {
-      if (body.receivedIdReused
-          && (body.receivedFinalOutcome || (bodies.size() == 1 && stagedSteps == null))) {
+      // A body that contradicts a staged step still matches a later abort, which has no steps.
+      boolean hasNoCause =
+          stagedSteps == null
+              ? body.receivedFinalOutcome || bodies.size() == 1
+              : body.receivedFinalOutcome && committed;
+      if (body.receivedIdReused && hasNoCause) {
         findings.reportViolation(Anomaly.WRONG_DEDUPLICATION, "ID_REUSED has no cause", this);
       }
     }

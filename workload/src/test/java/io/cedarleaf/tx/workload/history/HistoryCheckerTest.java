@@ -344,6 +344,12 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void findsAbortThatNobodyRequested() {
+    recordCall(createCommit(1, add(X, 1)), createAborted(AbortReason.ABORT_REASON_REQUESTED));
+    assertAnomalies(Anomaly.FALSE_ABORT);
+  }
+
+  @Test
   void findsFalseOverflow() {
     Response overflow = createAborted(AbortReason.ABORT_REASON_COUNTER_OVERFLOW);
     recordCommit(1, 10, add(X, Long.MAX_VALUE - 1));

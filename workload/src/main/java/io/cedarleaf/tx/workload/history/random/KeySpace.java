@@ -1,0 +1,79 @@
+package io.cedarleaf.tx.workload.history.random;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** The keys of a run, and what any session last saw of them. Thread-safe. */
+final class KeySpace {
+  /** The last two sort differently in UTF-8 and UTF-16. */
+  private static final List<String> ITEMS = List.of("", "a", "ab", "\uFF5E", "\uD83C\uDF32");
+
+  private static final List<String> PREFIXES = List.of("", "", "a", "ab", "c");
+  private static final int PERMANENT_KEY_COUNT = 3;
+
+  private final String runId;
+  private final int partitionCount;
+  private final Map<Key, KeyRecord> lastRecords = new HashMap<>();
+  private final long[] recentTimestamps = new long[1_024];
+  private long timestampCount;
+
+  KeySpace(String runId, int partitionCount) {
+    this.runId = runId;
+    this.partitionCount = partitionCount;
+  }
+
+  String getPartition(String name) {
+    return runId + "/" + name;
+  }
+
+  /** Returns a key that takes every kind of step. */
+  Key drawKey(RandomGenerator random) {
+    return Steps.key(drawPartition(random), ITEMS.get(random.nextInt(ITEMS.size())));
+  }
+
+  /** Returns a partition and an item prefix. */
+  Key drawRange(RandomGenerator random) {
+    return Steps.key(drawPartition(random), PREFIXES.get(random.nextInt(PREFIXES.size())));
+  }
+
+  /** Returns a counter that is never deleted, so that a wrong add stays visible. */
+  Key drawPermanentCounter(RandomGenerator random) {
+    return Steps.key(getPartition("counter" + random.nextInt(PERMANENT_KEY_COUNT)), "");
+  }
+
+  Key drawPermanentLog(RandomGenerator random) {
+    return Steps.key(getPartition("log" + random.nextInt(PERMANENT_KEY_COUNT)), "");
+  }
+
+  synchronized void observeRead(ReadResult result) {
+    observeTimestamp(result.getSnapshot());
+    result.getRecordsList().forEach(record -> lastRecords.put(record.getKey(), record));
+  }
+
+  synchronized void observeTimestamp(long timestamp) {
+    if (timestamp != 0) {
+      recentTimestamps[(int) (timestampCount++ % recentTimestamps.length)] = timestamp;
+    }
+  }
+
+  /** Returns the last record read for key, or one without a version. */
+  synchronized KeyRecord getLastRecord(Key key) {
+    return lastRecords.getOrDefault(key, KeyRecord.getDefaultInstance());
+  }
+
+  /** Returns one of the last maxAge snapshots and commit timestamps, or 0 if there is none. */
+  synchronized long drawTimestamp(RandomGenerator random, int maxAge) {
+    long age = random.nextLong(Math.clamp(timestampCount, 1, maxAge));
+    return recentTimestamps[Math.floorMod(timestampCount - 1 - age, recentTimestamps.length)];
+  }
+
+  private String drawPartition(RandomGenerator random) {
+    return getPartition("p" + random.nextInt(partitionCount));
+  }
+}

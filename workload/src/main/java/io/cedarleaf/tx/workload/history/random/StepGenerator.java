@@ -1,0 +1,133 @@
+package io.cedarleaf.tx.workload.history.random;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The random choices of one session. Most steps fit the last record read, so that many commit. */
+final class StepGenerator {
+  private static final int MAX_VALUE_BYTES = 20_000;
+
+  private final KeySpace keySpace;
+  private final RandomGenerator random;
+  private final int sessionIndex;
+  private int valueCount;
+
+  StepGenerator(KeySpace keySpace, RandomGenerator random, int sessionIndex) {
+    this.keySpace = keySpace;
+    this.random = random;
+    this.sessionIndex = sessionIndex;
+  }
+
+  KeySpace getKeySpace() {
+    return keySpace;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  boolean drawPercent(int percent) {
+    return random.nextInt(100) < percent;
+  }
+
+  /** Returns one to four keys, which may repeat. */
+  List<Key> drawKeys() {
+    List<Key> keys = new ArrayList<>();
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
+      keys.add(keySpace.drawKey(random));
+    }
+    return keys;
+  }
+
+  /** Returns steps on each of keys, and sometimes a range check or a permanent key's step. */
+  List<Step> drawSteps(List<Key> keys) {
+    List<Step> steps = new ArrayList<>();
+    for (Key key : keys) {
+      KeyRecord record = keySpace.getLastRecord(key);
+      RecordKind kind = record.getKind();
+      do {
+        if (drawPercent(20)) {
+          steps.add(Steps.check(key, drawCondition(record)));
+        } else if (drawPercent(12)) {
+          steps.add(Steps.delete(key, drawCondition(record)));
+          kind = RecordKind.ABSENT;
+        } else {
+          if (kind == RecordKind.ABSENT || drawPercent(2)) {
+            kind = RecordKind.forNumber(random.nextInt(1, 4));
+          }
+          steps.add(drawWrite(key, kind, record));
+        }
+      } while (drawPercent(20));
+    }
+    long snapshot = keySpace.drawTimestamp(random, 2);
+    if (drawPercent(12) && snapshot != 0) {
+      Key range = keySpace.drawRange(random);
+      steps.add(Steps.checkRange(range.getPartition(), range.getItem(), snapshot));
+    }
+    if (drawPercent(3)) {
+      Key counter = keySpace.drawPermanentCounter(random);
+      steps.add(Steps.check(counter, drawCondition(keySpace.getLastRecord(counter))));
+    }
+    if (drawPercent(25)) {
+      steps.addAll(drawCommutingSteps());
+    }
+    return steps;
+  }
+
+  /** Returns only adds and appends, where no condition can hide a duplicate. */
+  List<Step> drawCommutingSteps() {
+    List<Step> steps = new ArrayList<>();
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      steps.add(
+          random.nextBoolean()
+              ? Steps.add(keySpace.drawPermanentCounter(random), random.nextLong(1, 1 << 20))
+              : Steps.append(keySpace.drawPermanentLog(random), drawValue()));
+    }
+    return steps;
+  }
+
+  /** Returns a value that no other step of the run has, or rarely an empty one. */
+  ByteString drawValue() {
+    if (drawPercent(2)) {
+      return ByteString.EMPTY;
+    }
+    String padding = drawPercent(2) ? "x".repeat(random.nextInt(MAX_VALUE_BYTES)) : "";
+    return ByteString.copyFromUtf8(sessionIndex + "." + ++valueCount + padding);
+  }
+
+  private Step drawWrite(Key key, RecordKind kind, KeyRecord record) {
+    return switch (kind) {
+      case COUNTER -> Steps.add(key, drawDelta(record.getCounter()));
+      case LOG -> Steps.append(key, drawValue());
+      default -> Steps.put(key, drawValue(), drawCondition(record));
+    };
+  }
+
+  private long drawDelta(long counter) {
+    if (drawPercent(85)) {
+      return random.nextLong(-10, 11);
+    }
+    // Two concurrent adds of the second kind overflow, though each alone does not.
+    long distance = (counter >= 0 ? Long.MAX_VALUE : Long.MIN_VALUE) - counter;
+    return random.nextBoolean() ? random.nextLong() : distance / 10 * random.nextInt(6, 11);
+  }
+
+  private Version drawCondition(KeyRecord record) {
+    if (drawPercent(20)) {
+      return Versions.ANY;
+    }
+    boolean unread = !record.hasVersion();
+    return unread || drawPercent(record.getKind() == RecordKind.ABSENT ? 40 : 2)
+        ? Versions.ABSENT
+        : record.getVersion();
+  }
+}

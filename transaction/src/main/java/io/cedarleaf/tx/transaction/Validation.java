@@ -105,7 +105,7 @@ final class Validation implements Waiter {
   }
 
   private void loadKeys(List<IndexedStep> steps) {
-    Map<KeyState, KeySteps> stepsByKey = new IdentityHashMap<>(steps.size());
+    var stepsByKey = new IdentityHashMap<KeyState, KeySteps>(steps.size());
     for (IndexedStep step : steps) {
       if (step.getStep().getOperation() == Operation.CHECK_RANGE) {
         loadRange(new RangeCheck(step.getStep()));

@@ -1,0 +1,117 @@
+package io.cedarleaf.tx.server.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import io.cedarleaf.tx.server.proto.NodeMetadata;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** A node's data directory, locked against other processes until it is closed. */
+public final class DataDirectory implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Path path;
+  private final Path metadataFile;
+  private final FileChannel lockFile;
+
+  public DataDirectory(Path directory) throws IOException {
+    path = Files.createDirectories(directory).toRealPath();
+    metadataFile = path.resolve("node.meta");
+    lockFile = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    if (!tryLock()) {
+      lockFile.close();
+      throw new ConfigurationException("another node is using --data-directory " + path);
+    }
+  }
+
+  /** Returns the stored metadata, or nothing if the directory is new. */
+  public Optional<NodeMetadata> readMetadata() throws IOException {
+    if (!Files.exists(metadataFile)) {
+      if (Files.exists(getLoopPath(0))) {
+        throw createDamageException("is missing");
+      }
+      return Optional.empty();
+    }
+    byte[] bytes = Files.readAllBytes(metadataFile);
+    byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+    if (content.length == 0 || !Arrays.equals(bytes, appendChecksum(content))) {
+      throw createDamageException("has a wrong checksum");
+    }
+    NodeMetadata metadata = NodeMetadata.parseFrom(content);
+    if (metadata.getFormatVersion() != FORMAT_VERSION) {
+      throw new ConfigurationException(
+          "%s has format version %d; this build reads version %d"
+              .formatted(metadataFile, metadata.getFormatVersion(), FORMAT_VERSION));
+    }
+    return Optional.of(metadata);
+  }
+
+  /** Replaces the metadata atomically and durably. */
+  public void writeMetadata(NodeMetadata metadata) throws IOException {
+    byte[] content = metadata.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray();
+    Path temporaryFile = Files.write(path.resolve("node.meta.tmp"), appendChecksum(content));
+    syncPath(temporaryFile);
+    Files.move(temporaryFile, metadataFile, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(path);
+    syncPath(path.resolve(".."));
+  }
+
+  /** Returns the directory of one loop's log and store, and creates it durably if necessary. */
+  public Path createLoopDirectory(int loopIndex) throws IOException {
+    Path loopPath = Files.createDirectories(getLoopPath(loopIndex));
+    syncPath(path);
+    return loopPath;
+  }
+
+  /** Renames a loop's directory so that the loop starts empty, and returns the new name. */
+  public Path quarantineLoopDirectory(int loopIndex) throws IOException {
+    Path target =
+        path.resolve("loop-%d.corrupt-%d".formatted(loopIndex, System.currentTimeMillis()));
+    Files.move(getLoopPath(loopIndex), target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(path);
+    return target;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  private Path getLoopPath(int loopIndex) {
+    return path.resolve("loop-" + loopIndex);
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lockFile.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private ConfigurationException createDamageException(String problem) {
+    return new ConfigurationException(
+        "%s %s; start the node with an empty --data-directory to rebuild it from its peers"
+            .formatted(metadataFile, problem));
+  }
+
+  private static byte[] appendChecksum(byte[] content) {
+    return Bytes.concat(content, Hashing.crc32c().hashBytes(content).asBytes());
+  }
+
+  private static void syncPath(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
+    }
+  }
+}

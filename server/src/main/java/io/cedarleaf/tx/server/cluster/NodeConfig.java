@@ -1,0 +1,144 @@
+package io.cedarleaf.tx.server.cluster;
+
+import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated options of one node. Error messages use the names of the command-line options.
+ *
+ * @param peers the advertised peer addresses of all nodes; a node's index here is its ID
+ * @param shardCount null accepts the cluster's count, or the default for a new cluster
+ * @param loopCount null accepts the data directory's count, or the default for a new directory
+ * @param insecure permits binding addresses other than loopback
+ */
+public record NodeConfig(
+    Path dataDirectory,
+    Endpoint client,
+    Endpoint peer,
+    List<String> peers,
+    String zone,
+    String machineId,
+    @Nullable Integer shardCount,
+    @Nullable Integer loopCount,
+    boolean insecure) {
+  public static final int DEFAULT_SHARD_COUNT = 60;
+  public static final int MAX_SHARD_COUNT = 16_384;
+  private static final int MAX_LOOP_COUNT = 64;
+  private static final int MAX_DEFAULT_LOOP_COUNT = 4;
+
+  /** The HOST:PORT that others connect to, and the one that the node listens on. */
+  public record Endpoint(String advertisedAddress, String bindAddress) {
+    public InetSocketAddress resolveBindAddress() {
+      HostAndPort address = HostAndPort.fromString(bindAddress);
+      return new InetSocketAddress(address.getHost(), address.getPort());
+    }
+  }
+
+  public NodeConfig {
+    peers = List.copyOf(peers);
+    validateEndpoint("client", client, insecure);
+    validateEndpoint("peer", peer, insecure);
+    peers.forEach(address -> parseAddress("--peers", address));
+    if (Set.copyOf(peers).size() != peers.size()) {
+      throw new ConfigurationException("--peers lists an address twice: " + peers);
+    }
+    if (!peers.contains(peer.advertisedAddress())) {
+      throw new ConfigurationException(
+          "--peers %s must include this node's --peer-address %s"
+              .formatted(peers, peer.advertisedAddress()));
+    }
+    validateCount("--shards", shardCount, MAX_SHARD_COUNT);
+    validateCount("--loops", loopCount, MAX_LOOP_COUNT);
+  }
+
+  /** Returns one loop for every two cores, because disk and client threads need the others. */
+  public static int computeDefaultLoopCount(int coreCount) {
+    return Math.clamp(coreCount / 2, 1, MAX_DEFAULT_LOOP_COUNT);
+  }
+
+  public int getNodeId() {
+    return peers.indexOf(peer.advertisedAddress());
+  }
+
+  public NodeDescriptor createDescriptor() {
+    return NodeDescriptor.newBuilder()
+        .setNodeId(getNodeId())
+        .setClientAddress(client.advertisedAddress())
+        .setPeerAddress(peer.advertisedAddress())
+        .setZone(zone)
+        .setMachineId(machineId)
+        .build();
+  }
+
+  /** Throws if an option contradicts map. */
+  public void checkAgainst(ClusterMap map) {
+    checkOption(
+        "--peers", peers, map.getNodesList().stream().map(NodeDescriptor::getPeerAddress).toList());
+    NodeDescriptor expected = map.getNodes(getNodeId());
+    checkOption("--client-address", client.advertisedAddress(), expected.getClientAddress());
+    checkOption("--zone", zone, expected.getZone());
+    checkOption("--machine-id", machineId, expected.getMachineId());
+    checkOption("--shards", shardCount, map.getShardsCount());
+  }
+
+  /** Throws if an option is set and differs from the value that was fixed at creation. */
+  public static void checkOption(String option, @Nullable Object value, Object expected) {
+    if (value != null && !value.equals(expected)) {
+      throw new ConfigurationException(
+          "%s is %s, but it was fixed as %s when the cluster or data directory was created"
+              .formatted(option, value, expected));
+    }
+  }
+
+  /** Parses HOST:PORT, or throws an error that names option. */
+  public static HostAndPort parseAddress(String option, String address) {
+    String message = "%s must be HOST:PORT, but is \"%s\"".formatted(option, address);
+    HostAndPort parsed;
+    try {
+      parsed = HostAndPort.fromString(address);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(message, e);
+    }
+    if (parsed.getHost().isEmpty() || parsed.getPortOrDefault(0) == 0) {
+      throw new ConfigurationException(message);
+    }
+    return parsed;
+  }
+
+  /** Throws if count is set and outside 1 to maxCount. */
+  public static void validateCount(String option, @Nullable Integer count, int maxCount) {
+    if (count != null && (count < 1 || count > maxCount)) {
+      throw new ConfigurationException(
+          "%s is %d; it must be between 1 and %d".formatted(option, count, maxCount));
+    }
+  }
+
+  private static void validateEndpoint(String kind, Endpoint endpoint, boolean insecure) {
+    String option = "--" + kind + "-address";
+    String bindOption = "--" + kind + "-bind-address";
+    String host = parseAddress(option, endpoint.advertisedAddress()).getHost();
+    if (host.equals("0.0.0.0") || host.equals("::")) {
+      throw new ConfigurationException(
+          "%s is %s, to which others cannot connect; pass a wildcard address as %s"
+              .formatted(option, endpoint.advertisedAddress(), bindOption));
+    }
+    parseAddress(bindOption, endpoint.bindAddress());
+    InetSocketAddress address = endpoint.resolveBindAddress();
+    if (address.isUnresolved()) {
+      throw new ConfigurationException(
+          "cannot resolve the %s address %s".formatted(kind, endpoint.bindAddress()));
+    }
+    if (!insecure && !address.getAddress().isLoopbackAddress()) {
+      throw new ConfigurationException(
+          ("the %s address %s is not loopback, and connections are neither encrypted nor"
+                  + " authenticated; pass --insecure if the network is trusted")
+              .formatted(kind, endpoint.bindAddress()));
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.cedarleaf.tx.server.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.CodedInputStream;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.server.proto.HelloReply;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends frames from one event loop to one node, and connects on demand. All methods must be called
+ * on that event loop.
+ *
+ * <p>After a silent partition, TCP's retransmission backoff would keep a connection stalled long
+ * after the network has healed. So the receiver acknowledges data, and the link replaces a
+ * connection whose data stays unacknowledged.
+ */
+public final class PeerLink {
+  private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
+  private static final int MAX_QUEUED_BYTES = 64 << 20;
+  private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Checks are counted, so that a pause of this process is not taken for a silent peer. */
+  private static final int MAX_SILENT_CHECK_COUNT = 5;
+
+  private final EventLoop eventLoop;
+  private final String address;
+  private final Hello hello;
+  private @Nullable Connection connection;
+  private long nextConnectNanos = System.nanoTime();
+  private boolean failureLogged;
+
+  /** hello identifies both ends; the link sets its wire version. */
+  public PeerLink(EventLoop eventLoop, String address, Hello hello) {
+    this.eventLoop = eventLoop;
+    this.address = address;
+    this.hello = hello.toBuilder().setWireVersion(MessageChannel.WIRE_VERSION).build();
+  }
+
+  /** Returns false if frame was dropped. A frame that was accepted may still be lost. */
+  public boolean sendFrame(Frame frame) {
+    if (frame.getSerializedSize() > MessageChannel.MAX_FRAME_BYTES) {
+      logger.error(
+          "Dropped a frame of {} bytes; the limit is {}",
+          frame.getSerializedSize(),
+          MessageChannel.MAX_FRAME_BYTES);
+      return false;
+    }
+    if (connection == null) {
+      if (System.nanoTime() - nextConnectNanos < 0) {
+        return false;
+      }
+      connection = new Connection();
+      Sockets.connect(eventLoop, address, connection, connection::onClosed);
+    }
+    return connection.sendFrame(frame);
+  }
+
+  private final class Connection extends MessageChannel {
+    private final List<Frame> framesBeforeHandshake = new ArrayList<>();
+    private long bytesBeforeHandshake;
+    private boolean established;
+    private boolean acknowledgmentExpected;
+    private boolean checkScheduled;
+    private int silentCheckCount;
+
+    boolean sendFrame(Frame frame) {
+      if (established) {
+        expectAcknowledgment();
+        if (!getChannel().isWritable()) {
+          return false;
+        }
+        writeMessage(frame);
+      } else {
+        if (bytesBeforeHandshake > MAX_QUEUED_BYTES) {
+          return false;
+        }
+        framesBeforeHandshake.add(frame);
+        bytesBeforeHandshake += frame.getSerializedSize();
+      }
+      return true;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      getChannel()
+          .config()
+          .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
+      writeMessage(hello);
+      expectAcknowledgment();
+    }
+
+    @Override
+    int getMaxMessageBytes() {
+      return PeerServer.MAX_HELLO_BYTES;
+    }
+
+    @Override
+    void onMessage(CodedInputStream message) throws IOException {
+      acknowledgmentExpected = false;
+      silentCheckCount = 0;
+      if (established) {
+        return;
+      }
+      String refusal = HelloReply.parseFrom(message).getRefusal();
+      if (!refusal.isEmpty()) {
+        throw new IOException(refusal);
+      }
+      established = true;
+      if (failureLogged) {
+        logger.info("Connected to node {} at {}", hello.getTargetNodeId(), address);
+        failureLogged = false;
+      }
+      framesBeforeHandshake.forEach(this::sendFrame);
+      framesBeforeHandshake.clear();
+    }
+
+    @Override
+    void onClosed(Throwable cause) {
+      if (!equals(connection)) {
+        return;
+      }
+      connection = null;
+      nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+      if (!failureLogged && !eventLoop.isShuttingDown()) {
+        logger.warn(
+            "No connection to node {} at {}: {}",
+            hello.getTargetNodeId(),
+            address,
+            cause.toString());
+        failureLogged = true;
+      }
+    }
+
+    private void expectAcknowledgment() {
+      acknowledgmentExpected = true;
+      if (!checkScheduled) {
+        checkScheduled = true;
+        var _ =
+            eventLoop.schedule(
+                this::checkSilence, PeerServer.ACKNOWLEDGMENT_DELAY_MILLIS, MILLISECONDS);
+      }
+    }
+
+    private void checkSilence() {
+      checkScheduled = false;
+      if (!acknowledgmentExpected || !getChannel().isOpen()) {
+        return;
+      }
+      if (++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
+        closeChannel(new IOException("sent data was not acknowledged"));
+      } else {
+        expectAcknowledgment();
+      }
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package io.cedarleaf.tx.server.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Empty;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.server.proto.HelloReply;
+import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The peer port. Handshakes run on a thread of their own; an accepted connection from loop i then
+ * moves to the thread of loop i % loopCount, so that its frames need no handoff.
+ */
+public final class PeerServer implements AutoCloseable {
+  static final int MAX_HELLO_BYTES = 4 << 10;
+  static final int ACKNOWLEDGMENT_DELAY_MILLIS = 250;
+  private static final int HANDSHAKE_TIMEOUT_SECONDS = 2;
+  private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
+
+  /** An event loop that takes frames. */
+  public interface FrameReceiver {
+    EventLoop getEventLoop();
+
+    /** Called on the event loop's thread. */
+    void receiveFrame(Frame frame);
+  }
+
+  private record Source(int nodeId, int loopIndex) {}
+
+  private final EventLoopGroup acceptor = Sockets.createEventLoop("peer-acceptor");
+  private final ConcurrentHashMap<Source, Channel> channels = new ConcurrentHashMap<>();
+  private volatile PeerDescription description;
+  private volatile List<? extends FrameReceiver> receivers = List.of();
+
+  public PeerServer(PeerDescription description) {
+    this.description = description;
+  }
+
+  /** Starts to listen, and returns the bound address. */
+  public InetSocketAddress bind(InetSocketAddress address) throws IOException {
+    var result =
+        new ServerBootstrap()
+            .group(acceptor)
+            .channel(Sockets.getServerChannelType())
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new AcceptedConnection());
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!result.isSuccess()) {
+      throw new IOException(result.cause().getMessage(), result.cause());
+    }
+    return (InetSocketAddress) result.channel().localAddress();
+  }
+
+  /** Offers map to nodes that have none. It must be durable. */
+  public void publishMap(ClusterMap map) {
+    description = description.toBuilder().setClusterMap(map).build();
+  }
+
+  /** Starts to accept frames from the nodes of the published map. */
+  public void acceptFrames(List<? extends FrameReceiver> loops) {
+    receivers = List.copyOf(loops);
+  }
+
+  /** Asks the node at address for its description. Completes or fails within a few seconds. */
+  public CompletableFuture<PeerDescription> describePeer(String address) {
+    var result = new CompletableFuture<PeerDescription>();
+    Sockets.connect(
+        acceptor.next(), address, new DescriptionRequest(result), result::completeExceptionally);
+    return result;
+  }
+
+  @Override
+  public void close() {
+    acceptor.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+    channels.values().forEach(Channel::close);
+  }
+
+  private @Nullable String findRefusal(Hello hello) {
+    int nodeId = description.getNode().getNodeId();
+    ClusterMap map = description.getClusterMap();
+    if (hello.getWireVersion() != MessageChannel.WIRE_VERSION) {
+      return "wire version %d is not supported; expected %d"
+          .formatted(hello.getWireVersion(), MessageChannel.WIRE_VERSION);
+    } else if (hello.getClusterId().isEmpty()) {
+      return null;
+    } else if (receivers.isEmpty()) {
+      return "the node is starting";
+    } else if (!hello.getClusterId().equals(map.getClusterId())) {
+      return "the node belongs to another cluster, " + map.getClusterId();
+    } else if (hello.getTargetNodeId() != nodeId) {
+      return "this is node %d, not node %d".formatted(nodeId, hello.getTargetNodeId());
+    } else if (Integer.compareUnsigned(hello.getSourceNodeId(), map.getNodesCount()) >= 0) {
+      return "node %d is not a member of the cluster".formatted(hello.getSourceNodeId());
+    }
+    return null;
+  }
+
+  private final class AcceptedConnection extends MessageChannel {
+    private @Nullable FrameReceiver receiver;
+    private @Nullable Source source;
+    private boolean acknowledgmentScheduled;
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      Runnable checkHandshake =
+          () -> {
+            if (receiver == null) {
+              closeChannel(new IOException("the handshake timed out"));
+            }
+          };
+      var _ = acceptor.schedule(checkHandshake, HANDSHAKE_TIMEOUT_SECONDS, SECONDS);
+    }
+
+    @Override
+    int getMaxMessageBytes() {
+      return receiver == null ? MAX_HELLO_BYTES : MAX_FRAME_BYTES;
+    }
+
+    @Override
+    void onMessage(CodedInputStream message) throws IOException {
+      if (receiver == null) {
+        answerHello(Hello.parseFrom(message));
+      } else if (receiver.getEventLoop().inEventLoop()) {
+        receiver.receiveFrame(Frame.parseFrom(message));
+      } else {
+        throw new IOException("a frame arrived before the handshake ended");
+      }
+    }
+
+    /** Acknowledges bytes, not frames, because a large frame can take long on a slow network. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (receiver != null && receiver.getEventLoop().inEventLoop() && !acknowledgmentScheduled) {
+        acknowledgmentScheduled = true;
+        var _ =
+            receiver
+                .getEventLoop()
+                .schedule(this::sendAcknowledgment, ACKNOWLEDGMENT_DELAY_MILLIS, MILLISECONDS);
+      }
+    }
+
+    @Override
+    void onClosed(Throwable cause) {
+      logger.debug("The connection from {} closed: {}", source, cause.toString());
+      if (source != null) {
+        channels.remove(source, getChannel());
+      }
+    }
+
+    private void sendAcknowledgment() {
+      acknowledgmentScheduled = false;
+      if (getChannel().isWritable()) {
+        writeMessage(Empty.getDefaultInstance());
+      }
+    }
+
+    private void answerHello(Hello hello) {
+      String refusal = findRefusal(hello);
+      if (refusal != null) {
+        writeMessage(HelloReply.newBuilder().setRefusal(refusal).build());
+      } else if (hello.getClusterId().isEmpty()) {
+        writeMessage(HelloReply.newBuilder().setDescription(description).build());
+      } else {
+        moveToLoop(new Source(hello.getSourceNodeId(), hello.getSourceLoopIndex()));
+      }
+    }
+
+    private void moveToLoop(Source newSource) {
+      FrameReceiver target = receivers.get(Math.floorMod(newSource.loopIndex(), receivers.size()));
+      receiver = target;
+      source = newSource;
+      // A connection that the peer abandoned during a partition is otherwise never closed.
+      Channel abandoned = channels.put(newSource, getChannel());
+      if (abandoned != null) {
+        var _ = abandoned.close();
+      }
+      // The peer sends nothing until the reply, so no data is in transit during the move.
+      getChannel()
+          .deregister()
+          .addListener(
+              _ ->
+                  target
+                      .getEventLoop()
+                      .register(getChannel())
+                      .addListener(_ -> writeMessage(HelloReply.getDefaultInstance())));
+    }
+  }
+
+  private static final class DescriptionRequest extends MessageChannel {
+    private final CompletableFuture<PeerDescription> result;
+
+    DescriptionRequest(CompletableFuture<PeerDescription> result) {
+      this.result = result;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      writeMessage(Hello.newBuilder().setWireVersion(WIRE_VERSION).build());
+      Runnable timeOut = () -> closeChannel(new IOException("the handshake timed out"));
+      var _ = context.executor().schedule(timeOut, HANDSHAKE_TIMEOUT_SECONDS, SECONDS);
+    }
+
+    @Override
+    int getMaxMessageBytes() {
+      return MAX_FRAME_BYTES;
+    }
+
+    @Override
+    void onMessage(CodedInputStream message) throws IOException {
+      HelloReply reply = HelloReply.parseFrom(message);
+      if (!reply.hasDescription()) {
+        throw new IOException(reply.getRefusal());
+      }
+      result.complete(reply.getDescription());
+      var _ = getChannel().close();
+    }
+
+    @Override
+    void onClosed(Throwable cause) {
+      result.completeExceptionally(cause);
+    }
+  }
+}

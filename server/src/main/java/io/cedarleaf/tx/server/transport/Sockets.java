@@ -1,0 +1,71 @@
+package io.cedarleaf.tx.server.transport;
+
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.function.Consumer;
+
+/** Creates Netty's event loops and sockets, with epoll where it is available. */
+public final class Sockets {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  private Sockets() {}
+
+  /** Returns a group with a single thread. */
+  public static EventLoopGroup createEventLoop(String threadName) {
+    return new MultiThreadIoEventLoopGroup(
+        1,
+        new DefaultThreadFactory(threadName, /* daemon= */ true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  static Class<? extends ServerChannel> getServerChannelType() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** Connects to HOST:PORT with handler as the pipeline, or calls onFailure on eventLoop. */
+  static void connect(
+      EventLoop eventLoop, String address, ChannelHandler handler, Consumer<Throwable> onFailure) {
+    HostAndPort target = HostAndPort.fromString(address);
+    Class<? extends Channel> channelType =
+        Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    // Name resolution blocks, so it must not run on the event loop.
+    Thread.startVirtualThread(
+        () -> {
+          var resolved = new InetSocketAddress(target.getHost(), target.getPort());
+          if (eventLoop.isShuttingDown()) {
+            return;
+          }
+          if (resolved.isUnresolved()) {
+            eventLoop.execute(
+                () -> onFailure.accept(new UnknownHostException(target.getHost())));
+            return;
+          }
+          new Bootstrap()
+              .group(eventLoop)
+              .channel(channelType)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .handler(handler)
+              .connect(resolved)
+              .addListener(future -> {
+ if (!future.isSuccess() && !eventLoop.isShuttingDown()) { eventLoop.execute(() -> onFailure.accept(future.cause())); } });
+        });
+  }
+}

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers the advertised peer addresses of all nodes; a node's index here is its ID
  * @param shardCount null accepts the cluster's count, or the default for a new cluster
  * @param loopCount null accepts the data directory's count, or the default for a new directory
+ * @param storeMemoryBytes the size of RocksDB's cache and write buffers, outside the heap
  * @param insecure permits binding addresses other than loopback
  */
 public record NodeConfig(
@@ -26,9 +27,11 @@ public record NodeConfig(
     String machineId,
     @Nullable Integer shardCount,
     @Nullable Integer loopCount,
+    long storeMemoryBytes,
     boolean insecure) {
   public static final int DEFAULT_SHARD_COUNT = 60;
   public static final int MAX_SHARD_COUNT = 16_384;
+  private static final long MIN_STORE_MEMORY_MIB = 16;
   private static final int MAX_LOOP_COUNT = 64;
   private static final int MAX_DEFAULT_LOOP_COUNT = 4;
 
@@ -55,6 +58,9 @@ public record NodeConfig(
     }
     validateCount("--shards", shardCount, MAX_SHARD_COUNT);
     validateCount("--loops", loopCount, MAX_LOOP_COUNT);
+    if (storeMemoryBytes < MIN_STORE_MEMORY_MIB << 20) {
+      throw new ConfigurationException("--store-memory-mib is %d; the minimum is %d".formatted(storeMemoryBytes >> 20, MIN_STORE_MEMORY_MIB));
+    }
   }
 
   /** Returns one loop for every two cores, because disk and client threads need the others. */

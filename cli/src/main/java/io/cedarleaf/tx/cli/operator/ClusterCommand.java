@@ -1,0 +1,141 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.operator.LocalCluster.Settings;
+import io.cedarleaf.tx.server.cluster.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that manage a LocalCluster. */
+@Command(
+    name = "cluster",
+    description = "Start or stop a cluster on this machine.",
+    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+public final class ClusterCommand {
+  @Command(
+      name = "start",
+      sortOptions = false,
+      description = {
+        "Start node processes on loopback, and return when every shard serves.",
+        "Run again, it restarts the nodes that are down, with the same options."
+      })
+  static final class Start implements Callable<Integer> {
+    private static final Settings DEFAULTS =
+        new Settings(3, NodeConfig.DEFAULT_SHARD_COUNT, 7400, List.of(), List.of());
+
+    private record Result(List<String> endpoints, int shardCount, List<Integer> startedNodes) {}
+
+    @Option(
+        names = "--data-directory",
+        paramLabel = "DIRECTORY",
+        required = true,
+        description = "Holds node-i/, node-i.log and node-i.pid for each node i.")
+    private Path dataDirectory;
+
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "Default: 3.")
+    private @Nullable Integer nodeCount;
+
+    @Option(names = "--shards", paramLabel = "COUNT", description = "Default: 60.")
+    private @Nullable Integer shardCount;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "PORT",
+        description =
+            "Node i serves clients on PORT + i, and peers on PORT + nodes + i. Default: 7400.")
+    private @Nullable Integer basePort;
+
+    @Option(
+        names = "--jvm-option",
+        paramLabel = "OPTION",
+        description = "For the JVM of every node, such as --jvm-option=-Xmx2g. Repeatable.")
+    private @Nullable List<String> jvmOptions;
+
+    @Option(
+        names = "--node-option",
+        paramLabel = "OPTION",
+        description = "For 'node start', such as --node-option=--loops=2. Repeatable.")
+    private @Nullable List<String> nodeOptions;
+
+    @Option(
+        names = "--timeout-seconds",
+        paramLabel = "SECONDS",
+        description = "How long to wait for the shards.")
+    private long timeoutSeconds = LocalCluster.START_TIMEOUT.toSeconds();
+
+    @Mixin private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Settings settings = resolveSettings();
+      var cluster = new LocalCluster(dataDirectory, settings);
+      List<Integer> startedNodes = cluster.start(Duration.ofSeconds(timeoutSeconds));
+      output.printResult(
+          new Result(cluster.getEndpoints(), settings.shardCount(), startedNodes),
+          "Started %d of %d nodes. %d shards are serving at %s"
+              .formatted(
+                  startedNodes.size(),
+                  settings.nodeCount(),
+                  settings.shardCount(),
+                  String.join(",", cluster.getEndpoints())));
+      return 0;
+    }
+
+    private Settings resolveSettings() {
+      Optional<Settings> stored = LocalCluster.readSettings(dataDirectory);
+      Settings base = stored.orElse(DEFAULTS);
+      if (stored.isPresent()) {
+        NodeConfig.checkOption("--nodes", nodeCount, base.nodeCount());
+        NodeConfig.checkOption("--shards", shardCount, base.shardCount());
+        NodeConfig.checkOption("--base-port", basePort, base.basePort());
+      }
+      return new Settings(
+          requireNonNullElse(nodeCount, base.nodeCount()),
+          requireNonNullElse(shardCount, base.shardCount()),
+          requireNonNullElse(basePort, base.basePort()),
+          removeEmptyOptions(requireNonNullElse(jvmOptions, base.jvmOptions())),
+          removeEmptyOptions(requireNonNullElse(nodeOptions, base.nodeOptions())));
+    }
+
+    /** An empty option clears the stored ones. */
+    private static List<String> removeEmptyOptions(List<String> options) {
+      return options.stream().filter(option -> !option.isEmpty()).toList();
+    }
+  }
+
+  @Command(name = "stop", description = "Stop the nodes of a local cluster. Their data stays.")
+  static final class Stop implements Callable<Integer> {
+    @Option(
+        names = "--data-directory",
+        paramLabel = "DIRECTORY",
+        required = true,
+        description = "As given to 'cluster start'.")
+    private Path dataDirectory;
+
+    @Mixin private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Settings settings =
+          LocalCluster.readSettings(dataDirectory)
+              .orElseThrow(() -> new CommandException("there is no cluster in " + dataDirectory));
+      List<Integer> stoppedNodes = new LocalCluster(dataDirectory, settings).stop();
+      output.printResult(
+          Map.of("stopped_nodes", stoppedNodes),
+          "Stopped %d nodes.".formatted(stoppedNodes.size()));
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.server.cluster.NodeConfig;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A cluster of node processes on loopback, which outlive this object. Node i serves clients on
+ * basePort + i and peers on basePort + nodeCount + i.
+ */
+public final class LocalCluster {
+  public static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final String SETTINGS_FILE = "cluster.json";
+  private static final int MAX_NODE_COUNT = 1_000;
+  private static final long MIB = 1 << 20;
+
+  /** jvmOptions and nodeOptions go to every node, and take precedence over the defaults. */
+  public record Settings(
+      int nodeCount,
+      int shardCount,
+      int basePort,
+      List<String> jvmOptions,
+      List<String> nodeOptions) {
+    public Settings {
+      NodeConfig.validateCount("--nodes", nodeCount, MAX_NODE_COUNT);
+      NodeConfig.validateCount("--shards", shardCount, NodeConfig.MAX_SHARD_COUNT);
+      NodeConfig.validateCount("--base-port", basePort, 65_536 - 2 * nodeCount);
+    }
+
+    /** Returns settings with ports that are free now. */
+    public static Settings createWithFreePorts(int nodeCount, int shardCount) {
+      return new Settings(
+          nodeCount, shardCount, Ports.findFreeRange(2 * nodeCount), List.of(), List.of());
+    }
+  }
+
+  private final Path directory;
+  private final Settings settings;
+  private final List<NodeProcess> nodes;
+
+  public LocalCluster(Path dataDirectory, Settings settings) throws IOException {
+    directory = Files.createDirectories(dataDirectory).toRealPath();
+    this.settings = settings;
+    nodes = mapNodes(nodeId -> new NodeProcess(directory, nodeId));
+  }
+
+  /** Returns the settings with which the cluster in dataDirectory was last started. */
+  public static Optional<Settings> readSettings(Path dataDirectory) {
+    Path file = dataDirectory.resolve(SETTINGS_FILE);
+    try {
+      return Files.exists(file)
+          ? Optional.of(new JsonMapper().readValue(file, Settings.class))
+          : Optional.empty();
+    } catch (JacksonException e) {
+      throw new CommandException("cannot read %s: %s".formatted(file, e.getOriginalMessage()), e);
+    }
+  }
+
+  public List<String> getEndpoints() {
+    return mapNodes(nodeId -> formatAddress(settings.basePort() + nodeId));
+  }
+
+  public NodeProcess getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** Starts the nodes that are down, waits until all have recovered, and returns their IDs. */
+  public List<Integer> start(Duration timeout) throws IOException, InterruptedException {
+    List<Integer> downNodeIds;
+    // Concurrent starts would otherwise overwrite each other's process ID files.
+    try (var lockFile = FileChannel.open(directory.resolve("cluster.lock"), CREATE, WRITE);
+        var _ = lockFile.lock()) {
+      downNodeIds = listNodeIds().filter(id -> !getNode(id).isRunning()).boxed().toList();
+      for (int nodeId : downNodeIds) {
+        Ports.checkFree(settings.basePort() + nodeId);
+        Ports.checkFree(getPeerPort(nodeId));
+      }
+      Path temporaryFile = directory.resolve(SETTINGS_FILE + ".tmp");
+      new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(temporaryFile, settings);
+      Files.move(temporaryFile, directory.resolve(SETTINGS_FILE), StandardCopyOption.ATOMIC_MOVE);
+      for (int nodeId : downNodeIds) {
+        startNode(nodeId);
+      }
+    }
+    waitUntil(status -> status.problems().isEmpty(), timeout);
+    return downNodeIds;
+  }
+
+  /** Starts the process of a node that is down, and does not wait for it. */
+  public void startNode(int nodeId) throws IOException {
+    long memoryBytes = NodeOptions.getMachineMemoryBytes() / settings.nodeCount();
+    int coreCount = Math.max(2, Runtime.getRuntime().availableProcessors() / settings.nodeCount());
+    List<String> jvmOptions = new ArrayList<>();
+    // The node derives its default loop count, and the JVM its thread counts, from this.
+    jvmOptions.add("-XX:ActiveProcessorCount=" + coreCount);
+    jvmOptions.add("-Xmx" + Math.clamp(memoryBytes / 4, 512 * MIB, 4096 * MIB) / MIB + "m");
+    jvmOptions.add("-XX:+ExitOnOutOfMemoryError");
+    if (settings.jvmOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
+      jvmOptions.add("-XX:+UseZGC");
+    }
+    jvmOptions.addAll(settings.jvmOptions());
+
+    List<String> options = new ArrayList<>();
+    options.add("--client-address=" + getEndpoints().get(nodeId));
+    options.add("--peer-address=" + formatAddress(getPeerPort(nodeId)));
+    options.add("--peers=" + String.join(",", mapNodes(id -> formatAddress(getPeerPort(id)))));
+    options.add("--machine-id=local-" + nodeId);
+    options.add("--shards=" + settings.shardCount());
+    if (settings.nodeOptions().stream().noneMatch(o -> o.startsWith("--store-memory-mib"))) {
+      options.add("--store-memory-mib=" + Math.clamp(memoryBytes / 8 / MIB, 64, 2048));
+    }
+    options.addAll(settings.nodeOptions());
+    getNode(nodeId).start(jvmOptions, options);
+  }
+
+  /** Polls the status until condition holds. Fails early if a node that it started has exited. */
+  public ClusterStatus waitUntil(Predicate<ClusterStatus> condition, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      for (NodeProcess node : nodes) {
+        node.checkNotFailed();
+      }
+      String problems;
+      try {
+        ClusterStatus status = AdminClient.fetchClusterStatus(getEndpoints());
+        if (condition.test(status)) {
+          return status;
+        }
+        problems = String.join(" ", status.problems());
+      } catch (CommandException e) {
+        problems = e.getMessage();
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new CommandException(
+            "the cluster is not ready after %d s; the logs are in %s. %s"
+                .formatted(timeout.toSeconds(), directory, problems));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Stops all nodes, and returns the IDs of those that were running. */
+  public List<Integer> stop() throws IOException, InterruptedException {
+    List<Integer> runningNodeIds =
+        listNodeIds().filter(id -> getNode(id).isRunning()).boxed().toList();
+    nodes.forEach(NodeProcess::requestStop);
+    for (NodeProcess node : nodes) {
+      node.waitForStop();
+    }
+    return runningNodeIds;
+  }
+
+  /** Ends all nodes with SIGKILL. */
+  public void kill() throws IOException, InterruptedException {
+    for (NodeProcess node : nodes) {
+      node.kill();
+    }
+  }
+
+  private int getPeerPort(int nodeId) {
+    return settings.basePort() + settings.nodeCount() + nodeId;
+  }
+
+  private IntStream listNodeIds() {
+    return IntStream.range(0, settings.nodeCount());
+  }
+
+  private <T> List<T> mapNodes(IntFunction<T> function) {
+    return listNodeIds().mapToObj(function).toList();
+  }
+
+  private static String formatAddress(int port) {
+    return Ports.HOST + ":" + port;
+  }
+}

@@ -1,0 +1,10 @@
+package io.cedarleaf.tx.cli.operator;
+
+import picocli.CommandLine.Command;
+
+/** The group of commands that concern a single node. */
+@Command(
+    name = "node",
+    description = "Run or repair one node.",
+    subcommands = {NodeStartCommand.class, TrustDiskCommand.class})
+public final class NodeCommand {}

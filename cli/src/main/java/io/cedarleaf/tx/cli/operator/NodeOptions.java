@@ -1,0 +1,169 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.server.cluster.NodeConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** The options of a node. Each can also be a key of the config file, without the dashes. */
+final class NodeOptions {
+  @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "Required.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--client-address",
+      paramLabel = "HOST:PORT",
+      description = "Where clients connect, with gRPC or HTTP.")
+  private String clientAddress = "127.0.0.1:7400";
+
+  @Option(
+      names = "--peer-address",
+      paramLabel = "HOST:PORT",
+      description = "Where other nodes connect.")
+  private String peerAddress = "127.0.0.1:7401";
+
+  @Option(
+      names = "--client-bind-address",
+      paramLabel = "HOST:PORT",
+      description = "Where to listen for clients, if not on --client-address.")
+  private @Nullable String clientBindAddress;
+
+  @Option(
+      names = "--peer-bind-address",
+      paramLabel = "HOST:PORT",
+      description = "Where to listen for other nodes, if not on --peer-address.")
+  private @Nullable String peerBindAddress;
+
+  @Option(
+      names = "--peers",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "The peer addresses of all nodes, in the same order on every node. Default: this node"
+              + " alone, with one replica.")
+  private @Nullable List<String> peers;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Replicas of a shard are spread over zones.")
+  private String zone = "default";
+
+  @Option(
+      names = "--machine-id",
+      paramLabel = "NAME",
+      description = "Replicas of a shard never share one. Default: the host name.")
+  private @Nullable String machineId;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "COUNT",
+      description = "Fixed when the cluster is created. Default: 60.")
+  private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "COUNT",
+      description =
+          "Event loops, fixed when the data directory is created. Default: one for every two"
+              + " cores, at most 4.")
+  private @Nullable Integer loopCount;
+
+  @Option(
+      names = "--store-memory-mib",
+      paramLabel = "MIB",
+      description = "Cache and write buffers, outside the heap. Default: a quarter of the memory.")
+  private @Nullable Integer storeMemoryMib;
+
+  @Option(
+      names = "--insecure",
+      description = "Permit addresses other than loopback, without encryption or authentication.")
+  private boolean insecure;
+
+  /** Sets the options that file contains, except those that command got on the command line. */
+  void applyConfigFile(Path file, CommandSpec command) throws IOException {
+    CommandSpec fileOptions = CommandSpec.forAnnotatedObject(new NodeOptions());
+    JsonNode table;
+    try {
+      table = new TomlMapper().readTree(Files.readString(file));
+    } catch (JacksonException e) {
+      throw new CommandException("%s is not TOML: %s".formatted(file, e.getOriginalMessage()), e);
+    }
+    for (Map.Entry<String, JsonNode> property : table.properties()) {
+      String key = property.getKey();
+      OptionSpec option = fileOptions.optionsMap().get("--" + key);
+      if (option == null) {
+        var keys = new TreeSet<String>();
+        fileOptions.optionsMap().keySet().forEach(name -> keys.add(name.substring(2)));
+        throw new CommandException(
+            "%s has the unknown key \"%s\"; the keys are %s".formatted(file, key, keys));
+      }
+      if (command.commandLine().getParseResult().hasMatchedOption("--" + key)) {
+        continue;
+      }
+      try {
+        new CommandLine(fileOptions).parseArgs("--" + key + "=" + formatValue(property.getValue()));
+      } catch (CommandLine.ParameterException | JacksonException e) {
+        throw new CommandException(
+            "%s has an invalid value for \"%s\": %s".formatted(file, key, property.getValue()), e);
+      }
+      command.findOption("--" + key).setValue(option.getValue());
+    }
+  }
+
+  NodeConfig createConfig() {
+    if (dataDirectory == null) {
+      throw new CommandException("--data-directory is required");
+    }
+    return new NodeConfig(
+        dataDirectory,
+        new NodeConfig.Endpoint(
+            clientAddress, requireNonNullElse(clientBindAddress, clientAddress)),
+        new NodeConfig.Endpoint(peerAddress, requireNonNullElse(peerBindAddress, peerAddress)),
+        requireNonNullElse(peers, List.of(peerAddress)),
+        zone,
+        requireNonNullElseGet(machineId, NodeOptions::getHostName),
+        shardCount,
+        loopCount,
+        storeMemoryMib == null ? getMachineMemoryBytes() / 4 : (long) storeMemoryMib << 20,
+        insecure);
+  }
+
+  /** Returns the memory of the machine, or the limit of the container. */
+  static long getMachineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  private static String formatValue(JsonNode value) {
+    return value.isArray()
+        ? String.join(",", value.valueStream().map(JsonNode::asString).toList())
+        : value.asString();
+  }
+
+  private static String getHostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      throw new CommandException("cannot determine the host name; pass --machine-id", e);
+    }
+  }
+}

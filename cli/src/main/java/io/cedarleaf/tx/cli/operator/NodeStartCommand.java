@@ -1,0 +1,71 @@
+package io.cedarleaf.tx.cli.operator;
+
+import io.cedarleaf.tx.server.Node;
+import io.cedarleaf.tx.server.cluster.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "start",
+    sortOptions = false,
+    description = "Run one node in the foreground. SIGTERM hands leadership over, then stops it.")
+final class NodeStartCommand implements Callable<Integer> {
+  private static final int FATAL_EXIT_CODE = 70;
+
+  @Spec private CommandSpec command;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A TOML file with any of the options below as keys. Options take precedence.")
+  private @Nullable Path configFile;
+
+  @Mixin private NodeOptions options;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig config = loadConfig();
+    // Netty samples allocations for leaks by default, at the cost of a stack trace each time.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    Node node = Node.start(config, NodeStartCommand::haltProcess);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  NodeConfig loadConfig() throws IOException {
+    if (configFile != null) {
+      options.applyConfigFile(configFile, command);
+    }
+    return options.createConfig();
+  }
+
+  private static void stopNode(Node node) {
+    try {
+      node.close();
+    } catch (IOException | RuntimeException e) {
+      haltProcess(e);
+    }
+    // The JVM would report a stop by signal as a failure.
+    Runtime.getRuntime().halt(0);
+  }
+
+  /** Skips the shutdown hook: a node in an undefined state must not send or write anything. */
+  private static void haltProcess(Throwable error) {
+    try {
+      Logger logger = LoggerFactory.getLogger(NodeStartCommand.class);
+      logger.error("Halting the node after a fatal error: {}", error.toString(), error);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+    }
+  }
+}

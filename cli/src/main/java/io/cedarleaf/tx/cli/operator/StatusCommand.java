@@ -1,0 +1,92 @@
+package io.cedarleaf.tx.cli.operator;
+
+import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
+import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the state of a cluster. */
+@Command(
+    name = "status",
+    description =
+        "Show nodes, shards, leaders, lag, intents and problems. Exits with 1 if a shard does not"
+            + " serve.")
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private EndpointOptions endpoints;
+  @Mixin private OutputOptions output;
+
+  @Option(names = "--shards", description = "List every shard.")
+  private boolean listShards;
+
+  @Override
+  public Integer call() {
+    ClusterStatus status = AdminClient.fetchClusterStatus(endpoints.getEndpoints());
+    if (output.isJson()) {
+      output.printJson(status);
+    } else {
+      printStatus(status, output.getOut());
+    }
+    return status.serving() ? 0 : 1;
+  }
+
+  private void printStatus(ClusterStatus status, PrintWriter out) {
+    List<GroupSummary> shards = status.shards();
+    out.printf("Cluster  %s%n", status.clusterId());
+    out.printf(
+        "Shards   %d of %d serving%n",
+        shards.stream().filter(shard -> shard.leaderId() != null).count(), shards.size());
+    Integer oracle = status.metadata().leaderId();
+    out.printf("Oracle   %s%n", oracle == null ? "not serving" : "node " + oracle);
+    out.printf(
+        "Intents  %d validated, %d staged, %d open transactions%n%n",
+        shards.stream().mapToLong(GroupSummary::validatedIntentCount).sum(),
+        shards.stream().mapToLong(GroupSummary::stagedIntentCount).sum(),
+        shards.stream().mapToLong(GroupSummary::openTransactionCount).sum());
+    printNodes(status.nodes(), out);
+    if (listShards) {
+      printShards(shards, out);
+    }
+    out.println();
+    if (status.problems().isEmpty()) {
+      out.println("No problems found.");
+    }
+    status.problems().forEach(out::println);
+  }
+
+  private static void printNodes(List<NodeSummary> nodes, PrintWriter out) {
+    out.println("NODE  ADDRESS                ZONE        STATE       REPLICAS  LEADERS      LAG");
+    for (NodeSummary node : nodes) {
+      out.printf(
+          "%4d  %-21s  %-10s  %-10s  %8d  %7d  %7d%n",
+          node.nodeId(),
+          node.address(),
+          node.zone(),
+          node.state().name().toLowerCase(Locale.ROOT),
+          node.replicaCount(),
+          node.leaderCount(),
+          node.maxLag());
+    }
+  }
+
+  private static void printShards(List<GroupSummary> shards, PrintWriter out) {
+    out.printf("%nSHARD  LEADER  REPLICAS         COMMIT INDEX  VALIDATED  STAGED%n");
+    for (GroupSummary shard : shards) {
+      out.printf(
+          "%5d  %6s  %-15s  %12d  %9d  %6d%n",
+          shard.group(),
+          Objects.toString(shard.leaderId(), "none"),
+          shard.nodeIds(),
+          shard.commitIndex(),
+          shard.validatedIntentCount(),
+          shard.stagedIntentCount());
+    }
+  }
+}

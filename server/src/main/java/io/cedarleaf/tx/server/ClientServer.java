@@ -1,0 +1,136 @@
+package io.cedarleaf.tx.server;
+
+import com.google.common.base.Throwables;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.grpc.GrpcService;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.RequestBatch;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ResponseBatch;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+
+/** The client port: gRPC, HTTP/JSON, health checks and metrics. */
+final class ClientServer implements AutoCloseable {
+  private static final int STREAM_WINDOW_BYTES = 8 << 20;
+  private static final int MAX_STREAMS_PER_CONNECTION = 4_096;
+
+  private final Server server;
+
+  ClientServer(
+      InetSocketAddress address,
+      int threadCount,
+      RequestDispatcher dispatcher,
+      AdminService admin,
+      NodeMetrics metrics) {
+    GrpcService grpc =
+        GrpcService.builder()
+            .addService(new DataService(dispatcher))
+            .addService(admin)
+            .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+            .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)
+            .build();
+    ServerBuilder builder =
+        Server.builder()
+            .http(address)
+            .workerGroup(threadCount)
+            .disableServerHeader()
+            .idleTimeout(Duration.ofMinutes(5))
+            .pingInterval(Duration.ofSeconds(30))
+            .requestTimeoutMillis(2L * Limits.MAX_TIMEOUT_MILLIS)
+            .http2InitialStreamWindowSize(STREAM_WINDOW_BYTES)
+            .http2InitialConnectionWindowSize(2 * STREAM_WINDOW_BYTES)
+            .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
+            .service("/livez", (_, _) -> HttpResponse.of("ok\n"))
+            .service(
+                "/readyz",
+                (_, _) ->
+                    HttpResponse.of(admin.checkReadiness().thenApply(ClientServer::formatReadiness)))
+            .service(
+                "/metrics",
+                (context, _) ->
+                    HttpResponse.of(
+                        admin
+                            .collectStatus()
+                            .thenApplyAsync(metrics::formatMetrics, context.blockingTaskExecutor())
+                            .thenApply(ClientServer::createMetricsResponse)));
+    // A stream carries any number of bytes in total; gRPC limits each of its messages instead.
+    grpc.routes().forEach(route -> builder.route().addRoute(route).maxRequestLength(0).build(grpc));
+    server = builder.build();
+  }
+
+  void start() throws IOException {
+    try {
+      server.start().join();
+    } catch (CompletionException e) {
+      throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+
+  private static HttpResponse formatReadiness(boolean ready) {
+    return ready
+        ? HttpResponse.of("ok\n")
+        : HttpResponse.of(
+            HttpStatus.SERVICE_UNAVAILABLE,
+            MediaType.PLAIN_TEXT_UTF_8,
+            "not ready; run 'cedartx status' for the cause\n");
+  }
+
+  private static HttpResponse createMetricsResponse(byte[] text) {
+    return HttpResponse.of(HttpStatus.OK, MediaType.parse(NodeMetrics.CONTENT_TYPE), text);
+  }
+
+  private static final class DataService extends CedartxGrpc.CedartxImplBase {
+    private final RequestDispatcher dispatcher;
+
+    DataService(RequestDispatcher dispatcher) {
+      this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public void execute(Request request, StreamObserver<Response> observer) {
+      // With a cancel handler, answering a cancelled call does not throw.
+      ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> {});
+      Executor callThread = getCallThread();
+      dispatcher.execute(
+          request,
+          response ->
+              callThread.execute(
+                  () -> {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                  }));
+    }
+
+    @Override
+    public StreamObserver<RequestBatch> executeStream(StreamObserver<ResponseBatch> observer) {
+      return new RequestStream(
+          dispatcher::executeBatch,
+          (ServerCallStreamObserver<ResponseBatch>) observer,
+          getCallThread());
+    }
+
+    private static Executor getCallThread() {
+      return ServiceRequestContext.current().eventLoop().withoutContext();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.cedarleaf.tx.server;
+
+import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.loop.LoopIdentity;
+import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.proto.NodeMetadata;
+import io.cedarleaf.tx.storage.kv.RocksResources;
+import io.cedarleaf.tx.storage.wal.CorruptLogException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All event loops of a node. */
+final class LoopGroup implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(LoopGroup.class);
+
+  private final NodeMetadata metadata;
+  private final DataDirectory directory;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final RocksResources resources;
+  private final long incarnation = new SecureRandom().nextLong();
+  private final List<LoopThread> threads = new CopyOnWriteArrayList<>();
+
+  LoopGroup(
+      NodeMetadata metadata,
+      DataDirectory directory,
+      long storeMemoryBytes,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.metadata = metadata;
+    this.directory = directory;
+    this.fatalErrorHandler = fatalErrorHandler;
+    resources = new RocksResources(storeMemoryBytes);
+  }
+
+  /** Recovers all loops in parallel. A loop with corrupt files starts empty. */
+  void start() throws IOException {
+    for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
+      threads.add(createThread(loopIndex));
+    }
+    List<CompletableFuture<Void>> starts = new ArrayList<>();
+    for (int loopIndex = 0; loopIndex < threads.size(); loopIndex++) {
+      starts.add(startThread(loopIndex));
+    }
+    for (int loopIndex = 0; loopIndex < threads.size(); loopIndex++) {
+      try {
+        starts.get(loopIndex).join();
+      } catch (CompletionException e) {
+        rebuildLoop(loopIndex, e);
+      }
+    }
+  }
+
+  List<LoopThread> getThreads() {
+    return threads;
+  }
+
+  /** Runs query on every loop, and returns the results in loop order. */
+  <T> CompletableFuture<List<T>> queryLoops(Function<NodeLoop, T> query) {
+    List<CompletableFuture<T>> results = threads.stream().map(t -> t.queryLoop(query)).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  CompletableFuture<Void> handOverLeadership() {
+    var handovers = new CompletableFuture<?>[threads.size()];
+    for (int loopIndex = 0; loopIndex < handovers.length; loopIndex++) {
+      var handover = new CompletableFuture<Void>();
+      threads.get(loopIndex).runOnLoop(l -> l.handOverLeadership(() -> handover.complete(null)));
+      handovers[loopIndex] = handover;
+    }
+    return CompletableFuture.allOf(handovers);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (LoopThread thread : threads) {
+      thread.close();
+    }
+    resources.close();
+  }
+
+  private void rebuildLoop(int loopIndex, CompletionException failure) throws IOException {
+    String problem = "cannot recover loop %d: %s".formatted(loopIndex, failure.getCause());
+    ClusterMap map = metadata.getClusterMap();
+    if (Throwables.getCausalChain(failure).stream().noneMatch(LoopGroup::isCorruption)) {
+      logger.error(problem, failure.getCause());
+      throw new IOException(problem, failure);
+    }
+    if (map.getMetadata().getNodeIdsCount() == 1) {
+      throw new IOException(problem + "; the cluster has no other replica to rebuild from", failure);
+    }
+    threads.get(loopIndex).close();
+    Path quarantine = directory.quarantineLoopDirectory(loopIndex);
+    logger.error("{}. Moved its files to {}; rebuilding it from the peers", problem, quarantine);
+    threads.set(loopIndex, createThread(loopIndex));
+    startThread(loopIndex).join();
+  }
+
+  private LoopThread createThread(int loopIndex) {
+    var identity =
+        new LoopIdentity(metadata.getNodeId(), loopIndex, metadata.getLoopCount(), incarnation);
+    return new LoopThread(identity, metadata.getClusterMap(), threads::get, fatalErrorHandler);
+  }
+
+  private CompletableFuture<Void> startThread(int loopIndex) throws IOException {
+    return threads.get(loopIndex).start(directory.createLoopDirectory(loopIndex), resources);
+  }
+
+  private static boolean isCorruption(Throwable error) {
+    return error instanceof CorruptLogException
+        || (error instanceof RocksDBException rocks
+            && rocks.getStatus() != null
+            && rocks.getStatus().getCode() == Status.Code.Corruption);
+  }
+}

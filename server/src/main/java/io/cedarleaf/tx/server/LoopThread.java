@@ -1,0 +1,248 @@
+package io.cedarleaf.tx.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.server.loop.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.LoopIdentity;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.server.transport.PeerLink;
+import io.cedarleaf.tx.server.transport.PeerServer;
+import io.cedarleaf.tx.server.transport.Sockets;
+import io.cedarleaf.tx.storage.LoopStore;
+import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.kv.RocksResources;
+import io.cedarleaf.tx.storage.kv.RocksStore;
+import io.cedarleaf.tx.storage.wal.DiskDirectory;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one NodeLoop on a Netty event loop, with the real clock, sockets and disk. */
+final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServer.FrameReceiver {
+  private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
+
+  private final LoopIdentity identity;
+  private final ClusterMap map;
+  private final IntFunction<LoopThread> siblings;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final EventLoop eventLoop;
+  private final ExecutorService diskThreads;
+  private final RandomGenerator random = new SplittableRandom();
+  private final Map<Integer, PeerLink> links = new HashMap<>();
+  private final AtomicInteger queuedSiblingFrameCount = new AtomicInteger();
+  private final LongAdder droppedFrameCount = new LongAdder();
+  private @Nullable WriteAheadLog log;
+  private @Nullable LoopStore store;
+  private @Nullable NodeLoop loop;
+  private volatile boolean stopped;
+
+  LoopThread(
+      LoopIdentity identity,
+      ClusterMap map,
+      IntFunction<LoopThread> siblings,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.identity = identity;
+    this.map = map;
+    this.siblings = siblings;
+    this.fatalErrorHandler = fatalErrorHandler;
+    eventLoop = Sockets.createEventLoop("loop-" + identity.loopIndex()).next();
+    diskThreads =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("disk-" + identity.loopIndex() + "-", 0).factory());
+  }
+
+  /** Recovers the log and the store in directory, and starts the loop. Call close on a failure. */
+  CompletableFuture<Void> start(Path directory, RocksResources resources) {
+    var result = new CompletableFuture<Void>();
+    eventLoop.execute(
+        () -> {
+          try {
+            log =
+                WriteAheadLog.open(
+                    new DiskDirectory(directory.resolve("log")),
+                    WriteAheadLog.Options.DEFAULT,
+                    this);
+            store = new LoopStore(RocksStore.open(directory.resolve("store"), resources), this);
+            loop = new NodeLoop(identity, map, LoopOptions.DEFAULT, this);
+            loop.start();
+            result.complete(null);
+          } catch (IOException | RuntimeException | Error e) {
+            stopped = true;
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+
+  /** Runs action on the loop's thread. Called from any thread. */
+  void runOnLoop(Consumer<NodeLoop> action) {
+    try {
+      eventLoop.execute(() -> runGuarded(() -> action.accept(requireNonNull(loop))));
+    } catch (RejectedExecutionException e) {
+      reportFatalError(e);
+    }
+  }
+
+  <T> CompletableFuture<T> queryLoop(Function<NodeLoop, T> query) {
+    var result = new CompletableFuture<T>();
+    runOnLoop(target -> result.complete(query.apply(target)));
+    return result;
+  }
+
+  long getDroppedFrameCount() {
+    return droppedFrameCount.sum();
+  }
+
+  /** Stops the thread and closes the files. What was not yet durable is lost, as in a crash. */
+  void close() throws IOException {
+    stopped = true;
+    eventLoop.parent().shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+    if (log != null) {
+      log.close();
+    }
+    if (store != null) {
+      store.close();
+    }
+    diskThreads.shutdown();
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public void receiveFrame(Frame frame) {
+    runGuarded(
+        () -> {
+          if (loop != null) {
+            loop.receive(frame);
+          }
+        });
+  }
+
+  @Override
+  public long getNowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /**
+   * Netty drains its task queue, including tasks added meanwhile, before it polls sockets again,
+   * but collects due timers only after a poll. A timer thus cannot starve network input.
+   */
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    try {
+      var _ = eventLoop.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      reportFatalError(e);
+    }
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    diskThreads.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            reportFatalError(e);
+          }
+        });
+  }
+
+  @Override
+  public void reportFatalError(Throwable error) {
+    if (!stopped) {
+      stopped = true;
+      fatalErrorHandler.accept(error);
+    }
+  }
+
+  @Override
+  public void sendToNode(int nodeId, Frame frame) {
+    if (!links.computeIfAbsent(nodeId, this::createLink).sendFrame(frame)) {
+      droppedFrameCount.increment();
+    }
+  }
+
+  @Override
+  public void sendToLoop(int loopIndex, Frame frame) {
+    LoopThread sibling = siblings.apply(loopIndex);
+    if (sibling.stopped || sibling.queuedSiblingFrameCount.get() > MAX_QUEUED_SIBLING_FRAME_COUNT) {
+      droppedFrameCount.increment();
+      return;
+    }
+    sibling.queuedSiblingFrameCount.incrementAndGet();
+    try {
+      sibling.eventLoop.execute(
+          () -> {
+            sibling.queuedSiblingFrameCount.decrementAndGet();
+            sibling.receiveFrame(frame);
+          });
+    } catch (RejectedExecutionException e) {
+      sibling.reportFatalError(e);
+    }
+  }
+
+  private PeerLink createLink(int nodeId) {
+    Hello hello =
+        Hello.newBuilder()
+            .setClusterId(map.getClusterId())
+            .setSourceNodeId(identity.nodeId())
+            .setSourceLoopIndex(identity.loopIndex())
+            .setTargetNodeId(nodeId)
+            .build();
+    return new PeerLink(eventLoop, map.getNodes(nodeId).getPeerAddress(), hello);
+  }
+
+  /** Netty would log an exception and continue, with the replicas in an undefined state. */
+  private void runGuarded(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      reportFatalError(e);
+    }
+  }
+}

@@ -1,7 +1,12 @@
 package io.cedarleaf.tx.cli;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.cli.operator.ClusterCommand;
+import io.cedarleaf.tx.cli.operator.DemoCommand;
+import io.cedarleaf.tx.cli.operator.NodeCommand;
+import io.cedarleaf.tx.cli.operator.StatusCommand;
 import io.cedarleaf.tx.cli.workload.WorkloadCommand;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
@@ -26,6 +31,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     subcommands = {
       WorkloadCommand.class,
+      DemoCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
@@ -69,7 +78,7 @@ public final class Main {
             .findFirst()
             .orElse(failure);
     // The message of a file system exception is often only a path.
-    return cause.getMessage() == null || cause instanceof java.nio.file.FileSystemException
+    return cause.getMessage() == null || cause instanceof FileSystemException
         ? cause.toString()
         : cause.getMessage();
   }

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server;
 
-import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;

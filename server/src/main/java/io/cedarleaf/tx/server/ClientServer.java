@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
+import io.cedarleaf.tx.server.http.HttpApi;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 
 /** The client port: gRPC, HTTP/JSON, health checks and metrics. */
 final class ClientServer implements AutoCloseable {
@@ -59,7 +59,8 @@ final class ClientServer implements AutoCloseable {
             .service(
                 "/readyz",
                 (_, _) ->
-                    HttpResponse.of(admin.checkReadiness().thenApply(ClientServer::formatReadiness)))
+                    HttpResponse.of(
+                        admin.checkReadiness().thenApply(ClientServer::formatReadiness)))
             .service(
                 "/metrics",
                 (context, _) ->
@@ -70,6 +71,7 @@ final class ClientServer implements AutoCloseable {
                             .thenApply(ClientServer::createMetricsResponse)));
     // A stream carries any number of bytes in total; gRPC limits each of its messages instead.
     grpc.routes().forEach(route -> builder.route().addRoute(route).maxRequestLength(0).build(grpc));
+    HttpApi.registerRoutes(builder, dispatcher);
     server = builder.build();
   }
 

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.kv.RocksResources;
-import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,7 +45,7 @@ final class LoopGroup implements Closeable {
     resources = new RocksResources(storeMemoryBytes);
   }
 
-  /** Recovers all loops in parallel. A loop with corrupt files starts empty. */
+  /** Recovers all loops in parallel. A loop with a corrupt store starts empty. */
   void start() throws IOException {
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
       threads.add(createThread(loopIndex));
@@ -101,7 +100,8 @@ final class LoopGroup implements Closeable {
       throw new IOException(problem, failure);
     }
     if (map.getMetadata().getNodeIdsCount() == 1) {
-      throw new IOException(problem + "; the cluster has no other replica to rebuild from", failure);
+      throw new IOException(
+          problem + "; the cluster has no other replica to rebuild from", failure);
     }
     threads.get(loopIndex).close();
     Path quarantine = directory.quarantineLoopDirectory(loopIndex);
@@ -121,9 +121,8 @@ final class LoopGroup implements Closeable {
   }
 
   private static boolean isCorruption(Throwable error) {
-    return error instanceof CorruptLogException
-        || (error instanceof RocksDBException rocks
-            && rocks.getStatus() != null
-            && rocks.getStatus().getCode() == Status.Code.Corruption);
+    return error instanceof RocksDBException rocks
+        && rocks.getStatus() != null
+        && rocks.getStatus().getCode() == Status.Code.Corruption;
   }
 }

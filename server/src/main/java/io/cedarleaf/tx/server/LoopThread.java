@@ -14,12 +14,9 @@ import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.PeerLink;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
-import io.cedarleaf.tx.storage.LoopStore;
-import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
-import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +38,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one NodeLoop on a Netty event loop, with the real clock, sockets and disk. */
-final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServer.FrameReceiver {
+final class LoopThread implements LoopEnvironment, PeerServer.FrameReceiver {
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
 
   private final LoopIdentity identity;
@@ -54,8 +51,6 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final Map<Integer, PeerLink> links = new HashMap<>();
   private final AtomicInteger queuedSiblingFrameCount = new AtomicInteger();
   private final LongAdder droppedFrameCount = new LongAdder();
-  private @Nullable WriteAheadLog log;
-  private @Nullable LoopStore store;
   private @Nullable NodeLoop loop;
   private volatile boolean stopped;
 
@@ -80,13 +75,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     eventLoop.execute(
         () -> {
           try {
-            log =
-                WriteAheadLog.open(
-                    new DiskDirectory(directory.resolve("log")),
-                    WriteAheadLog.Options.DEFAULT,
-                    this);
-            store = new LoopStore(RocksStore.open(directory.resolve("store"), resources), this);
-            loop = new NodeLoop(identity, map, LoopOptions.DEFAULT, this);
+            loop = openLoop(directory, resources);
             loop.start();
             result.complete(null);
           } catch (IOException | RuntimeException | Error e) {
@@ -102,7 +91,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     try {
       eventLoop.execute(() -> runGuarded(() -> action.accept(requireNonNull(loop))));
     } catch (RejectedExecutionException e) {
-      reportFatalError(e);
+      reportFatalError("a task of the event loop failed", e);
     }
   }
 
@@ -120,11 +109,8 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   void close() throws IOException {
     stopped = true;
     eventLoop.parent().shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
-    if (log != null) {
-      log.close();
-    }
-    if (store != null) {
-      store.close();
+    if (loop != null) {
+      loop.close();
     }
     diskThreads.shutdown();
   }
@@ -173,7 +159,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     try {
       var _ = eventLoop.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS);
     } catch (RejectedExecutionException e) {
-      reportFatalError(e);
+      reportFatalError("a task of the event loop failed", e);
     }
   }
 
@@ -184,16 +170,16 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
           try {
             task.run();
           } catch (RuntimeException | Error e) {
-            reportFatalError(e);
+            reportFatalError("a task of the event loop failed", e);
           }
         });
   }
 
   @Override
-  public void reportFatalError(Throwable error) {
+  public void reportFatalError(String message, Throwable cause) {
     if (!stopped) {
       stopped = true;
-      fatalErrorHandler.accept(error);
+      fatalErrorHandler.accept(new IllegalStateException(message + ": " + cause, cause));
     }
   }
 
@@ -219,7 +205,18 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
             sibling.receiveFrame(frame);
           });
     } catch (RejectedExecutionException e) {
-      sibling.reportFatalError(e);
+      sibling.reportFatalError("a task of the event loop failed", e);
+    }
+  }
+
+  private NodeLoop openLoop(Path directory, RocksResources resources) throws IOException {
+    var logDirectory = new DiskDirectory(directory.resolve("log"));
+    RocksStore store = RocksStore.open(directory.resolve("store"), resources);
+    try {
+      return new NodeLoop(identity, map, LoopOptions.DEFAULT, this, logDirectory, store);
+    } catch (IOException | RuntimeException e) {
+      store.close();
+      throw e;
     }
   }
 
@@ -242,7 +239,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      reportFatalError(e);
+      reportFatalError("a task of the event loop failed", e);
     }
   }
 }

@@ -92,7 +92,8 @@ public final class Node implements Closeable {
     NodeMetadata metadata =
         stored.isPresent() ? stored.get() : joinCluster(peerServer, directory, loopCount);
     // RocksDB would otherwise leave a copy of its library in /tmp after every crash.
-    NativeLibraryLoader.getInstance().loadLibrary(config.dataDirectory().toAbsolutePath().toString());
+    NativeLibraryLoader.getInstance()
+        .loadLibrary(config.dataDirectory().toAbsolutePath().toString());
     var loopGroup =
         resources.register(
             new LoopGroup(metadata, directory, config.storeMemoryBytes(), fatalErrorHandler));

@@ -79,8 +79,7 @@ final class NodeMetrics {
   }
 
   void recordRequest(Request request, Response response, long latencyNanos) {
-    requireNonNull(latencies.get(request.getBodyCase()))
-        .observe(latencyNanos / 1e9);
+    requireNonNull(latencies.get(request.getBodyCase())).observe(latencyNanos / 1e9);
     if (response.hasRefusal()) {
       failures.labelValues(formatLabel(response.getRefusal().getCode())).inc();
     } else if (response.hasOutcome() && request.hasCommit()) {

@@ -69,7 +69,9 @@ public record ClusterStatus(
     }
     statuses.forEach(
         (nodeId, status) ->
-            status.getReplicasList().forEach(r -> replicasByGroup.get(r.getGroup()).put(nodeId, r)));
+            status
+                .getReplicasList()
+                .forEach(r -> replicasByGroup.get(r.getGroup()).put(nodeId, r)));
     List<GroupSummary> groups =
         IntStream.range(0, replicasByGroup.size())
             .mapToObj(group -> summarizeGroup(map, group, replicasByGroup.get(group)))

@@ -35,7 +35,8 @@ public final class Bootstrap {
   private int roundCount;
 
   /** describePeer asks the node with the given ID, and must complete or fail in bounded time. */
-  public Bootstrap(NodeConfig config, IntFunction<CompletableFuture<PeerDescription>> describePeer) {
+  public Bootstrap(
+      NodeConfig config, IntFunction<CompletableFuture<PeerDescription>> describePeer) {
     this.config = config;
     this.describePeer = describePeer;
     nodesWithoutMap.put(config.getNodeId(), config.createDescriptor());

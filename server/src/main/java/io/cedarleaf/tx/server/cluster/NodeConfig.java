@@ -59,7 +59,9 @@ public record NodeConfig(
     validateCount("--shards", shardCount, MAX_SHARD_COUNT);
     validateCount("--loops", loopCount, MAX_LOOP_COUNT);
     if (storeMemoryBytes < MIN_STORE_MEMORY_MIB << 20) {
-      throw new ConfigurationException("--store-memory-mib is %d; the minimum is %d".formatted(storeMemoryBytes >> 20, MIN_STORE_MEMORY_MIB));
+      throw new ConfigurationException(
+          "--store-memory-mib is %d; the minimum is %d"
+              .formatted(storeMemoryBytes >> 20, MIN_STORE_MEMORY_MIB));
     }
   }
 

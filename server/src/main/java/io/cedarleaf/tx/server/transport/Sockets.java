@@ -3,7 +3,6 @@ package io.cedarleaf.tx.server.transport;
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -54,8 +53,7 @@ public final class Sockets {
             return;
           }
           if (resolved.isUnresolved()) {
-            eventLoop.execute(
-                () -> onFailure.accept(new UnknownHostException(target.getHost())));
+            eventLoop.execute(() -> onFailure.accept(new UnknownHostException(target.getHost())));
             return;
           }
           new Bootstrap()
@@ -64,8 +62,12 @@ public final class Sockets {
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
               .handler(handler)
               .connect(resolved)
-              .addListener(future -> {
- if (!future.isSuccess() && !eventLoop.isShuttingDown()) { eventLoop.execute(() -> onFailure.accept(future.cause())); } });
+              .addListener(
+                  future -> {
+                    if (!future.isSuccess() && !eventLoop.isShuttingDown()) {
+                      eventLoop.execute(() -> onFailure.accept(future.cause()));
+                    }
+                  });
         });
   }
 }

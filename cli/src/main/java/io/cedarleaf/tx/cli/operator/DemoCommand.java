@@ -1,0 +1,122 @@
+package io.cedarleaf.tx.cli.operator;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.workload.Profile;
+import io.cedarleaf.tx.workload.Workload;
+import io.cedarleaf.tx.workload.WorkloadOptions;
+import io.cedarleaf.tx.workload.WorkloadReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Shows the main job on a temporary cluster, with one node failing on the way. */
+@Command(
+    name = "demo",
+    description =
+        "Start a temporary cluster, save notes with a viral counter, kill and restart a node,"
+            + " verify every record, and clean up.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final int NODE_COUNT = 3;
+  private static final int USER_COUNT = 20_000;
+  private static final Duration WARM_UP = Duration.ofSeconds(5);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
+
+  @Option(names = "--rate", paramLabel = "SAVES", description = "Saves per second.")
+  private int rate = Math.clamp(250L * Runtime.getRuntime().availableProcessors(), 250, 2_000);
+
+  @Option(names = "--seconds", paramLabel = "SECONDS", description = "Length of the load.")
+  private int durationSeconds = 15;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException, ExecutionException, InterruptedException {
+    NodeConfig.validateCount("--seconds", durationSeconds, 3_600);
+    WorkloadOptions options =
+        new WorkloadOptions(Profile.CEDARLEAF)
+            .setRate(rate)
+            .setUserCount(USER_COUNT)
+            .setPreload(false)
+            .setWarmUp(WARM_UP)
+            .setDuration(Duration.ofSeconds(durationSeconds));
+    // On Ctrl-C the hook interrupts this thread, so that one thread starts and ends all processes.
+    var cleanedUp = new CountDownLatch(1);
+    Thread demoThread = Thread.currentThread();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptDemo(demoThread, cleanedUp)));
+    try {
+      WorkloadReport report = runInTemporaryCluster(options);
+      output.printResult(report, "\n" + report.formatText());
+      return report.verified() ? 0 : 1;
+    } catch (InterruptedException e) {
+      throw new CommandException("the demo was interrupted", e);
+    } finally {
+      cleanedUp.countDown();
+    }
+  }
+
+  private WorkloadReport runInTemporaryCluster(WorkloadOptions options)
+      throws IOException, ExecutionException, InterruptedException {
+    var settings =
+        LocalCluster.Settings.createWithFreePorts(NODE_COUNT, NodeConfig.DEFAULT_SHARD_COUNT);
+    Path directory = Files.createTempDirectory("cedartx-demo-");
+    var cluster = new LocalCluster(directory, settings);
+    try {
+      printProgress("Starting 3 nodes with 60 shards x 3 replicas in " + directory);
+      cluster.start(LocalCluster.START_TIMEOUT);
+      return runLoadWithFault(cluster, options);
+    } finally {
+      Thread.interrupted();
+      cluster.kill();
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private WorkloadReport runLoadWithFault(LocalCluster cluster, WorkloadOptions options)
+      throws IOException, ExecutionException, InterruptedException {
+    printProgress("Saving %,d notes a second; each save spans three shards".formatted(rate));
+    var load =
+        new FutureTask<>(
+            () -> Workload.runWorkload(cluster.getEndpoints(), options, this::printProgress));
+    Thread loadThread = Thread.ofPlatform().daemon().name("demo-load").start(load);
+    Duration phase = Duration.ofSeconds(durationSeconds).dividedBy(3);
+    if (!loadThread.join(WARM_UP.plus(phase))) {
+      Integer oracleId =
+          AdminClient.fetchClusterStatus(cluster.getEndpoints()).metadata().leaderId();
+      int victimId = oracleId == null ? 0 : oracleId;
+      printProgress(">>> Killing node %d with SIGKILL".formatted(victimId));
+      cluster.getNode(victimId).kill();
+      Thread.sleep(phase);
+      printProgress(">>> Restarting node " + victimId);
+      cluster.start(LocalCluster.START_TIMEOUT);
+      printProgress(">>> Node %d has caught up".formatted(victimId));
+    }
+    return load.get();
+  }
+
+  private void printProgress(String line) {
+    output.getErr().println(line);
+  }
+
+  private static void interruptDemo(Thread demoThread, CountDownLatch cleanedUp) {
+    if (cleanedUp.getCount() > 0) {
+      demoThread.interrupt();
+      var _ =
+          Uninterruptibles.awaitUninterruptibly(
+              cleanedUp, CLEANUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+}

@@ -13,6 +13,7 @@
     <module>storage</module>
     <module>transaction</module>
     <module>client</module>
+    <module>examples</module>
     <module>server</module>
     <module>workload</module>
     <module>simulation</module>

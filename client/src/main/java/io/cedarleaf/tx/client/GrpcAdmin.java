@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Operator requests to one node. */
 final class GrpcAdmin {
@@ -40,7 +41,7 @@ final class GrpcAdmin {
                 .withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS)),
         new FutureCallback<NodeStatus>() {
           @Override
-          public void onSuccess(NodeStatus status) {
+          public void onSuccess(@Nullable NodeStatus status) {
             channel.shutdown();
             result.complete(status);
           }

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
@@ -36,7 +37,10 @@ public final class Transaction {
 
   private int pendingReadCount;
   private boolean finished;
-  private boolean inDoubt;
+
+  /** Calls of commit that have not been definitely refused, and so may take effect. */
+  private int unrefusedCommitCount;
+
   private @Nullable List<Step> commitSteps;
 
   Transaction(CedartxClient client, @Nullable TransactionId id, long priority) {
@@ -144,7 +148,7 @@ public final class Transaction {
     }
     // The last step goes first. An interruption then leaves a gap, which resume detects, instead of
     // a prefix that looks like a whole transaction but lacks some writes or conditions.
-    int lastIndex = indexes.remove(indexes.size() - 1);
+    int lastIndex = indexes.remove(/* index */ indexes.size() - 1);
     return stageStep(lastIndex, lifetime)
         .thenCompose(
             unused ->
@@ -178,14 +182,10 @@ public final class Transaction {
                       .build());
     }
     TransactionId commitId = getId();
-    boolean earlierDoubt = inDoubt;
-    inDoubt = true;
+    unrefusedCommitCount++;
     return client
         .executeCommit(commitId, commitSteps, priority)
-        .thenApply(
-            response ->
-                Responses.requireCommitted(
-                    commitId, earlierDoubt ? Responses.applyDoubt(response) : response));
+        .thenApply(response -> Responses.requireCommitted(commitId, trackDoubt(response)));
   }
 
   /** Aborts the transaction unless it has committed. Returns COMMITTED or ABORTED. */
@@ -205,6 +205,12 @@ public final class Transaction {
   private synchronized void addStep(Step step) {
     checkOpen();
     buffer.addStep(step);
+  }
+
+  private synchronized Response trackDoubt(Response response) {
+    return response.hasRefusal() && --unrefusedCommitCount > 0
+        ? Responses.applyDoubt(response)
+        : response;
   }
 
   private void checkOpen() {

@@ -1,0 +1,169 @@
+package io.cedarleaf.tx.client;
+
+import static io.cedarleaf.tx.client.FakeCluster.COMMITTED;
+import static io.cedarleaf.tx.client.FakeCluster.ID;
+import static io.cedarleaf.tx.client.FakeCluster.STEPS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.proto.LeaderHint;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.client.FakeCluster.Send;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DispatcherTest {
+  private static final Response OVERLOADED =
+      Responses.createRefusal(RefusalCode.OVERLOADED, "full");
+
+  private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void routesToPreferredLeaderAndThenFollowsHint() {
+    var client = cluster.createConnectedClient();
+    cluster.handler =
+        request ->
+            COMMITTED.toBuilder().setLeaderHint(LeaderHint.newBuilder().setNodeId(2)).build();
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.getResult(client.commit(ID, STEPS));
+    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:0", "n:2");
+    assertThat(cluster.sends.get(0).request().getTimeoutMillis()).isEqualTo(9_750);
+  }
+
+  @Test
+  void avoidsPausedNodeWithinOneSecondUntilItAnswers() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> COMMITTED;
+    cluster.silentEndpoints.add("n:0");
+    var commit = client.commit(ID, STEPS);
+    cluster.advanceMillis(1_000);
+    assertThat(commit).isCompleted();
+    assertThat(cluster.sends.get(1).request().getCommit().getId()).isEqualTo(ID);
+    cluster.advanceMillis(1_000);
+    cluster.silentEndpoints.clear();
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.getResult(client.commit(ID, STEPS));
+    assertThat(cluster.sends)
+        .extracting(Send::endpoint)
+        .containsExactly("n:0", "n:1", "n:1", "n:0");
+  }
+
+  @Test
+  void boundsResendsToSlowCluster() {
+    var client = cluster.createConnectedClient();
+    var commits = new ArrayList<CompletableFuture<Outcome>>();
+    for (int index = 0; index < 2_000; index++) {
+      commits.add(client.commit(ID, STEPS));
+    }
+    cluster.advanceMillis(3_000);
+    assertThat(cluster.sends).hasSize(2_000);
+    cluster.assertFailure(commits.get(0), UnknownOutcomeException.class);
+    assertThat(cluster.sends).hasSize(2_100);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "UNAVAILABLE", "STEP_MISSING", "INVALID_ARGUMENT"})
+  void reportsRefusalAfterUnansweredSendAsUnknown(RefusalCode code) {
+    var commit = cluster.createConnectedClient().commit(ID, STEPS);
+    cluster.advanceMillis(10);
+    cluster.handler = request -> Responses.createRefusal(code, "refused");
+    cluster.listener.onDisconnected("n:0", "reset");
+    cluster.assertFailure(commit, UnknownOutcomeException.class);
+  }
+
+  @Test
+  void keepsDoubtAfterUnknownUntilIdReused() {
+    var client = cluster.createConnectedClient();
+    cluster.handler =
+        request -> cluster.sends.size() == 1 ? Responses.createUnknown("") : OVERLOADED;
+    cluster.assertFailure(client.commit(ID, STEPS), UnknownOutcomeException.class);
+    cluster.sends.clear();
+    cluster.handler =
+        request ->
+            cluster.sends.size() == 1
+                ? Responses.createUnknown("")
+                : Responses.createRefusal(RefusalCode.ID_REUSED, "");
+    cluster.assertFailure(client.commit(ID, STEPS), InvalidRequestException.class);
+  }
+
+  @Test
+  void ignoresDuplicateRefusalOfEarlierSend() {
+    var commit = cluster.createConnectedClient().commit(ID, STEPS);
+    cluster.advanceMillis(1);
+    for (int count = 0; count < 4; count++) {
+      cluster.respond(cluster.sends.get(0), OVERLOADED);
+      cluster.advanceMillis(200);
+    }
+    assertThat(cluster.sends).hasSize(2);
+    cluster.respond(cluster.sends.get(1), COMMITTED);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void shedsLoadAfterOverloadAndRecovers() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> OVERLOADED;
+    var refused = client.commit(ID, STEPS);
+    cluster.advanceMillis(200);
+    assertThatThrownBy(() -> refused.getNow(null)).hasCauseInstanceOf(OverloadedException.class);
+    cluster.handler = request -> COMMITTED;
+    assertThat(countFailures(client, 100)).isBetween(50L, 90L);
+    assertThat(countFailures(client, 100)).isZero();
+  }
+
+  @Test
+  void boundsOutstandingRequestsAndBytes() {
+    cluster.handler = request -> COMMITTED;
+    var options = ClientOptions.create(List.of("seed:1"));
+    assertThat(countFailures(cluster.createClient(options.withMaxOutstanding(10, 1 << 20)), 15))
+        .isEqualTo(5);
+    assertThat(countFailures(cluster.createClient(options.withMaxOutstanding(10, 5)), 3))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void usesConfiguredEndpointWhenAdvertisedAddressesAreUnreachable() {
+    cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "n:2"));
+    cluster.handler = request -> COMMITTED;
+    assertThat(countFailures(cluster.createClient(), 3)).isZero();
+    assertThat(cluster.sends).extracting(Send::endpoint).containsOnly("seed:1");
+  }
+
+  @Test
+  void reportsUnsentCommitAsUnavailable() {
+    cluster.silentEndpoints.add("seed:1");
+    cluster.assertFailure(cluster.createClient().commit(ID, STEPS), UnavailableException.class);
+  }
+
+  @Test
+  void interceptsEachLogicalRequestOnce() {
+    var observed = new ArrayList<Response>();
+    var client =
+        cluster.createClient(
+            ClientOptions.create(List.of("seed:1"))
+                .withInterceptor(
+                    (request, next) ->
+                        next.apply(request)
+                            .whenComplete((response, failure) -> observed.add(response))));
+    cluster.handler = request -> cluster.sends.size() == 1 ? OVERLOADED : COMMITTED;
+    cluster.getResult(client.commit(ID, STEPS));
+    assertThat(observed).extracting(Response::getOutcome).containsExactly(COMMITTED.getOutcome());
+  }
+
+  private long countFailures(CedartxClient client, int commitCount) {
+    var commits = new ArrayList<CompletableFuture<Outcome>>();
+    for (int index = 0; index < commitCount; index++) {
+      commits.add(client.commit(ID, STEPS));
+    }
+    cluster.advanceMillis(20_000);
+    assertThat(commits).allMatch(CompletableFuture::isDone);
+    return commits.stream().filter(CompletableFuture::isCompletedExceptionally).count();
+  }
+}

@@ -1,0 +1,195 @@
+package io.cedarleaf.tx.client;
+
+import static io.cedarleaf.tx.client.FakeCluster.COMMITTED;
+import static io.cedarleaf.tx.client.FakeCluster.ID;
+import static io.cedarleaf.tx.client.FakeCluster.NOTE;
+import static io.cedarleaf.tx.client.FakeCluster.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.client.FakeCluster.Send;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest {
+  private static final Key OTHER = Steps.key("note/1", "b");
+  private static final Version VERSION = Versions.ofTimestamp(5);
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final CedartxClient client = cluster.createConnectedClient();
+  private final Queue<Response> commitResponses = new ArrayDeque<>();
+  private final TreeMap<Integer, StagedStep> stagedSteps = new TreeMap<>();
+
+  TransactionTest() {
+    cluster.handler = this::handleRequest;
+  }
+
+  @Test
+  void turnsReadsOfOneSnapshotIntoConditions() {
+    Transaction transaction = client.begin();
+    cluster.getResult(
+        CompletableFuture.allOf(
+            transaction.read(NOTE),
+            transaction.read(OTHER),
+            transaction.readUnvalidated(List.of(Steps.key("citation/1", "")))));
+    assertThat(cluster.sends)
+        .extracting(send -> send.request().getRead().getSnapshot())
+        .containsExactly(0L, 7L, 7L);
+    transaction.put(NOTE, TEXT);
+    assertThat(commitAndGetSteps(transaction))
+        .containsExactly(Steps.put(NOTE, TEXT, VERSION), Steps.check(OTHER, VERSION));
+    assertThat(Sharding.getSlot(transaction.getId())).isEqualTo(Sharding.getSlot("note/1"));
+  }
+
+  @Test
+  void skipsCommitWhenReadOnly() {
+    assertThat(cluster.getResult(client.run(transaction -> transaction.read(NOTE))).getVersion())
+        .isEqualTo(VERSION);
+    assertThat(cluster.sends).hasSize(1);
+  }
+
+  @Test
+  void refusesPutWithoutReadOrCondition() {
+    assertThatThrownBy(() -> client.begin().put(NOTE, TEXT))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("expectedVersion");
+  }
+
+  @Test
+  void readsAndScansOwnWrites() {
+    Transaction transaction = client.begin();
+    transaction.delete(NOTE, Versions.ANY);
+    transaction.put(OTHER, TEXT, Versions.ABSENT);
+    assertThat(cluster.getResult(transaction.read(OTHER)).getValue()).isEqualTo(TEXT);
+    assertThat(cluster.getResult(transaction.scan("note/1", "")))
+        .extracting(KeyRecord::getKey)
+        .containsExactly(OTHER);
+    assertThat(commitAndGetSteps(transaction))
+        .hasSize(3)
+        .endsWith(Steps.checkRange("note/1", "", 7));
+  }
+
+  @Test
+  void rerunsUnderNewIdWithFirstPriorityAfterExactDelay() {
+    for (long priority : new long[] {11, 22}) {
+      commitResponses.add(
+          FakeCluster.createResponse(
+              Outcome.newBuilder()
+                  .setStatus(TransactionStatus.ABORTED)
+                  .setReason(AbortReason.ABORT_REASON_CONFLICT)
+                  .setPriority(priority)
+                  .setRetryAfterMicros(1_234)));
+    }
+    cluster.getResult(
+        client.run(
+            transaction -> transaction.read(NOTE).thenRun(() -> transaction.put(NOTE, TEXT))));
+    var commits =
+        cluster.sends.stream()
+            .map(Send::request)
+            .filter(Request::hasCommit)
+            .map(Request::getCommit)
+            .toList();
+    assertThat(commits).extracting(CommitRequest::getPriority).containsExactly(0L, 11L, 11L);
+    assertThat(commits).extracting(CommitRequest::getId).doesNotHaveDuplicates();
+    assertThat(cluster.sends.get(2).nanos() - cluster.sends.get(1).nanos())
+        .isEqualTo(1_000_000 + 1_234_000);
+  }
+
+  @Test
+  void keepsDoubtAcrossCallsOfCommit() {
+    Transaction transaction = client.begin();
+    transaction.add(NOTE, 1);
+    cluster.handler = request -> null;
+    cluster.assertFailure(transaction.commit(), UnknownOutcomeException.class);
+    cluster.handler = request -> Responses.createRefusal(RefusalCode.OVERLOADED, "full");
+    cluster.assertFailure(transaction.commit(), UnknownOutcomeException.class);
+  }
+
+  @Test
+  void stagesReadsAsChecksAndResumes() {
+    cluster.getResult(beginSave().stage());
+    assertThat(stagedSteps.values())
+        .extracting(StagedStep::getStep)
+        .containsExactly(Steps.put(NOTE, TEXT, Versions.ANY), Steps.check(OTHER, VERSION));
+    Transaction resumed = cluster.getResult(client.resume(ID));
+    assertThat(cluster.getResult(resumed.read(NOTE)).getValue()).isEqualTo(TEXT);
+    assertThat(commitAndGetSteps(resumed))
+        .containsExactly(
+            Steps.staged(stagedSteps.get(0).getDigest()),
+            Steps.staged(stagedSteps.get(1).getDigest()));
+  }
+
+  @Test
+  void refusesToResumeInterruptedStaging() {
+    Transaction transaction = beginSave();
+    cluster.handler =
+        request -> request.hasStage() && !stagedSteps.isEmpty() ? null : handleRequest(request);
+    cluster.assertFailure(transaction.stage(), UnavailableException.class);
+    cluster.assertFailure(client.resume(ID), InvalidRequestException.class);
+  }
+
+  private Transaction beginSave() {
+    Transaction transaction = client.begin(ID);
+    cluster.getResult(transaction.read(OTHER));
+    transaction.put(NOTE, TEXT, Versions.ANY);
+    return transaction;
+  }
+
+  private List<Step> commitAndGetSteps(Transaction transaction) {
+    cluster.getResult(transaction.commit());
+    return cluster.sends.get(cluster.sends.size() - 1).request().getCommit().getStepsList();
+  }
+
+  private Response handleRequest(Request request) {
+    if (request.hasCommit()) {
+      return commitResponses.isEmpty() ? COMMITTED : commitResponses.remove();
+    }
+    if (request.hasInspect()) {
+      return FakeCluster.createResponse(
+          Outcome.newBuilder()
+              .setStatus(TransactionStatus.OPEN)
+              .addAllStagedSteps(stagedSteps.values()));
+    }
+    if (request.hasStage()) {
+      int index = request.getStage().getStepIndex();
+      var digest = ByteString.copyFromUtf8("%016d".formatted(index));
+      stagedSteps.put(
+          index,
+          StagedStep.newBuilder()
+              .setStepIndex(index)
+              .setDigest(digest)
+              .setStep(request.getStage().getStep())
+              .build());
+      return Response.newBuilder().setDigest(digest).build();
+    }
+    var result = ReadResult.newBuilder().setSnapshot(7);
+    for (Key key : request.hasScan() ? List.of(NOTE) : request.getRead().getKeysList()) {
+      result.addRecords(
+          KeyRecord.newBuilder().setKey(key).setKind(RecordKind.VALUE).setVersion(VERSION));
+    }
+    return Response.newBuilder().setReadResult(result).build();
+  }
+}

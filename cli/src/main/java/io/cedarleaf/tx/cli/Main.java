@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

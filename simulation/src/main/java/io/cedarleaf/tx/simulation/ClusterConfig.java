@@ -1,0 +1,126 @@
+package io.cedarleaf.tx.simulation;
+
+import com.google.common.base.Preconditions;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.transaction.TransactionOptions;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The size and settings of a simulated cluster. Group g has replicas on the nodes g, g + 1, ...
+ * modulo the node count, and the first is its preferred leader.
+ *
+ * @param loopCounts the number of event loops of each node
+ * @param networkLatency the longest one-way delay without faults
+ * @param diskLatency the longest duration of a storage task without faults
+ */
+public record ClusterConfig(
+    List<Integer> loopCounts,
+    int shardCount,
+    int replicaCount,
+    LoopOptions options,
+    Duration networkLatency,
+    Duration diskLatency) {
+  public ClusterConfig {
+    loopCounts = List.copyOf(loopCounts);
+    Preconditions.checkArgument(
+        replicaCount <= loopCounts.size(),
+        "replicaCount=%s exceeds nodeCount=%s",
+        replicaCount,
+        loopCounts.size());
+  }
+
+  /** Returns a cluster with three replicas per group, one loop per node and default options. */
+  public static ClusterConfig create(int nodeCount, int shardCount) {
+    return new ClusterConfig(
+        Collections.nCopies(nodeCount, 1),
+        shardCount,
+        3,
+        LoopOptions.DEFAULT,
+        Duration.ofMillis(1),
+        Duration.ofMillis(1));
+  }
+
+  /** Returns a small cluster whose limits are often so low that a short run reaches them. */
+  public static ClusterConfig createRandom(RandomGenerator random) {
+    int nodeCount = choose(random, 1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7);
+    int replicaCount = nodeCount >= 5 && random.nextInt(4) == 0 ? 5 : Math.min(nodeCount, 3);
+    int maxLoopCount = choose(random, 1, 1, 2, 3);
+    return new ClusterConfig(
+        random.ints(nodeCount, 1, maxLoopCount + 1).boxed().toList(),
+        choose(random, 1, 2, 2, 3, 3, 3, 4, 5),
+        replicaCount,
+        createRandomOptions(random),
+        Duration.ofNanos(choose(random, 200_000, 2_000_000, 2_000_000, 15_000_000)),
+        Duration.ofNanos(choose(random, 200_000, 2_000_000, 2_000_000, 15_000_000)));
+  }
+
+  public ClusterConfig withOptions(LoopOptions replacement) {
+    return new ClusterConfig(
+        loopCounts, shardCount, replicaCount, replacement, networkLatency, diskLatency);
+  }
+
+  public int getNodeCount() {
+    return loopCounts.size();
+  }
+
+  ClusterMap createMap() {
+    ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId("simulation").setVersion(1);
+    for (int nodeId = 0; nodeId < getNodeCount(); nodeId++) {
+      map.addNodes(
+          NodeDescriptor.newBuilder().setNodeId(nodeId).setClientAddress("node" + nodeId + ":1"));
+    }
+    IntStream.range(0, shardCount).forEach(shard -> map.addShards(createPlacement(shard)));
+    return map.setMetadata(createPlacement(shardCount)).build();
+  }
+
+  private GroupPlacement createPlacement(int group) {
+    GroupPlacement.Builder placement = GroupPlacement.newBuilder();
+    IntStream.range(group, group + replicaCount)
+        .forEach(position -> placement.addNodeIds(position % getNodeCount()));
+    return placement.build();
+  }
+
+  private static LoopOptions createRandomOptions(RandomGenerator random) {
+    RaftOptions raft = RaftOptions.DEFAULT;
+    return new LoopOptions(
+        new TransactionOptions(
+            Duration.ofSeconds(choose(random, 1, 2, 3, 60)),
+            choose(random, 4, 16_384, 16_384, 16_384),
+            TransactionOptions.DEFAULT.maxRequestBytes(),
+            choose(random, 1, 4, 16_384),
+            choose(random, 2, 4, 32)),
+        new RaftOptions(
+            raft.heartbeatTicks(),
+            raft.minElectionTicks(),
+            raft.maxElectionTicks(),
+            raft.diskStallTicks(),
+            choose(random, 200, 2_000, raft.maxMessageBytes()),
+            choose(random, 4, 16, raft.maxInflightMessages()),
+            choose(random, 4_000, 4 << 20),
+            choose(random, 1_000, 16 << 20, 16 << 20),
+            choose(random, 0, 1_000, 2 << 20)),
+        new WriteAheadLog.Options(
+            choose(random, 4 << 10, 16 << 10, 64 << 10), choose(random, 0, 0, 1_000_000)),
+        new LoopOptions.Retention(
+            Duration.ofMillis(choose(random, 250, 1_000, 30_000)),
+            choose(random, 4 << 10, 256 << 20),
+            Duration.ofMillis(choose(random, 0, 500, 120_000)),
+            choose(random, 32 << 10, 1 << 30, 1 << 30)),
+        choose(random, 500, 32 << 20, 32 << 20),
+        choose(random, 256, 4 << 10, 512 << 10),
+        choose(random, 200, 1 << 20, 1 << 20));
+  }
+
+  private static int choose(RandomGenerator random, int... values) {
+    return values[random.nextInt(values.length)];
+  }
+}

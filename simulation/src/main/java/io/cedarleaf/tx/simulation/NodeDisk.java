@@ -1,0 +1,26 @@
+package io.cedarleaf.tx.simulation;
+
+import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The data directory of a node: one log and one store per loop. */
+public record NodeDisk(List<MemoryDirectory> logs, List<MemoryStore> stores) {
+  static NodeDisk createEmpty(int loopCount) {
+    return new NodeDisk(
+        Stream.generate(MemoryDirectory::new).limit(loopCount).toList(),
+        Stream.generate(MemoryStore::new).limit(loopCount).toList());
+  }
+
+  NodeDisk copy() {
+    return new NodeDisk(
+        logs.stream().map(MemoryDirectory::copy).toList(),
+        stores.stream().map(MemoryStore::copy).toList());
+  }
+
+  void setFull(boolean full) {
+    logs.forEach(log -> log.setFull(full));
+    stores.forEach(store -> store.setFull(full));
+  }
+}

@@ -1,0 +1,349 @@
+package io.cedarleaf.tx.simulation;
+
+import com.google.common.base.Preconditions;
+import com.google.protobuf.Message;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.ClientClock;
+import io.cedarleaf.tx.client.ClientEnvironment;
+import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.workload.history.CheckResult;
+import io.cedarleaf.tx.workload.history.History;
+import io.cedarleaf.tx.workload.history.HistoryChecker;
+import io.cedarleaf.tx.workload.history.HistoryRecorder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of production event loops and clients on one thread, over simulated time, network and
+ * disks. The same seed and the same calls give the same run. Time passes only inside the methods
+ * that run or wait; they throw {@link SimulationFailure} if a node has an unexpected error.
+ */
+public final class SimulatedCluster {
+  private static final long START_EPOCH_MICROS =
+      Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** The request_id of a duplicate. It matches no call, so its response is ignored. */
+  private static final long DUPLICATE_REQUEST_ID = -1;
+
+  private final ClusterConfig config;
+  private final ClusterMap map;
+  private final SplittableRandom random;
+  private final EventQueue events = new EventQueue();
+  private final SimulatedNetwork network;
+  private final HistoryRecorder history = HistoryRecorder.createInMemory(events::getNowNanos);
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedTransport> transports = new ArrayList<>();
+  private final Map<Long, CompletableFuture<Response>> directCalls = new HashMap<>();
+  private final Map<String, Long> eventCounts = new TreeMap<>();
+  private final List<String> eventLog = new ArrayList<>();
+  private long lastDirectCallId;
+  private @Nullable SimulationFailure failure;
+
+  /** Starts every node on an empty disk. */
+  public SimulatedCluster(ClusterConfig config, long seed) {
+    this.config = config;
+    map = config.createMap();
+    random = new SplittableRandom(seed);
+    network = new SimulatedNetwork(events, random.split(), config.networkLatency(), new Hosts());
+    for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
+      nodes.add(new SimulatedNode(this, nodeId, random.split()));
+    }
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  public EventQueue getEvents() {
+    return events;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public SimulatedNode getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** Returns the number of nodes and clients. The first client ID belongs to sendRequest. */
+  public int getHostCount() {
+    return nodes.size() + 1 + transports.size();
+  }
+
+  /** Creates a production client whose calls are recorded in the history. */
+  public CedartxClient createClient() {
+    return createClient(UnaryOperator.identity());
+  }
+
+  public CedartxClient createClient(UnaryOperator<ClientOptions> customizer) {
+    Preconditions.checkState(getHostCount() < SimulatedNetwork.MAX_HOST_COUNT, "too many clients");
+    var transport = new SimulatedTransport(this, getHostCount());
+    transports.add(transport);
+    return new CedartxClient(
+        customizer.apply(
+            ClientOptions.create(transport.getEndpoints()).withInterceptor(this::recordCall)),
+        new ClientEnvironment(transport, events::schedule, new Clock(), random.split()));
+  }
+
+  /**
+   * Sends request to nodeId once and records it. The future never completes if a message is lost.
+   */
+  public CompletableFuture<Response> sendRequest(int nodeId, Request request) {
+    return recordCall(
+        request,
+        _ -> {
+          var future = new CompletableFuture<Response>();
+          directCalls.put(++lastDirectCallId, future);
+          network.sendPacket(
+              nodes.size(), nodeId, request.toBuilder().setRequestId(lastDirectCallId).build());
+          return future;
+        });
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Tests condition before each task. Returns false if it did not hold within timeout. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    boolean reached = events.runUntil(() -> failure != null || condition.getAsBoolean(), timeout);
+    if (failure != null) {
+      throw failure;
+    }
+    return reached;
+  }
+
+  /** Tests condition every 20 ms, and fails if it does not hold within two minutes. */
+  public void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = events.getNowNanos() + WAIT_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (events.getNowNanos() > deadlineNanos) {
+        throw new SimulationFailure("timeout while waiting until " + description);
+      }
+      runFor(POLL_INTERVAL);
+    }
+  }
+
+  /** Runs until future is done, and returns its result or throws CompletionException. */
+  public <T> T waitFor(CompletableFuture<T> future) {
+    if (!runUntil(future::isDone, WAIT_TIMEOUT)) {
+      throw new SimulationFailure("timeout while waiting for a future");
+    }
+    return future.join();
+  }
+
+  /** Runs until every node is ready and every group has a serving leader. */
+  public void waitUntilReady() {
+    waitUntil("every node is ready", () -> nodes.stream().allMatch(SimulatedNode::isReady));
+    for (int group = 0; group <= config.shardCount(); group++) {
+      waitForLeader(group);
+    }
+  }
+
+  /** Returns the node that serves group in the highest term. It may be paused or cut off. */
+  public OptionalInt findLeader(int group) {
+    return getReplicaStatuses(group).stream()
+        .filter(ReplicaStatus::getServing)
+        .max(Comparator.comparingLong(ReplicaStatus::getTerm))
+        .map(status -> OptionalInt.of(status.getLeaderId()))
+        .orElse(OptionalInt.empty());
+  }
+
+  public int waitForLeader(int group) {
+    waitUntil("group " + group + " has a leader", () -> findLeader(group).isPresent());
+    return findLeader(group).orElseThrow();
+  }
+
+  /**
+   * Runs until nodeId serves group. The leader balancer later moves leadership back to the
+   * preferred leader, unless the network drops ReplicaReport messages.
+   */
+  public void moveLeader(int group, int nodeId) {
+    waitUntil(
+        "node %d leads group %d".formatted(nodeId, group), () -> requestLeader(group, nodeId));
+  }
+
+  /** Returns whether nodeId serves group, and otherwise tries to start a transfer to it. */
+  public boolean requestLeader(int group, int nodeId) {
+    OptionalInt leaderId = findLeader(group);
+    if (leaderId.isPresent() && leaderId.getAsInt() != nodeId) {
+      getNode(leaderId.getAsInt()).transferLeadership(group, nodeId);
+    }
+    return leaderId.equals(OptionalInt.of(nodeId));
+  }
+
+  /** Returns the statuses of the running replicas of group. */
+  public List<ReplicaStatus> getReplicaStatuses(int group) {
+    return Sharding.getReplicaNodes(map, group).stream()
+        .flatMap(nodeId -> getNode(nodeId).getReplicaStatuses().stream())
+        .filter(status -> status.getGroup() == group)
+        .toList();
+  }
+
+  /** Returns a partition that lies on shard and starts with prefix. */
+  public String findPartition(String prefix, int shard) {
+    Preconditions.checkElementIndex(shard, config.shardCount(), "shard");
+    for (int suffix = 0; ; suffix++) {
+      if (Sharding.getShard(prefix + suffix, config.shardCount()) == shard) {
+        return prefix + suffix;
+      }
+    }
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  /** Checks every call so far, and fails on a violation. */
+  public CheckResult checkHistory() {
+    CheckResult result = HistoryChecker.checkHistory(history);
+    if (!result.isValid()) {
+      throw new SimulationFailure(result.formatReport());
+    }
+    return result;
+  }
+
+  /** Returns the counts of faults and of protocol events on all nodes. */
+  public Map<String, Long> getEventCounts() {
+    var counts = new TreeMap<>(eventCounts);
+    nodes.forEach(node -> node.addEventCounts(counts));
+    return counts;
+  }
+
+  /** Returns the configuration, the starts, stops and faults so far, and each replica's status. */
+  public String describeRun() {
+    var text = new StringBuilder(config + "\n");
+    eventLog.forEach(line -> text.append(line).append('\n'));
+    for (SimulatedNode node : nodes) {
+      for (ReplicaStatus status : node.getReplicaStatuses()) {
+        text.append("node %d: %s\n".formatted(node.getId(), status.toString().replace('\n', ' ')));
+      }
+    }
+    return text.toString();
+  }
+
+  long getEpochMicros() {
+    return START_EPOCH_MICROS + events.getNowNanos() / 1_000;
+  }
+
+  void countEvent(String name) {
+    eventCounts.merge(name, 1L, Long::sum);
+  }
+
+  void logEvent(String description) {
+    eventLog.add(events.getNowNanos() / 1_000_000 + " ms: " + description);
+  }
+
+  void reportFailure(SimulationFailure newFailure) {
+    if (failure == null) {
+      failure = newFailure;
+    }
+  }
+
+  /** Some clients learn at once that a process has ended; the others only notice its silence. */
+  void disconnectClients(int nodeId) {
+    for (SimulatedTransport transport : transports) {
+      if (random.nextBoolean()) {
+        events.schedule(config.networkLatency(), () -> transport.resetConnection(nodeId));
+      }
+    }
+  }
+
+  private CompletableFuture<Response> recordCall(
+      Request request, Function<Request, CompletableFuture<Response>> next) {
+    Consumer<Response> recorder = history.recordRequest(request);
+    return next.apply(request)
+        .thenApply(
+            response -> {
+              events.addToTrace(Arrays.hashCode(response.toByteArray()));
+              recorder.accept(response);
+              return response;
+            });
+  }
+
+  private final class Hosts implements SimulatedNetwork.Hosts {
+    @Override
+    public void deliverPacket(int sourceId, int targetId, Message packet) {
+      switch (packet) {
+        case Frame frame -> getNode(targetId).receiveFrame(frame);
+        case Request request -> deliverRequest(sourceId, getNode(targetId), request);
+        default -> deliverResponse(sourceId, targetId, (Response) packet);
+      }
+    }
+
+    @Override
+    public Request duplicateRequest(Request request) {
+      var _ = history.recordRequest(request);
+      return request.toBuilder().setRequestId(DUPLICATE_REQUEST_ID).build();
+    }
+
+    private void deliverRequest(int clientId, SimulatedNode node, Request request) {
+      if (node.isRunning()) {
+        node.submitRequest(
+            request, response -> network.sendPacket(node.getId(), clientId, response));
+      } else if (clientId > nodes.size() && random.nextBoolean()) {
+        getTransport(clientId).resetConnection(node.getId());
+      }
+    }
+
+    private void deliverResponse(int nodeId, int clientId, Response response) {
+      if (clientId > nodes.size()) {
+        getTransport(clientId).receiveResponse(nodeId, response);
+        return;
+      }
+      CompletableFuture<Response> future = directCalls.remove(response.getRequestId());
+      if (future != null) {
+        future.complete(response);
+      }
+    }
+
+    private SimulatedTransport getTransport(int clientId) {
+      return transports.get(clientId - nodes.size() - 1);
+    }
+  }
+
+  private final class Clock implements ClientClock {
+    @Override
+    public long getNanoTime() {
+      return events.getNowNanos();
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return getEpochMicros() / 1_000;
+    }
+  }
+}

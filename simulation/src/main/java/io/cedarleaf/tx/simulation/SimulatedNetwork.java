@@ -1,0 +1,224 @@
+package io.cedarleaf.tx.simulation;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.Message;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Carries frames between nodes, and requests and responses between clients and nodes. Without
+ * faults each link delivers in order. A message reaches whichever process runs when it arrives.
+ */
+public final class SimulatedNetwork {
+  /**
+   * The probabilities of faults per packet.
+   *
+   * @param reordering of a delay of up to 50 ms that lets later packets pass
+   * @param lateness of such a delay of up to 10 s
+   */
+  public record Conditions(double loss, double duplication, double reordering, double lateness) {
+    public static final Conditions RELIABLE = new Conditions(0, 0, 0, 0);
+  }
+
+  /** The hosts behind the network. */
+  interface Hosts {
+    /** packet is a Frame, a Request or a Response. */
+    void deliverPacket(int sourceId, int targetId, Message packet);
+
+    /**
+     * Returns a second request that the client did not send, as a proxy's retry would be. No client
+     * can know whether such a copy took effect, so it must count as a call of its own.
+     */
+    Request duplicateRequest(Request request);
+  }
+
+  static final int MAX_HOST_COUNT = 32;
+
+  private static final long MAX_REORDERING_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_LATENESS_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final EventQueue events;
+  private final RandomGenerator random;
+  private final long latencyNanos;
+  private final Hosts hosts;
+  private final List<MessageRule> rules = new ArrayList<>();
+  private final long[][] lastArrivalNanos = new long[MAX_HOST_COUNT][MAX_HOST_COUNT];
+  private int[][] blockCounts = new int[MAX_HOST_COUNT][MAX_HOST_COUNT];
+  private Conditions conditions = Conditions.RELIABLE;
+
+  SimulatedNetwork(EventQueue events, RandomGenerator random, Duration latency, Hosts hosts) {
+    this.events = events;
+    this.random = random;
+    this.latencyNanos = latency.toNanos();
+    this.hosts = hosts;
+  }
+
+  public void setConditions(Conditions replacement) {
+    conditions = replacement;
+  }
+
+  /** Loses what sourceId sends to targetId, until each such call has been undone. */
+  public void blockLink(int sourceId, int targetId) {
+    blockCounts[sourceId][targetId]++;
+  }
+
+  public void unblockLink(int sourceId, int targetId) {
+    blockCounts[sourceId][targetId] = Math.max(0, blockCounts[sourceId][targetId] - 1);
+  }
+
+  /** Blocks the links between the two sides in both directions. */
+  public void partition(List<Integer> leftIds, List<Integer> rightIds) {
+    for (int leftId : leftIds) {
+      for (int rightId : rightIds) {
+        blockLink(leftId, rightId);
+        blockLink(rightId, leftId);
+      }
+    }
+  }
+
+  public void unblockAllLinks() {
+    blockCounts = new int[MAX_HOST_COUNT][MAX_HOST_COUNT];
+  }
+
+  /** Keeps the matching messages until the rule is released. */
+  public MessageRule holdMessages(Predicate<Envelope> filter) {
+    return addRule(MessageRule.Action.HOLD, filter);
+  }
+
+  /** Delivers the matching messages, and delivers them again when the rule is released. */
+  public MessageRule copyMessages(Predicate<Envelope> filter) {
+    return addRule(MessageRule.Action.COPY, filter);
+  }
+
+  /** Loses the matching messages until the rule is stopped. */
+  public MessageRule dropMessages(Predicate<Envelope> filter) {
+    return addRule(MessageRule.Action.DROP, filter);
+  }
+
+  /** Delivers envelope after the usual latency, bypassing all rules and faults. */
+  public void deliverSoon(Envelope envelope) {
+    int sourceId = envelope.sourceId();
+    Message packet = createPacket(sourceId, List.of(envelope.message()));
+    scheduleDelivery(
+        sourceId, envelope.targetId(), packet, drawDelay(sourceId, envelope.targetId()));
+  }
+
+  void removeRule(MessageRule rule) {
+    rules.remove(rule);
+  }
+
+  /** packet is a Frame, a Request or a Response. */
+  void sendPacket(int sourceId, int targetId, Message packet) {
+    events.addToTrace(packet.getSerializedSize());
+    if (blockCounts[sourceId][targetId] > 0) {
+      return;
+    }
+    if (rules.isEmpty()) {
+      transmitPacket(sourceId, targetId, packet);
+      return;
+    }
+    List<Message> remaining = new ArrayList<>();
+    for (Message message : listMessages(packet)) {
+      if (applyRules(new Envelope(sourceId, targetId, message))) {
+        remaining.add(message);
+      }
+    }
+    if (!remaining.isEmpty()) {
+      transmitPacket(sourceId, targetId, createPacket(sourceId, remaining));
+    }
+  }
+
+  private MessageRule addRule(MessageRule.Action action, Predicate<Envelope> filter) {
+    var rule = new MessageRule(this, action, filter);
+    rules.add(rule);
+    return rule;
+  }
+
+  /** Returns whether envelope passes. */
+  private boolean applyRules(Envelope envelope) {
+    for (MessageRule rule : rules) {
+      if (rule.capture(envelope)) {
+        return rule.getAction() == MessageRule.Action.COPY;
+      }
+    }
+    return true;
+  }
+
+  private void transmitPacket(int sourceId, int targetId, Message packet) {
+    if (!occurs(conditions.loss())) {
+      scheduleDelivery(sourceId, targetId, packet, drawFaultyDelay(sourceId, targetId));
+    }
+    if (occurs(conditions.duplication())) {
+      long delayNanos = random.nextLong(occurs(0.5) ? MAX_REORDERING_NANOS : MAX_LATENESS_NANOS);
+      scheduleDelivery(sourceId, targetId, duplicatePacket(packet), delayNanos);
+    }
+  }
+
+  Message duplicatePacket(Message packet) {
+    return packet instanceof Request request ? hosts.duplicateRequest(request) : packet;
+  }
+
+  private long drawFaultyDelay(int sourceId, int targetId) {
+    if (occurs(conditions.lateness())) {
+      return random.nextLong(MAX_LATENESS_NANOS);
+    }
+    return occurs(conditions.reordering())
+        ? random.nextLong(MAX_REORDERING_NANOS)
+        : drawDelay(sourceId, targetId);
+  }
+
+  /** Returns a delay that keeps the link's order. */
+  private long drawDelay(int sourceId, int targetId) {
+    long arrivalNanos =
+        Math.max(
+            lastArrivalNanos[sourceId][targetId],
+            events.getNowNanos() + random.nextLong(latencyNanos / 10, latencyNanos));
+    lastArrivalNanos[sourceId][targetId] = arrivalNanos;
+    return arrivalNanos - events.getNowNanos();
+  }
+
+  private void scheduleDelivery(int sourceId, int targetId, Message packet, long delayNanos) {
+    events.schedule(delayNanos, () -> hosts.deliverPacket(sourceId, targetId, packet));
+  }
+
+  private boolean occurs(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private static List<Message> listMessages(Message packet) {
+    return packet instanceof Frame frame
+        ? Lists.newArrayList(
+            Iterables.<Message>concat(
+                frame.getRaftMessagesList(),
+                frame.getTransactionMessagesList(),
+                frame.getSnapshotMessagesList(),
+                frame.getReplicaReportsList()))
+        : List.of(packet);
+  }
+
+  private static Message createPacket(int sourceId, List<Message> messages) {
+    Frame.Builder frame = Frame.newBuilder().setSourceNodeId(sourceId);
+    for (Message message : messages) {
+      switch (message) {
+        case RaftMessage raft -> frame.addRaftMessages(raft);
+        case TransactionMessage transaction -> frame.addTransactionMessages(transaction);
+        case SnapshotMessage snapshot -> frame.addSnapshotMessages(snapshot);
+        case ReplicaReport report -> frame.addReplicaReports(report);
+        default -> {
+          return message;
+        }
+      }
+    }
+    return frame.build();
+  }
+}

@@ -1,0 +1,262 @@
+package io.cedarleaf.tx.simulation;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.transaction.TransactionService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, a wall clock, and at most one running process. */
+public final class SimulatedNode {
+  private final SimulatedCluster cluster;
+  private final int id;
+  private final RandomGenerator random;
+  private final Map<String, Long> endedProcessCounts = new TreeMap<>();
+  private NodeDisk disk;
+  private @Nullable SimulatedProcess process;
+  private Runnable exitListener = () -> {};
+  private long clockOffsetMicros;
+  private boolean diskStalled;
+  private boolean diskFull;
+  // An injected fault of this process may cause an I/O error.
+  private boolean diskFaultInjected;
+
+  SimulatedNode(SimulatedCluster cluster, int id, RandomGenerator random) {
+    this.cluster = cluster;
+    this.id = id;
+    this.random = random;
+    this.disk = NodeDisk.createEmpty(cluster.getConfig().loopCounts().get(id));
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  /** Returns whether a process exists. It may be paused. */
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns whether every replica has recovered and knows its leader. */
+  public boolean isReady() {
+    return process != null && process.getLoops().stream().allMatch(NodeLoop::isReady);
+  }
+
+  /** Starts a process unless one exists. On a full disk the start may fail. */
+  public void start() {
+    if (process != null) {
+      return;
+    }
+    cluster.logEvent("node " + id + " starts");
+    diskFaultInjected = diskFull;
+    process = new SimulatedProcess(cluster, this, random);
+    try {
+      process.start(disk);
+    } catch (IOException exception) {
+      handleFatalError("Node " + id + " cannot start", exception);
+      cutPower();
+      exitListener.run();
+    }
+  }
+
+  /** Kills the process. Unflushed store writes are lost; unsynced log writes stay in memory. */
+  public void kill() {
+    if (process == null) {
+      return;
+    }
+    cluster.logEvent("node " + id + " ends");
+    process.getLoops().forEach(loop -> loop.addEventCounts(endedProcessCounts));
+    process.end(disk);
+    cancelSyncFailure();
+    process = null;
+    disk.stores().forEach(store -> store.crash(random));
+    cluster.disconnectClients(id);
+  }
+
+  /** Kills the process, and loses or tears unsynced log writes. */
+  public void cutPower() {
+    kill();
+    disk.logs().forEach(log -> log.crash(random));
+  }
+
+  /** Hands leadership over, and then ends the process. */
+  public void stopGracefully() {
+    runOnProcess(
+        current -> {
+          var remainingCount = new AtomicInteger(current.getLoops().size());
+          Runnable callback =
+              () -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                  exitSoon(current, this::kill);
+                }
+              };
+          current.getLoops().forEach(loop -> loop.handOverLeadership(callback));
+        });
+  }
+
+  /** Freezes or wakes the process. Its input and its timers wait meanwhile. */
+  public void setPaused(boolean paused) {
+    if (process != null) {
+      process.setPaused(paused);
+    }
+  }
+
+  /** Moves the wall clock, forward or backward. */
+  public void shiftClock(Duration offset) {
+    clockOffsetMicros += offset.toNanos() / 1_000;
+  }
+
+  /** While stalled is true, no storage task completes. */
+  public void setDiskStalled(boolean stalled) {
+    diskStalled = stalled;
+    if (!stalled && process != null) {
+      process.resumeBackgroundTasks();
+    }
+  }
+
+  /** While full is true, writes fail, which ends the process. */
+  public void setDiskFull(boolean full) {
+    diskFull = full;
+    diskFaultInjected |= full;
+    disk.setFull(full);
+  }
+
+  /** Makes the next sync of one log fail, which ends the process. */
+  public void failNextSync() {
+    if (process != null) {
+      diskFaultInjected = true;
+      disk.logs().get(random.nextInt(disk.logs().size())).failNextSync();
+    }
+  }
+
+  /** Flips a bit in one log. A running process ends if it reads that bit. */
+  public void corruptLog() {
+    diskFaultInjected = true;
+    disk.logs().get(random.nextInt(disk.logs().size())).corruptBlock(random);
+  }
+
+  /** Returns a copy of the disk as it is now, for {@link #replaceDisk}. */
+  public NodeDisk copyDisk() {
+    return disk.copy();
+  }
+
+  /** Rolls the disk back to image. The node must not be running. */
+  public void replaceDisk(NodeDisk image) {
+    Preconditions.checkState(process == null, "node %s is running", id);
+    disk = image.copy();
+    disk.stores().forEach(store -> store.crash(random));
+    disk.setFull(diskFull);
+  }
+
+  /** Empties the disk. The node must not be running. */
+  public void wipeDisk() {
+    replaceDisk(NodeDisk.createEmpty(disk.logs().size()));
+  }
+
+  public void trustDisk() {
+    runOnProcess(current -> current.getLoops().forEach(NodeLoop::trustDisk));
+  }
+
+  /** Returns the statuses in group order, or none if the node is not running. */
+  public List<ReplicaStatus> getReplicaStatuses() {
+    return process == null
+        ? List.of()
+        : process.getLoops().stream()
+            .flatMap(loop -> loop.getReplicaStatuses().stream())
+            .sorted(Comparator.comparingInt(ReplicaStatus::getGroup))
+            .toList();
+  }
+
+  /** Adds the event counts of all processes that this node has run to counts. */
+  public void addEventCounts(Map<String, Long> counts) {
+    endedProcessCounts.forEach((name, count) -> counts.merge(name, count, Long::sum));
+    if (process != null) {
+      process.getLoops().forEach(loop -> loop.addEventCounts(counts));
+    }
+  }
+
+  /** Sets what runs after a graceful stop, or after a disk error has ended the process. */
+  void setExitListener(Runnable listener) {
+    exitListener = listener;
+  }
+
+  void cancelSyncFailure() {
+    disk.logs().forEach(log -> log.failSyncAfter(-1));
+  }
+
+  boolean transferLeadership(int group, int targetId) {
+    return process != null
+        && !process.isPaused()
+        && process.getLoopOf(group).transferLeadership(group, targetId);
+  }
+
+  void receiveFrame(Frame frame) {
+    runOnProcess(current -> chooseLoop(current).receive(frame));
+  }
+
+  void submitRequest(Request request, Consumer<Response> callback) {
+    runOnProcess(
+        current -> {
+          // Any loop must be able to serve any request.
+          NodeLoop loop =
+              random.nextInt(4) == 0
+                  ? chooseLoop(current)
+                  : current.getLoopOf(
+                      TransactionService.getPreferredGroup(
+                          request, cluster.getConfig().shardCount()));
+          loop.submit(request, callback);
+        });
+  }
+
+  long getEpochMicros() {
+    return cluster.getEpochMicros() + clockOffsetMicros;
+  }
+
+  boolean isDiskStalled() {
+    return diskStalled;
+  }
+
+  void handleFatalError(String message, Throwable error) {
+    if (!diskFaultInjected
+        || Throwables.getCausalChain(error).stream().noneMatch(IOException.class::isInstance)) {
+      cluster.reportFailure(new SimulationFailure(message + ": " + error, error));
+      return;
+    }
+    cluster.countEvent("node_stopped_by_disk_error");
+    // After a failed sync, the kernel may have discarded the unsynced pages.
+    runOnProcess(current -> exitSoon(current, this::cutPower));
+  }
+
+  private void exitSoon(SimulatedProcess current, Runnable stop) {
+    Runnable exit =
+        () -> {
+          stop.run();
+          exitListener.run();
+        };
+    cluster.getEvents().schedule(0, () -> current.runTask(exit));
+  }
+
+  private NodeLoop chooseLoop(SimulatedProcess current) {
+    return current.getLoops().get(random.nextInt(current.getLoops().size()));
+  }
+
+  private void runOnProcess(Consumer<SimulatedProcess> action) {
+    SimulatedProcess current = process;
+    if (current != null) {
+      current.runTask(() -> action.accept(current));
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.cedarleaf.tx.simulation;
+
+import io.cedarleaf.tx.server.loop.LoopEnvironment;
+import io.cedarleaf.tx.server.loop.LoopIdentity;
+import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.proto.Frame;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One start of a node: its production event loops, and the threads that they would run on. */
+final class SimulatedProcess {
+  private static final long MAX_TASK_DELAY_NANOS = 100_000;
+  private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 50;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final EventQueue events;
+  private final RandomGenerator random;
+  private final long clockOriginNanos;
+  private final List<NodeLoop> loops = new ArrayList<>();
+  private final List<Environment> environments = new ArrayList<>();
+  private final List<Runnable> pausedTasks = new ArrayList<>();
+  private final Set<BackgroundTask> backgroundTasks = new LinkedHashSet<>();
+  private boolean paused;
+  private boolean ended;
+
+  SimulatedProcess(SimulatedCluster cluster, SimulatedNode node, RandomGenerator random) {
+    this.cluster = cluster;
+    this.node = node;
+    this.events = cluster.getEvents();
+    this.random = random;
+    this.clockOriginNanos = random.nextLong(MAX_CLOCK_ORIGIN_NANOS);
+  }
+
+  void start(NodeDisk disk) throws IOException {
+    int loopCount = disk.logs().size();
+    long incarnation = random.nextLong();
+    for (int index = 0; index < loopCount; index++) {
+      var environment = new Environment(new SplittableRandom(random.nextLong()));
+      environments.add(environment);
+      loops.add(
+          new NodeLoop(
+              new LoopIdentity(node.getId(), index, loopCount, incarnation),
+              cluster.getMap(),
+              cluster.getConfig().options(),
+              environment,
+              disk.logs().get(index),
+              disk.stores().get(index)));
+    }
+    loops.forEach(NodeLoop::start);
+  }
+
+  List<NodeLoop> getLoops() {
+    return loops;
+  }
+
+  NodeLoop getLoopOf(int group) {
+    return loops.get(group % loops.size());
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void setPaused(boolean value) {
+    paused = value;
+    while (!paused && !pausedTasks.isEmpty()) {
+      List<Runnable> tasks = List.copyOf(pausedTasks);
+      pausedTasks.clear();
+      tasks.forEach(this::runTask);
+    }
+  }
+
+  /** Runs task now, or after a pause, or never if the process has ended. */
+  void runTask(Runnable task) {
+    if (ended) {
+      return;
+    }
+    if (paused) {
+      pausedTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** Reschedules the storage tasks that a stalled disk has held. */
+  void resumeBackgroundTasks() {
+    backgroundTasks.stream().filter(task -> task.stalled).forEach(BackgroundTask::schedule);
+  }
+
+  /** Ends the process in the middle of its storage tasks: some write, but none of them syncs. */
+  void end(NodeDisk disk) {
+    ended = true;
+    for (BackgroundTask task : backgroundTasks) {
+      if (random.nextInt(4) != 0) {
+        disk.logs().forEach(log -> log.failSyncAfter(random.nextInt(4) == 0 ? 1 : 0));
+        task.body.run();
+      }
+    }
+  }
+
+  private final class BackgroundTask {
+    private final Runnable body;
+    private boolean stalled;
+
+    BackgroundTask(Runnable body) {
+      this.body = body;
+    }
+
+    void schedule() {
+      stalled = false;
+      long latencyNanos = cluster.getConfig().diskLatency().toNanos();
+      events.schedule(random.nextLong(latencyNanos / 20, latencyNanos), () -> runTask(this::run));
+    }
+
+    private void run() {
+      stalled = node.isDiskStalled();
+      if (!stalled) {
+        backgroundTasks.remove(this);
+        body.run();
+      }
+    }
+  }
+
+  private final class Environment implements LoopEnvironment {
+    private final RandomGenerator loopRandom;
+    private long lastTaskNanos;
+
+    Environment(RandomGenerator loopRandom) {
+      this.loopRandom = loopRandom;
+    }
+
+    @Override
+    public long getNowNanos() {
+      return clockOriginNanos + events.getNowNanos();
+    }
+
+    @Override
+    public long getEpochMicros() {
+      return node.getEpochMicros();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return loopRandom;
+    }
+
+    /** Keeps the order of tasks. The delay lets input arrive in between, so that batches form. */
+    @Override
+    public void execute(Runnable task) {
+      long nowNanos = events.getNowNanos();
+      lastTaskNanos = Math.max(lastTaskNanos, nowNanos + random.nextLong(MAX_TASK_DELAY_NANOS));
+      schedule(lastTaskNanos - nowNanos, task);
+    }
+
+    @Override
+    public void executeInBackground(Runnable body) {
+      if (!ended) {
+        var task = new BackgroundTask(body);
+        backgroundTasks.add(task);
+        task.schedule();
+      }
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      events.schedule(delayNanos, () -> runTask(task));
+    }
+
+    @Override
+    public void sendToNode(int nodeId, Frame frame) {
+      if (!ended) {
+        cluster.getNetwork().sendPacket(node.getId(), nodeId, frame);
+      }
+    }
+
+    @Override
+    public void sendToLoop(int loopIndex, Frame frame) {
+      environments.get(loopIndex).execute(() -> loops.get(loopIndex).receive(frame));
+    }
+
+    @Override
+    public void reportFatalError(String message, Throwable cause) {
+      if (!ended) {
+        node.handleFatalError(message, cause);
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.cedarleaf.tx.simulation;
+
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.client.Transport;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of one client. */
+final class SimulatedTransport implements Transport {
+  private final SimulatedCluster cluster;
+  private final int hostId;
+  private final List<String> endpoints;
+  private final BitSet connectedNodeIds = new BitSet();
+  private @Nullable Listener listener;
+
+  SimulatedTransport(SimulatedCluster cluster, int hostId) {
+    this.cluster = cluster;
+    this.hostId = hostId;
+    this.endpoints =
+        cluster.getMap().getNodesList().stream().map(NodeDescriptor::getClientAddress).toList();
+  }
+
+  List<String> getEndpoints() {
+    return endpoints;
+  }
+
+  @Override
+  public void start(Listener newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public void send(String endpoint, List<Request> requests) {
+    int nodeId = endpoints.indexOf(endpoint);
+    connectedNodeIds.set(nodeId);
+    requests.forEach(request -> cluster.getNetwork().sendPacket(hostId, nodeId, request));
+  }
+
+  void receiveResponse(int nodeId, Response response) {
+    Objects.requireNonNull(listener).onResponses(endpoints.get(nodeId), List.of(response));
+  }
+
+  void resetConnection(int nodeId) {
+    if (connectedNodeIds.get(nodeId)) {
+      connectedNodeIds.clear(nodeId);
+      Objects.requireNonNull(listener).onDisconnected(endpoints.get(nodeId), "connection reset");
+    }
+  }
+}

@@ -187,7 +187,8 @@ final class Elector {
     // A replica whose removal is uncommitted may have the only log that can win.
     boolean voter =
         state.getVoterIds().contains(state.nodeId)
-            || log.getMembershipAt(log.getCommitIndex()).getVoterIdsList().contains(state.nodeId);
+            || (!log.isMembershipCommitted()
+                && log.getPreviousMembership().getVoterIdsList().contains(state.nodeId));
     return voter
         && !state.applier.isStoreErased()
         && !state.isDiskStalled()

@@ -73,8 +73,10 @@ final class Follower {
         AppendResponse.newBuilder()
             .setMatchIndex(durableMatchIndex)
             .setRound(round)
-            .setEpoch(epoch)
-            .setNeedsSnapshot(state.applier.isStoreErased());
+            .setEpoch(epoch);
+    if (state.applier.isStoreErased()) {
+      response.setSnapshotRequest(log.getPosition(log.getCommitIndex()));
+    }
     if (rejectionHint != null) {
       response.setRejectionHint(rejectionHint);
     }

@@ -103,6 +103,10 @@ public final class RaftReplica {
       applier.getReader().reportFetched(entries);
       return;
     }
+    if (entries.isEmpty() && fetch.firstIndex() <= getAppliedIndex()) {
+      // The disk is compacted further than this log knew, so the peer needs a snapshot.
+      compactLog(fetch.firstIndex());
+    }
     Replicator replicator = getReplicator(fetch.consumerId());
     if (replicator != null) {
       replicator.getReader().reportFetched(entries);

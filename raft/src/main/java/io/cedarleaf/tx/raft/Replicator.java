@@ -100,7 +100,11 @@ final class Replicator {
   void handleResponse(RaftMessage message, boolean currentEpoch) {
     AppendResponse response = message.getAppendResponse();
     contactTick = state.nowTick;
-    storeErased = response.getNeedsSnapshot();
+    storeErased = response.hasSnapshotRequest();
+    LogPosition committed = response.getSnapshotRequest();
+    if (storeErased && log.containsEntry(committed.getIndex(), committed.getTerm())) {
+      log.advanceCommitIndex(committed.getIndex());
+    }
     if (!message.getRecovering()) {
       acknowledgedRound = Math.max(acknowledgedRound, response.getRound());
     }

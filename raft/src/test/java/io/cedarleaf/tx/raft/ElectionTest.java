@@ -1,0 +1,78 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Failover and its absence, in simulated ticks. Node 0 leads at the start. */
+final class ElectionTest {
+  private final TestCluster cluster = TestCluster.startCluster(3);
+  private final TestNode nodeA = cluster.getNode(0);
+  private final TestNode nodeC = cluster.getNode(2);
+
+  @Test
+  void electsThePreferredLeaderWithoutAnyTimeout() {
+    var newCluster = new TestCluster(3, 3, RaftOptions.DEFAULT, 2);
+    newCluster.drainIo();
+    assertThat(newCluster.getLeader().id).isZero();
+  }
+
+  @Test
+  void failsOverWithinOneSecond() {
+    for (long seed = 0; seed < 1_000; seed++) {
+      var seeded = new TestCluster(3, 3, RaftOptions.DEFAULT, seed);
+      seeded.commitValue();
+      seeded.getLeader().stop();
+      long stopTick = seeded.tickNumber;
+      seeded.commitValue();
+      assertThat(seeded.tickNumber - stopTick).as("ticks with seed=%s", seed).isLessThan(100);
+    }
+  }
+
+  @Test
+  void keepsTheLeaderWhenOneFollowerCannotHearIt() {
+    long term = nodeA.replica.getTerm();
+    cluster.blockedMessages =
+        message -> message.getSourceId() == nodeA.id && message.getTargetId() == nodeC.id;
+    cluster.runTicks(500);
+    cluster.healNetwork();
+    cluster.runTicks(100);
+    assertThat(nodeC.replica.getLeaderId()).isEqualTo(nodeA.id);
+    assertThat(nodeC.replica.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void stepsDownWithoutAMajority() {
+    cluster.isolateNode(nodeA.id);
+    long round = nodeA.requestConfirmation();
+    cluster.runTicks(40);
+    assertThat(nodeA.replica.getConfirmedRound()).isLessThan(round);
+    cluster.runTicks(10);
+    assertThat(nodeA.isLeader()).isFalse();
+  }
+
+  @Test
+  void transfersLeadershipWithoutAnyTimeout() {
+    nodeA.propose();
+    nodeA.runTurn(raft -> assertThat(raft.transferLeadership(nodeC.id)).isTrue());
+    assertThat(nodeA.replica.canPropose()).isFalse();
+    cluster.drainIo();
+    assertThat(cluster.getLeader()).isSameAs(nodeC);
+  }
+
+  @Test
+  void handsOverWhenOnlyItsOwnDiskStalls() {
+    nodeA.diskStalled = true;
+    nodeA.propose();
+    cluster.runTicks(RaftOptions.DEFAULT.diskStallTicks() + 1);
+    assertThat(cluster.getLeader()).isNotNull().isNotSameAs(nodeA);
+  }
+
+  @Test
+  void keepsTheLeaderWhenAllDisksStall() {
+    cluster.nodes.forEach(node -> node.diskStalled = true);
+    nodeA.propose();
+    cluster.runTicks(500);
+    assertThat(nodeA.isLeader()).isTrue();
+  }
+}

@@ -1,0 +1,93 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The durable log and checkpoint of one replica. */
+final class FakeDisk {
+  /** stateHash stands for the store's content: a hash of all entries up to metadata.index. */
+  record Checkpoint(SnapshotMetadata metadata, long stateHash) {}
+
+  Checkpoint checkpoint;
+  private final Checkpoint emptyCheckpoint;
+  private final List<Entry> entries = new ArrayList<>();
+  private HardState hardState;
+  private long baseIndex;
+  private long baseTerm;
+
+  FakeDisk(Membership initialMembership) {
+    StoredState empty = StoredState.createEmpty(initialMembership);
+    hardState = empty.hardState();
+    emptyCheckpoint = new Checkpoint(empty.checkpoint(), 0);
+    checkpoint = emptyCheckpoint;
+  }
+
+  FakeDisk createEmpty() {
+    return new FakeDisk(emptyCheckpoint.metadata().getMembership());
+  }
+
+  FakeDisk createCopy() {
+    FakeDisk copy = createEmpty();
+    copy.checkpoint = checkpoint;
+    copy.entries.addAll(entries);
+    copy.hardState = hardState;
+    copy.baseIndex = baseIndex;
+    copy.baseTerm = baseTerm;
+    return copy;
+  }
+
+  StoredState getStoredState() {
+    return new StoredState(hardState, checkpoint.metadata(), baseIndex, baseTerm, entries);
+  }
+
+  void eraseStore() {
+    checkpoint = emptyCheckpoint;
+  }
+
+  long getLastIndex() {
+    return baseIndex + entries.size();
+  }
+
+  /** Stores the first partCount parts of write. */
+  void storeWrite(LogWrite write, int partCount) {
+    int remainingCount = partCount;
+    if (write.hardState() != null && remainingCount-- > 0) {
+      hardState = write.hardState();
+    }
+    if (write.reset() != null && remainingCount-- > 0) {
+      entries.clear();
+      baseIndex = write.reset().getIndex();
+      baseTerm = write.reset().getTerm();
+    }
+    for (Entry entry : write.entries()) {
+      if (remainingCount-- > 0) {
+        entries.subList((int) (entry.getIndex() - baseIndex - 1), entries.size()).clear();
+        entries.add(entry);
+      }
+    }
+  }
+
+  void compactThrough(long index) {
+    while (baseIndex < index) {
+      baseTerm = entries.removeFirst().getTerm();
+      baseIndex++;
+    }
+  }
+
+  List<Entry> readEntries(EntryFetch fetch) {
+    List<Entry> result = new ArrayList<>();
+    long endIndex = Math.min(fetch.lastIndex(), getLastIndex());
+    long sizeBytes = 0;
+    for (long index = fetch.firstIndex();
+        index > baseIndex && index <= endIndex && sizeBytes < fetch.maxBytes();
+        index++) {
+      result.add(entries.get((int) (index - baseIndex - 1)));
+      sizeBytes += result.getLast().getSerializedSize();
+    }
+    return result;
+  }
+}

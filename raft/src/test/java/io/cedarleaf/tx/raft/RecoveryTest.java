@@ -1,0 +1,246 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The rules for replicas that return. Node 0 leads at the start of each test. */
+final class RecoveryTest {
+  private final TestCluster cluster = TestCluster.startCluster(3);
+  private final TestNode nodeA = cluster.getNode(0);
+  private final TestNode nodeB = cluster.getNode(1);
+  private final TestNode nodeC = cluster.getNode(2);
+
+  @Test
+  void recoversAfterRestartWithoutAnyTimeout() {
+    long index = cluster.commitValue();
+    nodeB.restartWith(nodeB.disk);
+    assertThat(nodeB.replica.isRecovering()).isTrue();
+    cluster.drainIo();
+    assertThat(nodeB.replica.isRecovering()).isFalse();
+    assertThat(nodeB.replica.getAppliedIndex()).isGreaterThan(index);
+    assertThat(nodeA.isLeader()).isTrue();
+  }
+
+  @Test
+  void recoversTwoRestartedFollowersWithoutAnyTimeout() {
+    long index = cluster.commitValue();
+    nodeB.restartWith(nodeB.disk);
+    nodeC.restartWith(nodeC.disk.createEmpty());
+    cluster.drainIo();
+    assertThat(cluster.nodes).noneMatch(node -> node.replica.isRecovering());
+    assertThat(nodeC.disk.getLastIndex())
+        .isEqualTo(nodeA.replica.getCommitIndex())
+        .isGreaterThan(index);
+  }
+
+  @Test
+  void electsTheLongestLogAfterPowerCutWithoutAnyTimeout() {
+    cluster.isolateNode(nodeB.id);
+    long index = cluster.commitValue();
+    cluster.healNetwork();
+    nodeA.disk = nodeA.disk.createEmpty();
+    cluster.nodes.forEach(node -> node.restartWith(node.disk));
+    cluster.drainIo();
+    assertThat(cluster.getLeader()).isSameAs(nodeC);
+    assertThat(nodeC.replica.getAppliedIndex()).isGreaterThan(index);
+    assertThat(cluster.nodes)
+        .allMatch(node -> !node.replica.isRecovering() && node.disk.getLastIndex() > index);
+  }
+
+  @Test
+  void refusesServiceUntilTheOnlyCurrentDiskReturns() {
+    FakeDisk oldDisk = nodeB.disk.createCopy();
+    cluster.isolateNode(nodeC.id);
+    long index = cluster.commitValue();
+    nodeA.stop();
+    nodeB.restartWith(oldDisk);
+    cluster.healNetwork();
+    cluster.runTicks(500);
+    assertThat(cluster.getLeader()).isNull();
+    assertThat(nodeB.replica.getAwaitedVoterIds()).containsExactly(nodeA.id);
+
+    nodeA.start();
+    cluster.awaitConvergence(index);
+  }
+
+  @Test
+  void endsTheWaitWhenTheOperatorTrustsTheDisk() {
+    long index = cluster.commitValue();
+    nodeA.stop();
+    nodeB.restartWith(nodeB.disk);
+    cluster.runTicks(300);
+    assertThat(cluster.getLeader()).isNull();
+
+    nodeB.runTurn(RaftReplica::trustDisk);
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+  }
+
+  @Test
+  void doesNotCountTheVoteOfARecoveringReplica() {
+    cluster.isolateNode(nodeC.id);
+    cluster.commitValue();
+    allowOnlyTermMessages(cluster, nodeA.id);
+    nodeB.restartWith(nodeB.disk.createEmpty());
+    cluster.runTicks(500);
+    assertThat(nodeB.replica.getAwaitedVoterIds()).isEmpty();
+    assertThat(cluster.getLeader()).isNull();
+  }
+
+  @Test
+  void staysRecoveringUntilTheOthersCommitANewEntry() {
+    allowOnlyTermMessages(cluster, nodeC.id);
+    nodeB.restartWith(nodeB.disk.createEmpty());
+    cluster.runTicks(30);
+    assertThat(nodeB.replica.getLastIndex()).isEqualTo(nodeA.replica.getLastIndex());
+    assertThat(nodeB.replica.isRecovering()).isTrue();
+
+    cluster.healNetwork();
+    cluster.awaitConvergence(nodeA.replica.getLastIndex());
+  }
+
+  @Test
+  void doesNotCountARecoveringReplicaForCommitsOrConfirmations() {
+    cluster.isolateNode(nodeC.id);
+    nodeB.restartWith(nodeB.disk);
+    cluster.drainIo();
+    long index = nodeA.propose();
+    long round = nodeA.requestConfirmation();
+    cluster.runTicks(20);
+    assertThat(nodeB.disk.getLastIndex()).isEqualTo(index);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+    assertThat(nodeA.replica.getConfirmedRound()).isLessThan(round);
+  }
+
+  @Test
+  void ignoresALateAcknowledgmentOfAnEarlierStart() {
+    cluster.blockedMessages = RaftMessage::hasAppendResponse;
+    long index = nodeA.propose();
+    cluster.drainIo();
+    List<RaftMessage> lateMessages =
+        cluster.heldMessages.stream().filter(held -> held.getSourceId() == nodeB.id).toList();
+    assertThat(lateMessages).anyMatch(late -> late.getAppendResponse().getMatchIndex() == index);
+    cluster.isolateNode(nodeC.id);
+    nodeB.restartWith(nodeB.disk.createEmpty());
+    cluster.drainIo();
+
+    lateMessages.forEach(cluster::deliverMessage);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+  }
+
+  @Test
+  void resendsEntriesThatAnEarlierStartAcknowledged() {
+    FakeDisk oldDisk = nodeB.disk.createCopy();
+    long index = cluster.commitValue();
+    nodeB.restartWith(oldDisk);
+    cluster.awaitConvergence(index);
+    assertThat(nodeB.stateHash).isEqualTo(nodeA.stateHash);
+  }
+
+  @Test
+  void ignoresTheRecoveryPointOfAnEarlierStart() {
+    cluster.blockedMessages = message -> message.getAppendRequest().hasRecoveryPoint();
+    nodeB.restartWith(nodeB.disk);
+    cluster.drainIo();
+    RaftMessage lateMessage = cluster.heldMessages.getLast();
+    allowOnlyTermMessages(cluster, nodeB.id);
+    nodeB.restartWith(nodeB.disk);
+    cluster.drainIo();
+
+    cluster.deliverMessage(lateMessage);
+    assertThat(nodeB.replica.isRecovering()).isTrue();
+  }
+
+  @Test
+  void ignoresTermsReportedToAnEarlierStart() {
+    cluster.blockedMessages = RaftMessage::hasTermResponse;
+    nodeB.restartWith(nodeB.disk);
+    cluster.drainIo();
+    assertThat(cluster.heldMessages).hasSize(2);
+    nodeB.restartWith(nodeB.disk);
+
+    cluster.heldMessages.forEach(cluster::deliverMessage);
+    assertThat(nodeB.replica.getAwaitedVoterIds()).containsExactly(nodeA.id, nodeC.id);
+  }
+
+  @Test
+  void ignoresAVoteGrantedToAnEarlierStart() {
+    // The first start asks for votes with a log that holds the commit; its requests are delayed.
+    FakeDisk oldDisk = nodeA.disk.createCopy();
+    long index = cluster.commitValue();
+    cluster.blockedMessages = RecoveryTest::isRealVoteRequest;
+    nodeA.restartWith(nodeA.disk);
+    cluster.drainIo();
+    List<RaftMessage> lateRequests = List.copyOf(cluster.heldMessages);
+    List<RaftMessage> preVoteRequests =
+        cluster.deliveredMessages.stream()
+            .filter(
+                sent ->
+                    sent.hasVoteRequest() && sent.getNonce() == lateRequests.getFirst().getNonce())
+            .toList();
+    assertThat(lateRequests).hasSize(2);
+
+    // The second start lacks the commit and campaigns for the same term.
+    cluster.blockedMessages = RaftMessage::hasVoteRequest;
+    nodeA.restartWith(oldDisk);
+    cluster.drainIo();
+    preVoteRequests.forEach(cluster::deliverMessage);
+    cluster.drainIo();
+    lateRequests.forEach(cluster::deliverMessage);
+    cluster.drainIo();
+    assertThat(nodeA.isLeader()).isFalse();
+
+    cluster.healNetwork();
+    cluster.awaitConvergence(index);
+  }
+
+  @Test
+  void learnsTheTermOfEveryVoterBeforeItRecovers() {
+    TestCluster fiveNodes = TestCluster.startCluster(5);
+    TestNode voter = fiveNodes.getNode(1);
+    TestNode candidate = fiveNodes.getNode(4);
+    fiveNodes.blockedMessages = message -> message.getSourceId() == candidate.id;
+    fiveNodes.getNode(0).runTurn(raft -> raft.transferLeadership(candidate.id));
+    fiveNodes.drainIo();
+    fiveNodes.heldMessages.stream()
+        .filter(held -> held.hasVoteRequest() && held.getTargetId() == voter.id)
+        .forEach(fiveNodes::deliverMessage);
+    fiveNodes.isolateNode(candidate.id);
+    fiveNodes.drainIo();
+    long votedTerm = voter.replica.getTerm();
+    assertThat(votedTerm).isGreaterThan(fiveNodes.getNode(0).replica.getTerm());
+
+    voter.restartWith(voter.disk.createEmpty());
+    fiveNodes.runTicks(100);
+    assertThat(voter.replica.isRecovering()).isTrue();
+
+    fiveNodes.healNetwork();
+    fiveNodes.runUntil(() -> !voter.replica.isRecovering());
+    assertThat(voter.replica.getTerm()).isGreaterThanOrEqualTo(votedTerm);
+  }
+
+  @Test
+  void recoversASingleVoterAlone() {
+    TestCluster oneNode = TestCluster.startCluster(1);
+    long index = oneNode.commitValue();
+    TestNode node = oneNode.getNode(0);
+    node.restartWith(node.disk);
+    oneNode.runTicks(1);
+    assertThat(node.replica.getAppliedIndex()).isGreaterThan(index);
+    assertThat(node.requestConfirmation()).isEqualTo(node.replica.getConfirmedRound());
+  }
+
+  private static boolean isRealVoteRequest(RaftMessage message) {
+    return message.hasVoteRequest() && !message.getVoteRequest().getPreVote();
+  }
+
+  private static void allowOnlyTermMessages(TestCluster cluster, int nodeId) {
+    cluster.blockedMessages =
+        message ->
+            TestCluster.involvesNode(message, nodeId)
+                && !message.hasTermRequest()
+                && !message.hasTermResponse();
+  }
+}

@@ -1,0 +1,178 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.proto.AppendRequest;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Commits, durability, flow control, snapshots and membership. Node 0 leads at the start. */
+final class ReplicationTest {
+  private final TestCluster cluster = TestCluster.startCluster(3);
+  private final TestNode nodeA = cluster.getNode(0);
+  private final TestNode nodeB = cluster.getNode(1);
+  private final TestNode nodeC = cluster.getNode(2);
+
+  @Test
+  void commitsOnlyOnAMajority() {
+    cluster.isolateNode(nodeA.id);
+    long index = nodeA.propose();
+    cluster.runTicks(20);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+
+    cluster.isolateNode(nodeC.id);
+    cluster.runTicks(20);
+    assertThat(nodeA.replica.getCommitIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void waitsForTheFollowersDisk() {
+    assertCommitWaitsForDiskOf(nodeB);
+  }
+
+  @Test
+  void waitsForTheLeadersDisk() {
+    assertCommitWaitsForDiskOf(nodeA);
+  }
+
+  @Test
+  void doesNotAcknowledgeAReplacementThroughAnEarlierWrite() {
+    nodeB.diskStalled = true;
+    long term = nodeA.replica.getTerm();
+    long index = nodeA.propose();
+    cluster.drainIo();
+    var heartbeat = AppendRequest.newBuilder().setPreviousIndex(index - 1).setPreviousTerm(term);
+    var message =
+        RaftMessage.newBuilder().setSourceId(nodeC.id).setTargetId(nodeB.id).setTerm(term + 1);
+    cluster.deliverMessage(message.setAppendRequest(heartbeat).build());
+    heartbeat.addEntries(Entry.newBuilder().setIndex(index).setTerm(term + 1));
+    cluster.deliverMessage(message.setAppendRequest(heartbeat).build());
+
+    nodeB.completeWrite(); // The replaced entry.
+    nodeB.completeWrite(); // The new term.
+    assertThat(cluster.sentMessages.getLast().getAppendResponse().getMatchIndex())
+        .isEqualTo(index - 1);
+    nodeB.completeWrite();
+    assertThat(cluster.sentMessages.getLast().getAppendResponse().getMatchIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void commitsAnEarlierTermsEntryOnlyWithOneOfItsOwn() {
+    cluster.blockedMessages = RaftMessage::hasAppendResponse;
+    long index = nodeA.propose();
+    cluster.drainIo();
+    nodeA.stop();
+    cluster.runUntil(() -> cluster.getLeader() != null);
+    TestNode leader = cluster.getLeader();
+    RaftMessage.Builder response = cluster.heldMessages.getLast().toBuilder();
+    assertThat(response.getTargetId()).isEqualTo(leader.id);
+    response.getAppendResponseBuilder().setMatchIndex(index);
+
+    cluster.deliverMessage(response.build());
+    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
+  }
+
+  @Test
+  void sendsOneRequestAndOneResponsePerEntryUnderLoad() {
+    cluster.deliveredMessages.clear();
+    for (int i = 0; i < 100; i++) {
+      nodeA.propose();
+      cluster.runTicks(1);
+    }
+    assertThat(cluster.deliveredMessages).hasSize(100 * 2 * 2);
+  }
+
+  @Test
+  void confirmsInOneRoundTripWithoutTheDisks() {
+    cluster.nodes.forEach(node -> node.diskStalled = true);
+    nodeA.propose();
+    long round = nodeA.requestConfirmation();
+    assertThat(nodeA.replica.getConfirmedRound()).isLessThan(round);
+    cluster.drainIo();
+    assertThat(nodeA.replica.getConfirmedRound()).isEqualTo(round);
+  }
+
+  @Test
+  void boundsInflightAndUncommittedBytes() {
+    cluster.isolateNode(nodeA.id);
+    ByteString data = ByteString.copyFrom(new byte[1 << 20]);
+    int proposalCount = 0;
+    for (; nodeA.replica.canPropose() && proposalCount < 100; proposalCount++) {
+      nodeA.runTurn(raft -> raft.propose(data));
+    }
+    cluster.drainIo();
+    assertThat(proposalCount).isEqualTo(16);
+    assertThat(cluster.heldMessages).filteredOn(held -> held.getTargetId() == nodeB.id).hasSize(4);
+
+    cluster.healNetwork();
+    cluster.awaitConvergence(nodeA.replica.getLastIndex());
+    assertThat(nodeA.replica.canPropose()).isTrue();
+  }
+
+  @Test
+  void installsASnapshotAgainAfterACrashErasedTheStore() {
+    cluster.commitValue();
+    cluster.runTicks(20);
+    nodeC.writeCheckpoint(0);
+    nodeC.stop();
+    cluster.commitValue();
+    long index = cluster.commitValue();
+    nodeA.writeCheckpoint(0);
+    nodeC.disk.eraseStore();
+    nodeC.start();
+    cluster.awaitConvergence(index);
+    assertThat(cluster.checker.eventCounts).containsEntry("snapshot installed", 1L);
+  }
+
+  @Test
+  void startsFromACheckpointAheadOfTheLog() {
+    nodeC.diskStalled = true;
+    long index = cluster.commitValue();
+    cluster.runTicks(20);
+    nodeC.writeCheckpoint(0);
+    assertThat(nodeC.disk.getLastIndex()).isLessThan(index);
+    nodeC.diskStalled = false;
+    nodeC.restartWith(nodeC.disk);
+    assertThat(nodeC.replica.getAppliedIndex()).isEqualTo(index);
+    cluster.awaitConvergence(cluster.commitValue());
+  }
+
+  @Test
+  void replacesTheLeaderWithAPromotedLearner() {
+    var fourNodes = new TestCluster(4, 3, RaftOptions.DEFAULT, 1);
+    fourNodes.commitValue();
+    TestNode leader = fourNodes.getLeader();
+    Membership withLearner = leader.replica.getMembership().toBuilder().addLearnerIds(3).build();
+    Membership promoted = withLearner.toBuilder().clearLearnerIds().addVoterIds(3).build();
+    Membership reduced = Membership.newBuilder().addAllVoterIds(List.of(1, 2, 3)).build();
+    assertThat(leader.replica.proposeMembership(promoted)).isFalse();
+    assertThatThrownBy(() -> leader.replica.proposeMembership(reduced))
+        .hasMessageContaining("at most one");
+
+    for (Membership membership : List.of(withLearner, promoted, reduced)) {
+      leader.runTurn(raft -> assertThat(raft.proposeMembership(membership)).isTrue());
+      fourNodes.runTicks(2);
+    }
+    assertThat(fourNodes.getLeader().id).isNotEqualTo(leader.id);
+    long index = fourNodes.commitValue();
+    fourNodes.runUntil(() -> fourNodes.getNode(3).replica.getAppliedIndex() >= index);
+  }
+
+  private void assertCommitWaitsForDiskOf(TestNode node) {
+    cluster.isolateNode(nodeC.id);
+    node.diskStalled = true;
+    long index = nodeA.propose();
+    cluster.runTicks(20);
+    assertThat(nodeB.replica.getLastIndex()).isEqualTo(index);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+
+    node.diskStalled = false;
+    cluster.drainIo();
+    assertThat(nodeA.replica.getCommitIndex()).isEqualTo(index);
+  }
+}

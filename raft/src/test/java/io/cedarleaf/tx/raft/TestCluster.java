@@ -1,0 +1,174 @@
+package io.cedarleaf.tx.raft;
+
+import static com.google.common.base.Verify.verify;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** One group whose network and disks a test controls. Unless blocked, all I/O is instant. */
+final class TestCluster {
+  record SnapshotOffer(
+      TestNode source, RaftReplica sender, int targetId, long term, FakeDisk.Checkpoint snapshot) {
+    void reportResult(boolean installed) {
+      if (sender.equals(source.replica)) {
+        source.runTurn(raft -> raft.reportSnapshotSent(targetId, term, installed));
+      }
+    }
+  }
+
+  private static final int TIMEOUT_TICKS = 500;
+
+  final RaftOptions options;
+  final SplittableRandom random;
+  final SafetyChecker checker = new SafetyChecker();
+  final List<TestNode> nodes = new ArrayList<>();
+  final ArrayDeque<RaftMessage> sentMessages = new ArrayDeque<>();
+  final ArrayDeque<SnapshotOffer> snapshotOffers = new ArrayDeque<>();
+
+  /** The messages that blockedMessages matched. A test may deliver them later. */
+  final List<RaftMessage> heldMessages = new ArrayList<>();
+
+  final List<RaftMessage> deliveredMessages = new ArrayList<>();
+  Predicate<RaftMessage> blockedMessages = message -> false;
+  long tickNumber;
+  private long valueCount;
+
+  /** Starts nodeCount nodes, of which the first voterCount are the members. */
+  TestCluster(int nodeCount, int voterCount, RaftOptions options, long seed) {
+    this.options = options;
+    random = new SplittableRandom(seed);
+    var membership = Membership.newBuilder();
+    IntStream.range(0, voterCount).forEach(membership::addVoterIds);
+    for (int id = 0; id < nodeCount; id++) {
+      nodes.add(new TestNode(id, this, membership.build()));
+    }
+    nodes.forEach(TestNode::start);
+  }
+
+  /** Returns a recovered cluster that node 0 leads. */
+  static TestCluster startCluster(int voterCount) {
+    var cluster = new TestCluster(voterCount, voterCount, RaftOptions.DEFAULT, 1);
+    cluster.runTicks(20);
+    assertThat(cluster.getLeader().id).isZero();
+    return cluster;
+  }
+
+  static boolean involvesNode(RaftMessage message, int nodeId) {
+    return message.getSourceId() == nodeId || message.getTargetId() == nodeId;
+  }
+
+  TestNode getNode(int id) {
+    return nodes.get(id);
+  }
+
+  /** Returns the leader with the highest term, or null. */
+  TestNode getLeader() {
+    return nodes.stream()
+        .filter(TestNode::isLeader)
+        .max(Comparator.comparingLong(node -> node.replica.getTerm()))
+        .orElse(null);
+  }
+
+  ByteString createValue() {
+    return ByteString.copyFromUtf8("value " + valueCount++);
+  }
+
+  void isolateNode(int nodeId) {
+    blockedMessages = message -> involvesNode(message, nodeId);
+  }
+
+  void healNetwork() {
+    blockedMessages = message -> false;
+  }
+
+  void deliverMessage(RaftMessage message) {
+    getNode(message.getTargetId()).runTurn(raft -> raft.receive(message));
+  }
+
+  void tickNodes() {
+    tickNumber++;
+    for (TestNode node : nodes) {
+      node.runTurn(raft -> raft.tick(tickNumber));
+    }
+  }
+
+  /** Completes all I/O, and the I/O that it causes, without advancing time. */
+  void drainIo() {
+    boolean active = true;
+    for (int step = 0; active; step++) {
+      verify(step < 10_000, "the replicas exchange messages without end");
+      active = !sentMessages.isEmpty() || !snapshotOffers.isEmpty();
+      for (int count = sentMessages.size(); count > 0; count--) {
+        RaftMessage message = sentMessages.removeFirst();
+        if (blockedMessages.test(message)) {
+          heldMessages.add(message);
+        } else {
+          deliveredMessages.add(message);
+          deliverMessage(message);
+        }
+      }
+      if (!snapshotOffers.isEmpty()) {
+        installSnapshot(snapshotOffers.removeFirst());
+      }
+      for (TestNode node : nodes) {
+        active |= !node.diskStalled && (node.completeWrite() || node.completeFetch());
+      }
+    }
+  }
+
+  void runTicks(int tickCount) {
+    drainIo();
+    for (int i = 0; i < tickCount; i++) {
+      tickNodes();
+      drainIo();
+    }
+  }
+
+  /** Returns the number of ticks that condition took. */
+  int runUntil(BooleanSupplier condition) {
+    int tickCount = 0;
+    for (drainIo(); !condition.getAsBoolean(); runTicks(1)) {
+      assertThat(tickCount++).as("ticks until the condition holds").isLessThan(TIMEOUT_TICKS);
+    }
+    return tickCount;
+  }
+
+  /** Commits a value through the current leader, and returns its index. */
+  long commitValue() {
+    runUntil(() -> getLeader() != null && getLeader().replica.canPropose());
+    TestNode leader = getLeader();
+    long index = leader.propose();
+    runUntil(() -> leader.replica.getAppliedIndex() >= index);
+    return index;
+  }
+
+  /** Waits until every node has recovered and has applied index. */
+  void awaitConvergence(long index) {
+    runUntil(
+        () ->
+            nodes.stream()
+                .allMatch(
+                    node ->
+                        !node.replica.isRecovering() && node.replica.getAppliedIndex() >= index));
+  }
+
+  private void installSnapshot(SnapshotOffer offer) {
+    TestNode target = getNode(offer.targetId());
+    target.offerSnapshot(offer.source().id, offer.term(), offer.snapshot());
+    boolean accepted = target.pendingSnapshot != null;
+    if (accepted) {
+      target.finishInstall();
+    }
+    offer.reportResult(accepted);
+  }
+}

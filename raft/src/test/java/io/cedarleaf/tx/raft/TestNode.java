@@ -1,0 +1,195 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** Drives one replica as an event loop would. Its disk completes I/O only when told to. */
+final class TestNode implements RaftEffects {
+  private record Confirmation(long term, long round, long newestLeaderTerm) {}
+
+  final int id;
+  FakeDisk disk;
+
+  /** Null while the node is stopped. */
+  RaftReplica replica;
+
+  boolean diskStalled;
+
+  /** The snapshot that is being installed, or null. */
+  FakeDisk.Checkpoint pendingSnapshot;
+
+  long stateHash;
+
+  private final TestCluster cluster;
+  private final SafetyChecker checker;
+  private final ArrayDeque<LogWrite> pendingWrites = new ArrayDeque<>();
+  private final ArrayDeque<EntryFetch> pendingFetches = new ArrayDeque<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+  TestNode(int id, TestCluster cluster, Membership initialMembership) {
+    this.id = id;
+    this.cluster = cluster;
+    checker = cluster.checker;
+    disk = new FakeDisk(initialMembership);
+  }
+
+  boolean isRunning() {
+    return replica != null;
+  }
+
+  boolean isLeader() {
+    return isRunning() && replica.isLeader();
+  }
+
+  void start() {
+    replica =
+        new RaftReplica(0, id, cluster.options, cluster.random.split(), disk.getStoredState());
+    stateHash = disk.checkpoint.stateHash();
+    finishTurn();
+  }
+
+  /** Crashes the node, which loses all pending writes. */
+  void stop() {
+    replica = null;
+    pendingSnapshot = null;
+    pendingWrites.clear();
+    pendingFetches.clear();
+    confirmations.clear();
+  }
+
+  /** Crashes the node, which keeps a random prefix of the pending writes. */
+  void stopDuringWrite() {
+    while (!pendingWrites.isEmpty() && cluster.random.nextBoolean()) {
+      disk.storeWrite(pendingWrites.removeFirst(), Integer.MAX_VALUE);
+    }
+    if (!pendingWrites.isEmpty()) {
+      disk.storeWrite(pendingWrites.getFirst(), cluster.random.nextInt(4));
+    }
+    stop();
+  }
+
+  void restartWith(FakeDisk newDisk) {
+    stop();
+    disk = newDisk;
+    start();
+  }
+
+  /** Runs action as one loop turn, unless the node is stopped. */
+  void runTurn(Consumer<RaftReplica> action) {
+    if (isRunning()) {
+      action.accept(replica);
+      finishTurn();
+    }
+  }
+
+  /** Proposes a unique value and returns its index. */
+  long propose() {
+    long index = replica.propose(cluster.createValue());
+    finishTurn();
+    return index;
+  }
+
+  long requestConfirmation() {
+    long round = replica.requestConfirmation();
+    confirmations.add(new Confirmation(replica.getTerm(), round, checker.getNewestLeaderTerm()));
+    finishTurn();
+    return round;
+  }
+
+  /** Completes the oldest write, and returns whether there was one. */
+  boolean completeWrite() {
+    LogWrite write = pendingWrites.poll();
+    if (write != null) {
+      disk.storeWrite(write, Integer.MAX_VALUE);
+      runTurn(raft -> raft.reportDurable(write.id()));
+    }
+    return write != null;
+  }
+
+  /** Completes the oldest fetch, and returns whether there was one. */
+  boolean completeFetch() {
+    EntryFetch fetch = pendingFetches.poll();
+    if (fetch != null) {
+      checker.countEvent("fetch");
+      runTurn(raft -> raft.reportFetched(fetch, disk.readEntries(fetch)));
+    }
+    return fetch != null;
+  }
+
+  /** Writes a checkpoint, then deletes all but retainedCount of the entries that it covers. */
+  void writeCheckpoint(int retainedCount) {
+    if (!isRunning() || pendingSnapshot != null || replica.getAppliedIndex() == 0) {
+      return;
+    }
+    disk.checkpoint = new FakeDisk.Checkpoint(replica.getAppliedMetadata(), stateHash);
+    long index = replica.getAppliedIndex() - retainedCount;
+    if (index > 0 && pendingWrites.isEmpty()) {
+      runTurn(raft -> raft.compactLog(index));
+      disk.compactThrough(index);
+    }
+  }
+
+  void offerSnapshot(int sourceId, long term, FakeDisk.Checkpoint snapshot) {
+    if (isRunning() && replica.beginSnapshotInstall(sourceId, term, snapshot.metadata())) {
+      pendingSnapshot = snapshot;
+      disk.eraseStore();
+    }
+    runTurn(raft -> {});
+  }
+
+  void finishInstall() {
+    disk.checkpoint = pendingSnapshot;
+    stateHash = pendingSnapshot.stateHash();
+    pendingSnapshot = null;
+    checker.countEvent("snapshot installed");
+    runTurn(RaftReplica::finishSnapshotInstall);
+  }
+
+  void abortInstall() {
+    pendingSnapshot = null;
+    checker.countEvent("snapshot aborted");
+    runTurn(RaftReplica::abortSnapshotInstall);
+  }
+
+  @Override
+  public void sendMessage(RaftMessage message) {
+    checker.observeMessage(message);
+    cluster.sentMessages.add(message);
+  }
+
+  @Override
+  public void writeLog(LogWrite write) {
+    write.entries().forEach(entry -> checker.checkLogMatching(entry, replica));
+    pendingWrites.add(write);
+  }
+
+  @Override
+  public void fetchEntries(EntryFetch fetch) {
+    pendingFetches.add(fetch);
+  }
+
+  @Override
+  public void sendSnapshot(int targetId, long term) {
+    cluster.snapshotOffers.add(
+        new TestCluster.SnapshotOffer(this, replica, targetId, term, disk.checkpoint));
+  }
+
+  private void finishTurn() {
+    checker.checkReplica(id, replica);
+    for (Entry entry = replica.pollCommittedEntry();
+        entry != null;
+        entry = replica.pollCommittedEntry()) {
+      stateHash = 31 * stateHash + 7 * entry.getTerm() + entry.getData().hashCode();
+      checker.checkAppliedState(entry.getIndex(), stateHash);
+    }
+    confirmations.removeIf(pending -> !replica.isLeader() || pending.term() != replica.getTerm());
+    while (!confirmations.isEmpty()
+        && confirmations.getFirst().round() <= replica.getConfirmedRound()) {
+      checker.checkConfirmation(replica.getTerm(), confirmations.removeFirst().newestLeaderTerm());
+    }
+    replica.flush(this);
+  }
+}

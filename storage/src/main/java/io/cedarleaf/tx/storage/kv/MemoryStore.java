@@ -107,8 +107,17 @@ public final class MemoryStore implements KeyValueStore {
     }
   }
 
-  /** inRange tests a seek key and a row's key. */
-  private record MemoryView(Tables tables, BiPredicate<byte[], byte[]> inRange) implements View {
+  private static final class MemoryView implements View {
+    private final Tables tables;
+    private final BiPredicate<byte[], byte[]> inRange;
+    private final Map<Table, Cursor> cursors = new EnumMap<>(Table.class);
+
+    /** inRange tests a seek key and a row's key. */
+    MemoryView(Tables tables, BiPredicate<byte[], byte[]> inRange) {
+      this.tables = tables;
+      this.inRange = inRange;
+    }
+
     @Override
     public byte @Nullable [] getValue(Table table, byte[] key) {
       ByteString value = tables.getRows(table).get(key);
@@ -117,6 +126,10 @@ public final class MemoryStore implements KeyValueStore {
 
     @Override
     public Cursor getCursor(Table table) {
+      return cursors.computeIfAbsent(table, this::createCursor);
+    }
+
+    private Cursor createCursor(Table table) {
       TreeMap<byte[], ByteString> rows = tables.getRows(table);
       return new Cursor() {
         private byte[] seekKey = {};

@@ -1,0 +1,295 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.TestEnvironment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteAheadLogTest {
+  private static final int GROUP_COUNT = 3;
+  private static final long MIN_SYNC_INTERVAL_NANOS = 1000;
+
+  private record GroupState(long term, List<Entry> entries) {}
+
+  private final Random random = new Random(1);
+  private final MemoryDirectory directory = new MemoryDirectory();
+  private TestEnvironment environment;
+  private WriteAheadLog log;
+
+  static IntStream generateSeeds() {
+    return IntStream.range(0, 200);
+  }
+
+  /** Recovery must yield the state after some prefix of changes that includes all synced ones. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void recoversEverySyncedChangeAfterCrashes(int seed) throws IOException {
+    random.setSeed(seed * 7919L);
+    var states = new ArrayList<GroupState>();
+    IntStream.range(0, GROUP_COUNT).forEach(_ -> states.add(new GroupState(0, List.of())));
+    openLog(directory);
+    for (int crashCount = 0; crashCount < 8; crashCount++) {
+      var history = new ArrayList<List<GroupState>>(List.of(List.copyOf(states)));
+      int[] syncedPosition = {0};
+      // A failed sync stops the writer between a write and its sync, where a crash can tear it.
+      directory.failSyncAfter(random.nextInt(60));
+      for (int position = 1; position < 150; position++) {
+        int group = random.nextInt(GROUP_COUNT);
+        states.set(group, changeGroup(group, states.get(group)));
+        history.add(List.copyOf(states));
+        int changePosition = position;
+        log.sync(() -> syncedPosition[0] = changePosition);
+        environment.runTasks(random.nextInt(4));
+      }
+      assertThat(environment.getFatalErrors()).allMatch(e -> e.getMessage().contains("injected"));
+      directory.crash(random);
+      openLog(directory);
+      for (int group = 0; group < GROUP_COUNT; group++) {
+        states.set(group, readGroup(group, history));
+      }
+      assertThat(history.subList(syncedPosition[0], history.size())).contains(states);
+    }
+  }
+
+  @Test
+  void recyclesReleasedSegmentsAndCarriesHardStatesForward(@TempDir Path path) throws IOException {
+    var disk = new DiskDirectory(path.resolve("log"));
+    openLog(disk);
+    var hardState = HardState.newBuilder().setTerm(7).setVotedFor(2).build();
+    log.saveHardState(1, hardState);
+    for (int index = 1; index <= 100; index++) {
+      appendAndSync(index);
+      log.releaseEntries(0, index - 1);
+    }
+    environment.runUntilIdle();
+    assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(3);
+    assertThat(log.getSizeBytes()).isLessThan(3 * 4096);
+    log.close();
+    openLog(disk);
+    assertThat(log.recoverGroup(1, createCheckpoint(0, 0)).hardState()).isEqualTo(hardState);
+    assertThat(log.recoverGroup(0, createCheckpoint(99, 1)).entries().getLast().getIndex())
+        .isEqualTo(100);
+    log.close();
+  }
+
+  @Test
+  void reportsEveryDamagedByteBeforeTheLastBatch() throws IOException {
+    writeEntries(8);
+    long lastFrameBytes = -log.getSizeBytes();
+    appendAndSync(9);
+    lastFrameBytes += log.getSizeBytes();
+    List<String> names = directory.listFiles();
+    assertThat(names).hasSizeGreaterThan(1);
+    for (String name : names) {
+      long size = directory.openFile(name).getSize();
+      long tailStart = name.equals(names.getLast()) ? size - lastFrameBytes : size;
+      // Every eighth byte is never padding.
+      for (int position = 0; position < size; position += 8) {
+        MemoryDirectory copy = directory.copy();
+        flipBit(copy, name, position);
+        if (position < tailStart) {
+          assertThatThrownBy(() -> openLog(copy)).isInstanceOf(CorruptLogException.class);
+        } else {
+          openLog(copy);
+          assertThat(log.recoverGroup(0, createCheckpoint(0, 0)).entries()).hasSize(8);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void reportsMissingSegment(int position) throws IOException {
+    writeEntries(20);
+    directory.deleteFile(directory.listFiles().get(position));
+    assertThatThrownBy(() -> openLog(directory))
+        .isInstanceOf(CorruptLogException.class)
+        .hasMessageContaining("is missing");
+  }
+
+  @Test
+  void reportsDamageFoundByRead() throws IOException {
+    writeEntries(1);
+    flipBit(directory, directory.listFiles().getFirst(), 300);
+    var results = new ArrayList<List<Entry>>();
+    log.readEntries(0, 1, 1, 1, results::add);
+    environment.runUntilIdle();
+    assertThat(results).isEmpty();
+    assertThat(environment.getFatalErrors())
+        .singleElement()
+        .isInstanceOf(CorruptLogException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverAcknowledgesAfterFailedWriteOrSync(boolean full) throws IOException {
+    writeEntries(1);
+    directory.setFull(full);
+    directory.failSyncAfter(full ? -1 : 0);
+    var acknowledged = new ArrayList<Long>();
+    for (long index : List.of(2L, 3L)) {
+      log.appendEntries(0, List.of(createEntry(index, 1, 10)));
+      log.sync(() -> acknowledged.add(index));
+      environment.runUntilIdle();
+      directory.setFull(false);
+    }
+    assertThat(acknowledged).isEmpty();
+    assertThat(environment.getFatalErrors()).hasSize(1);
+  }
+
+  @Test
+  void readsBufferedEntriesWithinMaxBytesAsOfTheCall() throws IOException {
+    openLog(directory);
+    var entries = IntStream.rangeClosed(1, 5).mapToObj(i -> createEntry(i, 1, 1000)).toList();
+    log.appendEntries(0, entries);
+    List<Entry> result =
+        environment.awaitResult(
+            callback -> {
+              log.readEntries(0, 2, 5, 2500, callback);
+              log.resetGroup(0);
+            });
+    assertThat(result).isEqualTo(entries.subList(1, 3));
+  }
+
+  @Test
+  void keepsOnlyEntriesThatConnectToTheCheckpoint() throws IOException {
+    writeEntries(5);
+    Entry membership =
+        createEntry(6, 1, 0).toBuilder()
+            .setMembership(Membership.newBuilder().addVoterIds(4))
+            .build();
+    log.appendEntries(0, List.of(membership));
+    log.releaseEntries(0, 2);
+    log.sync(() -> {});
+    environment.runUntilIdle();
+    for (var checkpoint : List.of(createCheckpoint(2, 1), createCheckpoint(6, 1))) {
+      openLog(directory.copy());
+      assertThat(log.recoverGroup(0, checkpoint).entries()).hasSize(4).endsWith(membership);
+    }
+    for (var checkpoint :
+        List.of(createCheckpoint(0, 0), createCheckpoint(4, 2), createCheckpoint(7, 1))) {
+      openLog(directory.copy());
+      assertThat(log.recoverGroup(0, checkpoint).entries()).isEmpty();
+    }
+  }
+
+  @Test
+  void waitsForTheMinimumSyncInterval() throws IOException {
+    writeEntries(4);
+    assertThat(environment.getNowNanos()).isEqualTo(3 * MIN_SYNC_INTERVAL_NANOS);
+  }
+
+  private GroupState changeGroup(int group, GroupState state) {
+    var entries = new ArrayList<>(state.entries());
+    int choice = random.nextInt(40);
+    if (choice == 0) {
+      log.removeGroup(group);
+      return new GroupState(0, List.of());
+    } else if (choice == 1) {
+      log.resetGroup(group);
+      entries.clear();
+    } else if (choice < 6) {
+      log.saveHardState(group, HardState.newBuilder().setTerm(state.term() + 1).build());
+      return new GroupState(state.term() + 1, entries);
+    } else if (choice < 14 && !entries.isEmpty()) {
+      List<Entry> released = entries.subList(0, 1 + random.nextInt(entries.size()));
+      log.releaseEntries(group, released.getLast().getIndex());
+      released.clear();
+    } else {
+      long index = entries.isEmpty() ? 1 + random.nextInt(9) : entries.getLast().getIndex() + 1;
+      if (choice < 18 && !entries.isEmpty()) {
+        List<Entry> replaced = entries.subList(random.nextInt(entries.size()), entries.size());
+        index = replaced.getFirst().getIndex();
+        replaced.clear();
+      }
+      entries.add(createEntry(index, 1, random.nextInt(900)));
+      log.appendEntries(group, List.of(entries.getLast()));
+    }
+    return new GroupState(state.term(), entries);
+  }
+
+  /** Finds a checkpoint that connects by probing copies, since a mismatch discards the entries. */
+  private GroupState readGroup(int group, List<List<GroupState>> history) throws IOException {
+    var candidates =
+        history.stream()
+            .flatMap(states -> states.get(group).entries().stream().limit(1))
+            .map(entry -> createCheckpoint(entry.getIndex() - 1, 1))
+            .distinct()
+            .toList();
+    SnapshotMetadata checkpoint = createCheckpoint(0, 0);
+    for (SnapshotMetadata candidate : candidates) {
+      try (var probe = openLog(directory.copy(), new TestEnvironment(random))) {
+        if (!probe.recoverGroup(group, candidate).entries().isEmpty()) {
+          checkpoint = candidate;
+          break;
+        }
+      }
+    }
+    RecoveredLog recovered = log.recoverGroup(group, checkpoint);
+    List<Entry> entries = recovered.entries();
+    if (!entries.isEmpty()) {
+      long first = entries.getFirst().getIndex();
+      long last = entries.getLast().getIndex();
+      entries = environment.awaitResult(done -> log.readEntries(group, first, last, 1 << 20, done));
+    }
+    return new GroupState(recovered.hardState().getTerm(), entries);
+  }
+
+  private void openLog(LogDirectory logDirectory) throws IOException {
+    environment = new TestEnvironment(random);
+    log = openLog(logDirectory, environment);
+  }
+
+  private static WriteAheadLog openLog(LogDirectory logDirectory, TestEnvironment logEnvironment)
+      throws IOException {
+    var options = new WriteAheadLog.Options(4096, MIN_SYNC_INTERVAL_NANOS);
+    return WriteAheadLog.open(logDirectory, options, logEnvironment);
+  }
+
+  private void writeEntries(int entryCount) throws IOException {
+    openLog(directory);
+    IntStream.rangeClosed(1, entryCount).forEach(this::appendAndSync);
+  }
+
+  private void appendAndSync(long index) {
+    log.appendEntries(0, List.of(createEntry(index, 1, 700)));
+    environment.<Long>awaitResult(callback -> log.sync(() -> callback.accept(index)));
+  }
+
+  private Entry createEntry(long index, long term, int dataBytes) {
+    byte[] data = new byte[dataBytes];
+    random.nextBytes(data);
+    return Entry.newBuilder()
+        .setIndex(index)
+        .setTerm(term)
+        .setData(ByteString.copyFrom(data))
+        .build();
+  }
+
+  private static SnapshotMetadata createCheckpoint(long index, long term) {
+    return SnapshotMetadata.newBuilder().setIndex(index).setTerm(term).build();
+  }
+
+  private static void flipBit(LogDirectory target, String name, int position) throws IOException {
+    LogDirectory.LogFile file = target.openFile(name);
+    byte original = LogRecovery.readBytes(file, position, 1).get();
+    file.write(position, ByteBuffer.wrap(new byte[] {(byte) (original ^ 1)}));
+  }
+}

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.cli.faults.FaultsCommand;
 import io.cedarleaf.tx.cli.operator.ClusterCommand;
 import io.cedarleaf.tx.cli.operator.DemoCommand;
 import io.cedarleaf.tx.cli.operator.NodeCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodeCommand.class,
       StatusCommand.class,
       SimulateCommand.class,
+      FaultsCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -54,11 +54,13 @@ public final class LocalCluster {
   private final Path directory;
   private final Settings settings;
   private final List<NodeProcess> nodes;
+  private List<String> peerAddresses;
 
   public LocalCluster(Path dataDirectory, Settings settings) throws IOException {
     directory = Files.createDirectories(dataDirectory).toRealPath();
     this.settings = settings;
     nodes = mapNodes(nodeId -> new NodeProcess(directory, nodeId));
+    peerAddresses = getPeerBindAddresses();
   }
 
   /** Returns the settings with which the cluster in dataDirectory was last started. */
@@ -75,6 +77,16 @@ public final class LocalCluster {
 
   public List<String> getEndpoints() {
     return mapNodes(nodeId -> formatAddress(settings.basePort() + nodeId));
+  }
+
+  /** Returns the addresses on which the nodes listen for each other. */
+  public List<String> getPeerBindAddresses() {
+    return mapNodes(nodeId -> formatAddress(getPeerPort(nodeId)));
+  }
+
+  /** Makes the nodes reach each other through proxies. Call this before the first start. */
+  public void setPeerAddresses(List<String> proxyAddresses) {
+    peerAddresses = List.copyOf(proxyAddresses);
   }
 
   public NodeProcess getNode(int nodeId) {
@@ -119,8 +131,9 @@ public final class LocalCluster {
 
     List<String> options = new ArrayList<>();
     options.add("--client-address=" + getEndpoints().get(nodeId));
-    options.add("--peer-address=" + formatAddress(getPeerPort(nodeId)));
-    options.add("--peers=" + String.join(",", mapNodes(id -> formatAddress(getPeerPort(id)))));
+    options.add("--peer-address=" + peerAddresses.get(nodeId));
+    options.add("--peer-bind-address=" + getPeerBindAddresses().get(nodeId));
+    options.add("--peers=" + String.join(",", peerAddresses));
     options.add("--machine-id=local-" + nodeId);
     options.add("--shards=" + settings.shardCount());
     if (settings.nodeOptions().stream().noneMatch(o -> o.startsWith("--store-memory-mib"))) {

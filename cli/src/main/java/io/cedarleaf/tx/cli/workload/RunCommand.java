@@ -34,7 +34,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--profile",
       required = true,
-      description = "cedarleaf, uniform, zipf, viral, hot-counter or contended.")
+      description = "cedarleaf, uniform, zipf, viral, hot-counter, contended or random.")
   private String profile;
 
   @Option(
@@ -145,6 +145,13 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (profile.equals(RandomProfile.NAME)) {
+      RandomProfile.checkOptions(command);
+      return CheckReport.printResult(
+          output,
+          RandomProfile.runAndCheck(
+              endpoints.getEndpoints(), runId, seed, concurrency, duration, historyFile));
+    }
     WorkloadOptions options;
     try {
       options = createOptions();

@@ -9,5 +9,6 @@ import picocli.CommandLine.Command;
     subcommands = {
       RunCommand.class,
       MergeCommand.class,
+      CheckCommand.class,
     })
 public final class WorkloadCommand {}

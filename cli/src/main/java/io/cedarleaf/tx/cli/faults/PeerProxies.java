@@ -1,0 +1,135 @@
+package io.cedarleaf.tx.cli.faults;
+
+import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.server.proto.Hello;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP proxy on loopback in front of each node's peer port. A node sends frames only on the
+ * connections that it opened, so stalling those of one source is a one-way partition. Stalled data
+ * is delivered when the partition ends, as TCP would retransmit it.
+ */
+final class PeerProxies implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PeerProxies.class);
+  private static final int MAX_HELLO_BYTES = 1 << 20;
+  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int BACKLOG = 1_024;
+
+  private final List<ServerSocket> listeners = new ArrayList<>();
+  private BiPredicate<Integer, Integer> blockedLinks = (_, _) -> false;
+
+  /** Starts a proxy on a free port for each of targetAddresses, which are indexed by node ID. */
+  PeerProxies(List<String> targetAddresses) throws IOException {
+    for (String address : targetAddresses) {
+      int targetId = listeners.size();
+      var listener = new ServerSocket(0, BACKLOG, InetAddress.ofLiteral("127.0.0.1"));
+      listeners.add(listener);
+      startThread(() -> acceptConnections(listener, targetId, HostAndPort.fromString(address)));
+    }
+  }
+
+  List<String> getAddresses() {
+    return listeners.stream().map(listener -> "127.0.0.1:" + listener.getLocalPort()).toList();
+  }
+
+  /** Replaces the partition. links takes a source node ID and a target node ID. */
+  synchronized void blockLinks(BiPredicate<Integer, Integer> links) {
+    blockedLinks = links;
+    notifyAll();
+  }
+
+  void healPartition() {
+    blockLinks((_, _) -> false);
+  }
+
+  /** Stops listening. Open connections end with their nodes. */
+  @Override
+  public void close() throws IOException {
+    healPartition();
+    for (ServerSocket listener : listeners) {
+      listener.close();
+    }
+  }
+
+  private void acceptConnections(ServerSocket listener, int targetId, HostAndPort address)
+      throws IOException {
+    while (!listener.isClosed()) {
+      Socket source = listener.accept();
+      startThread(() -> relayConnection(source, targetId, address));
+    }
+  }
+
+  private void relayConnection(Socket source, int targetId, HostAndPort address)
+      throws IOException, InterruptedException {
+    try (source) {
+      var input = new DataInputStream(source.getInputStream());
+      byte[] helloBytes = input.readNBytes(Math.clamp(input.readInt(), 0, MAX_HELLO_BYTES));
+      Hello hello = Hello.parseFrom(helloBytes);
+      // A node that has no cluster map yet does not name itself, and is never blocked.
+      int sourceId = hello.getClusterId().isEmpty() ? -1 : hello.getSourceNodeId();
+      if (waitWhileBlocked(sourceId, targetId)) {
+        return; // On a real network this connection would not have been established.
+      }
+      try (var target = new Socket(address.getHost(), address.getPort())) {
+        source.setTcpNoDelay(true);
+        target.setTcpNoDelay(true);
+        var output = new DataOutputStream(target.getOutputStream());
+        output.writeInt(helloBytes.length);
+        output.write(helloBytes);
+        startThread(() -> relayBytes(target.getInputStream(), source, sourceId, targetId));
+        relayBytes(input, target, sourceId, targetId);
+      }
+    }
+  }
+
+  private void relayBytes(InputStream input, Socket output, int sourceId, int targetId)
+      throws IOException, InterruptedException {
+    try (output) {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+        waitWhileBlocked(sourceId, targetId);
+        output.getOutputStream().write(buffer, 0, length);
+      }
+    }
+  }
+
+  /** Returns true if it had to wait. */
+  private synchronized boolean waitWhileBlocked(int sourceId, int targetId)
+      throws InterruptedException {
+    boolean waited = false;
+    while (sourceId >= 0 && blockedLinks.test(sourceId, targetId)) {
+      wait();
+      waited = true;
+    }
+    return waited;
+  }
+
+  private interface SocketTask {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private static void startThread(SocketTask task) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("peer-proxy")
+        .start(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException | InterruptedException e) {
+                logger.debug("A proxy socket closed: {}", e.toString());
+              }
+            });
+  }
+}

@@ -1,0 +1,71 @@
+package io.cedarleaf.tx.cli.workload;
+
+import io.cedarleaf.tx.workload.history.CheckResult;
+import io.cedarleaf.tx.workload.history.HistoryChecker;
+import io.cedarleaf.tx.workload.history.random.RandomRun;
+import io.cedarleaf.tx.workload.history.random.RandomWorkload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/** The profile of the run command that tests correctness and measures nothing. */
+final class RandomProfile {
+  static final String NAME = "random";
+  private static final int DEFAULT_SESSION_COUNT = 24;
+  private static final List<String> SUPPORTED_OPTIONS =
+      List.of(
+          "--profile",
+          "--concurrency",
+          "--duration",
+          "--seed",
+          "--history",
+          "--run-id",
+          "--endpoints",
+          "--json");
+
+  private RandomProfile() {}
+
+  /** Refuses the options of command that this profile would ignore. */
+  static void checkOptions(CommandSpec command) {
+    for (OptionSpec option : command.commandLine().getParseResult().matchedOptions()) {
+      if (!SUPPORTED_OPTIONS.contains(option.longestName())) {
+        throw new ParameterException(
+            command.commandLine(),
+            "profile random does not take %s; it takes %s"
+                .formatted(option.longestName(), String.join(", ", SUPPORTED_OPTIONS)));
+      }
+    }
+  }
+
+  static CheckResult runAndCheck(
+      List<String> endpoints,
+      Optional<String> runId,
+      long seed,
+      Optional<Integer> concurrency,
+      Duration duration,
+      Optional<Path> historyFile)
+      throws IOException {
+    var options =
+        RandomWorkload.Options.create(
+            runId.orElseGet(() -> UUID.randomUUID().toString().substring(24)),
+            seed,
+            concurrency.orElse(DEFAULT_SESSION_COUNT));
+    Path file =
+        historyFile.isPresent() ? historyFile.get() : Files.createTempFile("cedartx-", ".history");
+    try {
+      return HistoryChecker.checkHistory(
+          RandomRun.recordHistory(endpoints, options, duration, file));
+    } finally {
+      if (historyFile.isEmpty()) {
+        Files.delete(file);
+      }
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.cedarleaf.tx.workload.history.random;
+
+import io.cedarleaf.tx.workload.history.History;
+import io.cedarleaf.tx.workload.history.RecordedClients;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Runs {@link RandomWorkload} against a real cluster. */
+public final class RandomRun {
+  private static final int CLIENT_COUNT = 3;
+
+  private RandomRun() {}
+
+  /** Blocks until the load and the final phase have ended, and returns their history. */
+  public static History recordHistory(
+      List<String> endpoints, RandomWorkload.Options options, Duration duration, Path historyFile)
+      throws IOException {
+    History history = History.ofFile(historyFile);
+    try (var clients = new RecordedClients(endpoints, CLIENT_COUNT, historyFile)) {
+      // The workload tolerates an unreachable cluster, so a wrong address has to fail here.
+      clients.getClients().getFirst().asBlocking().getClusterMap();
+      var workload = new RandomWorkload(clients.getClients(), clients, options);
+      clients.schedule(duration.toNanos(), workload::stop);
+      workload.start().join();
+      clients.completeHistory(history);
+    }
+    return history;
+  }
+}

@@ -41,10 +41,13 @@ public final class BackgroundTasks {
     }
   }
 
-  /** Waits for the running tasks and discards all others. */
+  /** Waits for the running tasks and discards later ones. */
   public void close() {
-    stopped = true;
     runningLock.writeLock().lock();
-    runningLock.writeLock().unlock();
+    try {
+      stopped = true;
+    } finally {
+      runningLock.writeLock().unlock();
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** The keys of one group in the metadata and final-record tables. All start with the group. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer owns its whole array.
 record GroupKeys(int group) {
   private static final int CHECKPOINT = 1 << 24;
   private static final int STATE_ROW = 2 << 24;

@@ -77,9 +77,13 @@ final class Elector {
   }
 
   void startPreVote() {
+    startPreVote(state.getVoterIds().contains(state.nodeId));
+  }
+
+  private void startPreVote(boolean eligible) {
     leaderId = RaftReplica.NO_NODE;
     resetDeadline();
-    election = canCampaign() ? new Election(state, true, false) : null;
+    election = eligible && canCampaign() ? new Election(state, true, false) : null;
     if (election != null) {
       election.requestVotes();
     }
@@ -132,8 +136,10 @@ final class Elector {
     int logOrder = state.log.compareWith(request.getLastPosition());
     if (logOrder > 0) {
       if (request.getPreVote() && election == null) {
-        // The candidate also misses a leader, and this replica is the better choice.
-        startPreVote();
+        // The candidate also misses a leader, and this replica is the better choice. That holds
+        // even if it is no voter by its own membership: its refusal may block every other
+        // candidate.
+        startPreVote(true);
       }
       return;
     }
@@ -183,14 +189,7 @@ final class Elector {
   }
 
   private boolean canCampaign() {
-    RaftLog log = state.log;
-    // A replica whose removal is uncommitted may have the only log that can win.
-    boolean voter =
-        state.getVoterIds().contains(state.nodeId)
-            || (!log.isMembershipCommitted()
-                && log.getPreviousMembership().getVoterIdsList().contains(state.nodeId));
-    return voter
-        && !state.applier.isStoreErased()
+    return !state.applier.isStoreErased()
         && !state.isDiskStalled()
         && (!state.recovering || termDiscovery.hasAnswersFrom(state.getVoterIds()));
   }

@@ -175,7 +175,11 @@ final class Leader {
       replicators.values().forEach(Replicator::requestPeriodicHeartbeat);
       timeoutNowDue = true;
     }
-    boolean removed = log.isMembershipCommitted() && !state.getVoterIds().contains(state.nodeId);
+    // A leader that is no voter stays until the voters hold its log, so that one of them can win.
+    boolean removed =
+        log.getCommitIndex() >= firstIndex
+            && log.isMembershipCommitted()
+            && !state.getVoterIds().contains(state.nodeId);
     boolean mustLeave = removed || state.isDiskStalled();
     if (transferTargetId != RaftReplica.NO_NODE && state.nowTick >= transferDeadlineTick) {
       transferTargetId = RaftReplica.NO_NODE;

@@ -99,11 +99,6 @@ final class RaftLog {
     return memberships.floorEntry(index).getValue();
   }
 
-  /** Returns the membership before the newest one, which must be uncommitted. */
-  Membership getPreviousMembership() {
-    return getMembershipAt(memberships.lastKey() - 1);
-  }
-
   boolean isMembershipCommitted() {
     return memberships.lastKey() <= commitIndex;
   }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,22 @@ final class RecoveryTest {
     oneNode.runTicks(1);
     assertThat(node.replica.getAppliedIndex()).isGreaterThan(index);
     assertThat(node.requestConfirmation()).isEqualTo(node.replica.getConfirmedRound());
+  }
+
+  @Test
+  void electsANonVoterThatHoldsTheOnlyElectableLog() {
+    TestCluster fourNodes = TestCluster.startCluster(4);
+    TestNode removedNode = fourNodes.getNode(0);
+    Membership reduced = Membership.newBuilder().addAllVoterIds(List.of(1, 2, 3)).build();
+    fourNodes.isolateNode(removedNode.id);
+    removedNode.runTurn(raft -> assertThat(raft.proposeMembership(reduced)).isTrue());
+    fourNodes.drainIo();
+    fourNodes.healNetwork();
+    fourNodes.nodes.forEach(node -> node.restartWith(node.disk));
+
+    fourNodes.runUntil(
+        () -> fourNodes.getLeader() != null && fourNodes.getLeader().id != removedNode.id);
+    assertThat(fourNodes.getLeader().replica.getMembership()).isEqualTo(reduced);
   }
 
   private static boolean isRealVoteRequest(RaftMessage message) {

@@ -1,0 +1,88 @@
+package io.cedarleaf.tx.cli.operator;
+
+import io.cedarleaf.tx.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Real node processes with a small footprint, and access to them as a user has it. */
+final class TestCluster {
+  record Reply(int status, String text) {
+    JsonNode parseJson() {
+      return new JsonMapper().readTree(text);
+    }
+
+    String getField(String pointer) {
+      return parseJson().at(pointer).asString();
+    }
+  }
+
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  final LocalCluster processes;
+
+  TestCluster(Path directory, int nodeCount, int shardCount) throws IOException {
+    processes =
+        new LocalCluster(
+            directory,
+            new LocalCluster.Settings(
+                nodeCount,
+                shardCount,
+                Ports.findFreeRange(2 * nodeCount),
+                List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"),
+                List.of("--loops=2", "--store-memory-mib=64")));
+  }
+
+  void start() throws IOException, InterruptedException {
+    processes.start(LocalCluster.START_TIMEOUT);
+  }
+
+  String getEndpoint(int nodeId) {
+    return processes.getEndpoints().get(nodeId);
+  }
+
+  Reply send(int nodeId, String method, String path, String body)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + getEndpoint(nodeId) + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .timeout(Duration.ofSeconds(60))
+            .build();
+    HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+    return new Reply(response.statusCode(), response.body());
+  }
+
+  Reply commit(int nodeId, String id, String... steps) throws IOException, InterruptedException {
+    String body = "{\"steps\": [" + String.join(",", steps) + "]}";
+    return send(nodeId, "POST", "/v1/transactions/" + id + "/commit", body);
+  }
+
+  JsonNode readRecord(int nodeId, String partition) throws IOException, InterruptedException {
+    String body = "{\"keys\": [{\"partition\": \"" + partition + "\"}]}";
+    return send(nodeId, "POST", "/v1/read", body).parseJson().requiredAt("/records/0");
+  }
+
+  static String formatPut(String partition, String value, String expectedVersion) {
+    return """
+        {"op": "put", "partition": "%s", "value": "%s", "expected_version": "%s"}"""
+        .formatted(partition, value, expectedVersion);
+  }
+
+  /** Runs cedartx in this process. Returns the exit code and everything that it printed. */
+  static Reply runCommand(String... arguments) {
+    var text = new StringWriter();
+    var writer = new PrintWriter(text);
+    int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+    return new Reply(exitCode, text.toString());
+  }
+}

@@ -1,0 +1,45 @@
+package io.cedarleaf.tx.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarleaf.tx.server.proto.NodeMetadata;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir Path path;
+
+  @Test
+  void keepsMetadataAndDetectsDamage() throws IOException {
+    try (var directory = new DataDirectory(path)) {
+      assertThat(directory.readMetadata()).isEmpty();
+      directory.writeMetadata(NodeMetadata.newBuilder().setLoopCount(3).build());
+    }
+    try (var directory = new DataDirectory(path)) {
+      assertThat(directory.readMetadata().orElseThrow().getLoopCount()).isEqualTo(3);
+      byte[] bytes = Files.readAllBytes(path.resolve("node.meta"));
+      bytes[3] ^= 1;
+      Files.write(path.resolve("node.meta"), bytes);
+      assertThatThrownBy(directory::readMetadata).hasMessageContaining("wrong checksum");
+    }
+  }
+
+  @Test
+  void refusesLoopFilesWithoutMetadata() throws IOException {
+    try (var directory = new DataDirectory(path)) {
+      directory.createLoopDirectory(0);
+      assertThatThrownBy(directory::readMetadata).hasMessageContaining("node.meta is missing");
+    }
+  }
+
+  @Test
+  void refusesSecondUser() throws IOException {
+    try (var _ = new DataDirectory(path)) {
+      assertThatThrownBy(() -> new DataDirectory(path)).hasMessageContaining("another node");
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.cedarleaf.tx.server.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.server.proto.HelloReply;
+import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.netty.channel.EventLoop;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TransportTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final ClusterMap MAP =
+      ClusterMap.newBuilder()
+          .setClusterId("ours")
+          .addNodes(NodeDescriptor.newBuilder().setNodeId(0))
+          .addNodes(NodeDescriptor.newBuilder().setNodeId(1))
+          .build();
+  private static final Hello HELLO =
+      Hello.newBuilder()
+          .setWireVersion(MessageChannel.WIRE_VERSION)
+          .setClusterId("ours")
+          .setSourceNodeId(1)
+          .setSourceLoopIndex(3)
+          .build();
+
+  private static final class Receiver implements PeerServer.FrameReceiver {
+    final EventLoop eventLoop = Sockets.createEventLoop("receiver").next();
+    final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+
+    @Override
+    public EventLoop getEventLoop() {
+      return eventLoop;
+    }
+
+    @Override
+    public void receiveFrame(Frame frame) {
+      assertThat(eventLoop.inEventLoop()).isTrue();
+      frames.add(frame);
+    }
+  }
+
+  private final EventLoop sender = Sockets.createEventLoop("sender").next();
+  private final List<Receiver> receivers = List.of(new Receiver(), new Receiver());
+  private PeerServer server;
+  private int port;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new PeerServer(PeerDescription.getDefaultInstance());
+    port = server.bind(new InetSocketAddress(LOOPBACK, port)).getPort();
+    server.publishMap(MAP);
+    server.acceptFrames(receivers);
+  }
+
+  @AfterEach
+  void stopThreads() {
+    server.close();
+    var _ = sender.parent().shutdownGracefully(0, 0, SECONDS);
+    receivers.forEach(receiver -> receiver.eventLoop.parent().shutdownGracefully(0, 0, SECONDS));
+  }
+
+  @Test
+  void deliversFramesOfAllSizesInOrderOnTheMatchingLoop() throws Exception {
+    PeerLink link = createLink(port);
+    List<Frame> frames =
+        IntStream.of(0, 1, 70_000, Limits.MAX_MESSAGE_BYTES, 5)
+            .mapToObj(TransportTest::createFrame)
+            .toList();
+    for (Frame frame : frames) {
+      assertThat(sendFrame(link, frame)).isTrue();
+    }
+    for (Frame frame : frames) {
+      assertThat(receivers.get(1).frames.take().equals(frame)).isTrue();
+    }
+    assertThat(receivers.get(0).frames).isEmpty();
+  }
+
+  @Test
+  void reconnectsAfterRestart() throws Exception {
+    PeerLink link = createLink(port);
+    sendUntilReceived(link, createFrame(1));
+    server.close();
+    startServer();
+    sendUntilReceived(link, createFrame(2));
+  }
+
+  @Test
+  void boundsItsQueueAndReplacesSilentConnection() throws Exception {
+    try (var listener = new ServerSocket(0, 8, LOOPBACK)) {
+      PeerLink link = createLink(listener.getLocalPort());
+      Frame frame = createFrame(1 << 20);
+      sendFrame(link, frame);
+      try (Socket silent = listener.accept()) {
+        new DataOutputStream(silent.getOutputStream()).writeInt(0);
+        int acceptedCount = 0;
+        while (sendFrame(link, frame)) {
+          assertThat(++acceptedCount).isLessThan(200);
+        }
+        var _ = sender.scheduleAtFixedRate(() -> link.sendFrame(frame), 0, 20, MILLISECONDS);
+        try (Socket replacement = listener.accept()) {
+          assertThat(Hello.parseFrom(readMessage(replacement))).isEqualTo(HELLO);
+        }
+      }
+    }
+  }
+
+  @Test
+  void acknowledgesData() throws IOException {
+    try (var socket = new Socket(LOOPBACK, port)) {
+      assertThat(exchangeHello(socket, HELLO).getRefusal()).isEmpty();
+      new DataOutputStream(socket.getOutputStream()).writeInt(1_000);
+      assertThat(readMessage(socket)).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesForeignNodes() throws IOException {
+    assertThat(getRefusal(HELLO.toBuilder().setClusterId("theirs"))).contains("another cluster");
+    assertThat(getRefusal(HELLO.toBuilder().setWireVersion(99))).contains("wire version 99");
+    assertThat(getRefusal(HELLO.toBuilder().setTargetNodeId(1))).contains("not node 1");
+    assertThat(getRefusal(HELLO.toBuilder().setSourceNodeId(-1))).contains("not a member");
+  }
+
+  @Test
+  void closesConnectionWithOversizedMessage() throws IOException {
+    try (var socket = new Socket(LOOPBACK, port)) {
+      exchangeHello(socket, HELLO);
+      new DataOutputStream(socket.getOutputStream()).writeInt(Integer.MAX_VALUE);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void describesItself() throws Exception {
+    assertThat(server.describePeer("127.0.0.1:" + port).get().getClusterMap()).isEqualTo(MAP);
+  }
+
+  private PeerLink createLink(int targetPort) {
+    return new PeerLink(sender, "127.0.0.1:" + targetPort, HELLO);
+  }
+
+  private boolean sendFrame(PeerLink link, Frame frame) throws Exception {
+    return sender.submit(() -> link.sendFrame(frame)).get();
+  }
+
+  private void sendUntilReceived(PeerLink link, Frame frame) throws Exception {
+    do {
+      sendFrame(link, frame);
+    } while (!frame.equals(receivers.get(1).frames.poll(20, MILLISECONDS)));
+  }
+
+  private String getRefusal(Hello.Builder hello) throws IOException {
+    try (var socket = new Socket(LOOPBACK, port)) {
+      return exchangeHello(socket, hello.build()).getRefusal();
+    }
+  }
+
+  private static HelloReply exchangeHello(Socket socket, Hello hello) throws IOException {
+    new DataOutputStream(socket.getOutputStream()).writeInt(hello.getSerializedSize());
+    hello.writeTo(socket.getOutputStream());
+    return HelloReply.parseFrom(readMessage(socket));
+  }
+
+  private static byte[] readMessage(Socket socket) throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    return input.readNBytes(input.readInt());
+  }
+
+  private static Frame createFrame(int dataBytes) {
+    byte[] data = new byte[dataBytes];
+    new Random(dataBytes).nextBytes(data);
+    return Frame.newBuilder()
+        .addRaftMessages(
+            RaftMessage.newBuilder().addEntries(Entry.newBuilder().setData(ByteString.copyFrom(data))))
+        .build();
+  }
+}

@@ -79,7 +79,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       return CompletableFuture.completedFuture(status.build());
     }
     status.putEventCounts(
-        "frames_dropped",
+        "frame_dropped",
         current.getThreads().stream().mapToLong(LoopThread::getDroppedFrameCount).sum());
     return current.queryLoops(AdminService::readLoopStatus).thenApply(l -> mergeStatus(status, l));
   }

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.raft.proto.AppendRequest;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.proto.Frame;
@@ -197,7 +198,7 @@ class TransportTest {
     new Random(dataBytes).nextBytes(data);
     return Frame.newBuilder()
         .addRaftMessages(
-            RaftMessage.newBuilder().addEntries(Entry.newBuilder().setData(ByteString.copyFrom(data))))
+            RaftMessage.newBuilder().setAppendRequest(AppendRequest.newBuilder().addEntries(Entry.newBuilder().setData(ByteString.copyFrom(data)))))
         .build();
   }
 }

@@ -15,7 +15,6 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.InstantSource;
@@ -107,8 +106,7 @@ class ArchitectureTest {
   void protocolCodeUsesNoSystemClockOrUnseededRandomness() {
     selectProtocolClasses()
         .should()
-        .accessTargetWhere(
-            describe("it is nondeterministic", ArchitectureTest::isNondeterministic))
+        .accessTargetWhere(describe("it is nondeterministic", ArchitectureTest::isNondeterministic))
         .check(CLASSES);
   }
 

@@ -51,7 +51,6 @@ final class ClientServer implements AutoCloseable {
             .disableServerHeader()
             .idleTimeout(Duration.ofMinutes(5))
             .pingInterval(Duration.ofSeconds(30))
-            .requestTimeoutMillis(2L * Limits.MAX_TIMEOUT_MILLIS)
             .http2InitialStreamWindowSize(STREAM_WINDOW_BYTES)
             .http2InitialConnectionWindowSize(2 * STREAM_WINDOW_BYTES)
             .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
@@ -69,8 +68,16 @@ final class ClientServer implements AutoCloseable {
                             .collectStatus()
                             .thenApplyAsync(metrics::formatMetrics, context.blockingTaskExecutor())
                             .thenApply(ClientServer::createMetricsResponse)));
-    // A stream carries any number of bytes in total; gRPC limits each of its messages instead.
-    grpc.routes().forEach(route -> builder.route().addRoute(route).maxRequestLength(0).build(grpc));
+    // A stream has no limit on its bytes or duration; each of its messages and requests has one.
+    grpc.routes()
+        .forEach(
+            route ->
+                builder
+                    .route()
+                    .addRoute(route)
+                    .maxRequestLength(0)
+                    .requestTimeoutMillis(0)
+                    .build(grpc));
     HttpApi.registerRoutes(builder, dispatcher);
     server = builder.build();
   }

@@ -63,7 +63,8 @@ class OperatorTest {
         .contains("cedartx node trust-disk --endpoints " + cluster.getEndpoint(1));
     assertThat(cluster.send(1, "GET", "/readyz", "").status()).isEqualTo(503);
 
-    Reply trusted = runCommand("node", "trust-disk", "--yes", "--endpoints", cluster.getEndpoint(1));
+    Reply trusted =
+        runCommand("node", "trust-disk", "--yes", "--endpoints", cluster.getEndpoint(1));
     assertThat(trusted.status()).isZero();
     assertThat(trusted.text()).contains("lost for good");
     processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);

@@ -137,7 +137,9 @@ class SaveNoteTest {
 
   private static String stagePut(String id, String partition) throws Exception {
     String path = "/v1/transactions/" + id + "/steps/0";
-    return cluster.send(0, "PUT", path, formatPut(partition, "phone", "absent")).getField("/digest");
+    return cluster
+        .send(0, "PUT", path, formatPut(partition, "phone", "absent"))
+        .getField("/digest");
   }
 
   private static String formatStaged(String digest) {

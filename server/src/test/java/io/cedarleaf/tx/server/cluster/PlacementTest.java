@@ -56,7 +56,8 @@ class PlacementTest {
     assertThat(listGroups(Placement.createMap("c", nodes, 60)))
         .allSatisfy(
             group ->
-                assertThat(group.stream().map(id -> nodes.get(id).getZone()).distinct()).hasSize(3));
+                assertThat(group.stream().map(id -> nodes.get(id).getZone()).distinct())
+                    .hasSize(3));
   }
 
   @Test

@@ -198,7 +198,10 @@ class TransportTest {
     new Random(dataBytes).nextBytes(data);
     return Frame.newBuilder()
         .addRaftMessages(
-            RaftMessage.newBuilder().setAppendRequest(AppendRequest.newBuilder().addEntries(Entry.newBuilder().setData(ByteString.copyFrom(data)))))
+            RaftMessage.newBuilder()
+                .setAppendRequest(
+                    AppendRequest.newBuilder()
+                        .addEntries(Entry.newBuilder().setData(ByteString.copyFrom(data)))))
         .build();
   }
 }

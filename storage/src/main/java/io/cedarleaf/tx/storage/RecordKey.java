@@ -17,6 +17,7 @@ import java.util.Arrays;
  * the order and allows NUL. A row's key continues with the inverted timestamp and the row type, and
  * for deltas and log entries with the inverted transaction ID and step index.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer owns its whole array.
 final class RecordKey {
   // Row types, in their order at one timestamp: a base covers the deltas of its own timestamp, and
   // a tombstone is older than the deltas and log entries of its own transaction.

@@ -11,12 +11,13 @@ import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 
 /** Generates valid mutations and keeps every version of every record in full. */
 final class RecordModel {
-  private final Map<Key, TreeMap<Long, KeyRecord>> versions = new HashMap<>();
+  private final Map<Key, NavigableMap<Long, KeyRecord>> versions = new HashMap<>();
 
   Mutation generateMutation(Key key, long timestamp, TransactionId id, Random random) {
     KeyRecord previous = getRecord(key, timestamp);
@@ -59,7 +60,7 @@ final class RecordModel {
     return getHistory(key).isEmpty() ? 0 : getHistory(key).lastKey();
   }
 
-  private TreeMap<Long, KeyRecord> getHistory(Key key) {
+  private NavigableMap<Long, KeyRecord> getHistory(Key key) {
     return versions.computeIfAbsent(key, _ -> new TreeMap<>());
   }
 

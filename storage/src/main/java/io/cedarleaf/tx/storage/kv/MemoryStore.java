@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -83,15 +84,15 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   private static final class Tables {
-    private final Map<Table, TreeMap<byte[], ByteString>> tables = new EnumMap<>(Table.class);
+    private final Map<Table, NavigableMap<byte[], ByteString>> tables = new EnumMap<>(Table.class);
 
-    TreeMap<byte[], ByteString> getRows(Table table) {
+    NavigableMap<byte[], ByteString> getRows(Table table) {
       return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
     }
 
     void applyBatch(List<Write> batch) {
       for (Write write : batch) {
-        TreeMap<byte[], ByteString> rows = getRows(write.table());
+        NavigableMap<byte[], ByteString> rows = getRows(write.table());
         switch (write) {
           case Write.Put put -> rows.put(put.key(), put.value());
           case Write.Delete delete -> rows.remove(delete.key());
@@ -130,7 +131,7 @@ public final class MemoryStore implements KeyValueStore {
     }
 
     private Cursor createCursor(Table table) {
-      TreeMap<byte[], ByteString> rows = tables.getRows(table);
+      NavigableMap<byte[], ByteString> rows = tables.getRows(table);
       return new Cursor() {
         private byte[] seekKey = {};
         private Map.@Nullable Entry<byte[], ByteString> row;

@@ -111,7 +111,7 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   /** Returns whether target is full. */
   private static boolean fillBuffer(ByteBuffer target, ByteBuf input) {
     int length = Math.min(target.remaining(), input.readableBytes());
-    input.readBytes(target.array(), target.position(), length);
+    input.readBytes(target.array(), target.arrayOffset() + target.position(), length);
     target.position(target.position() + length);
     return !target.hasRemaining();
   }

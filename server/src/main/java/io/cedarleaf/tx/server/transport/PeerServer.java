@@ -96,7 +96,11 @@ public final class PeerServer implements AutoCloseable {
   @Override
   public void close() {
     acceptor.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
-    channels.values().forEach(Channel::close);
+    for (Channel channel : channels.values()) {
+      if (!channel.eventLoop().isShuttingDown()) {
+        var _ = channel.close();
+      }
+    }
   }
 
   private @Nullable String findRefusal(Hello hello) {

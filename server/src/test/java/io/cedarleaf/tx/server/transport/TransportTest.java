@@ -83,7 +83,9 @@ class TransportTest {
   void stopThreads() {
     server.close();
     var _ = sender.parent().shutdownGracefully(0, 0, SECONDS);
-    receivers.forEach(receiver -> receiver.eventLoop.parent().shutdownGracefully(0, 0, SECONDS));
+    for (Receiver receiver : receivers) {
+      var _ = receiver.eventLoop.parent().shutdownGracefully(0, 0, SECONDS);
+    }
   }
 
   @Test

@@ -93,9 +93,10 @@ final class AbortChecker {
   private static boolean failsOn(
       TransactionTrace transaction, List<Step> steps, Key key, KeyState initialState) {
     KeyState state = initialState;
-    for (Step step : steps) {
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
       if (KeyState.isWrite(step) && step.getKey().equals(key)) {
-        AbortReason failure = state.findFailure(step);
+        AbortReason failure = state.findFailure(transaction, steps, index);
         if (failure == transaction.getOutcome().getReason()) {
           return true;
         }

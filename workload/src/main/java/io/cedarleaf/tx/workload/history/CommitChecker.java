@@ -28,7 +28,7 @@ final class CommitChecker {
       }
       KeyTimeline timeline = model.getOrCreateTimeline(step.getKey());
       KeyState state = timeline.getLatestState();
-      AbortReason failure = state.findFailure(step);
+      AbortReason failure = state.findFailure(transaction, steps, index);
       if (failure != AbortReason.ABORT_REASON_UNSPECIFIED && timeline.isCertainAt(timestamp)) {
         findings.reportViolation(
             Anomaly.INVALID_WRITE, "expected " + failure + " for", step, transaction, state);

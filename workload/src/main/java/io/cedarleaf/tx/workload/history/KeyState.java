@@ -1,11 +1,13 @@
 package io.cedarleaf.tx.workload.history;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value the value, or the newest log entry
  * @param counter the value of a counter
+ * @param delta the part of counter that writer has added
  * @param previous the state before this step, through which a log's older entries are reached
  * @param writer null only in INITIAL
  */
@@ -22,12 +25,13 @@ record KeyState(
     long timestamp,
     ByteString value,
     long counter,
+    long delta,
     @Nullable KeyState previous,
     @Nullable TransactionTrace writer,
     int stepIndex) {
 
   static final KeyState INITIAL =
-      new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, null, null, 0);
+      new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, 0, null, null, 0);
 
   static boolean isWrite(Step step) {
     return getResultKind(step.getOperation()) != RecordKind.UNRECOGNIZED;
@@ -43,14 +47,24 @@ record KeyState(
     };
   }
 
-  /** Returns why a write step cannot apply to this state, or ABORT_REASON_UNSPECIFIED. */
-  AbortReason findFailure(Step step) {
+  /**
+   * Returns why the write at index cannot apply to this state, or ABORT_REASON_UNSPECIFIED. The
+   * adds of one transaction are summed first, and then added to the counter; neither may overflow.
+   */
+  AbortReason findFailure(TransactionTrace transaction, List<Step> steps, int index) {
+    Step step = steps.get(index);
     RecordKind resultKind = getResultKind(step.getOperation());
     if (kind != RecordKind.ABSENT && resultKind != RecordKind.ABSENT && kind != resultKind) {
       return AbortReason.ABORT_REASON_WRONG_KIND;
     }
-    long sum = counter + step.getDelta();
-    return resultKind == RecordKind.COUNTER && ((counter ^ sum) & (step.getDelta() ^ sum)) < 0
+    long ownDelta = getDeltaOf(transaction);
+    boolean overflows =
+        overflows(ownDelta, step.getDelta())
+            || (overflows(counter - ownDelta, ownDelta + step.getDelta())
+                && steps.stream()
+                    .skip(index + 1L)
+                    .noneMatch(later -> isWrite(later) && later.getKey().equals(step.getKey())));
+    return resultKind == RecordKind.COUNTER && overflows
         ? AbortReason.ABORT_REASON_COUNTER_OVERFLOW
         : AbortReason.ABORT_REASON_UNSPECIFIED;
   }
@@ -62,6 +76,7 @@ record KeyState(
         transaction.getOutcome().getCommitTimestamp(),
         step.getValue(),
         resultKind == RecordKind.COUNTER ? counter + step.getDelta() : 0,
+        resultKind == RecordKind.COUNTER ? getDeltaOf(transaction) + step.getDelta() : 0,
         this,
         transaction,
         index);
@@ -86,6 +101,15 @@ record KeyState(
                 kind == RecordKind.COUNTER ? counter : value.toStringUtf8(),
                 timestamp,
                 writer);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // There is one trace per transaction.
+  private long getDeltaOf(TransactionTrace transaction) {
+    return writer == transaction ? delta : 0;
+  }
+
+  private static boolean overflows(long left, long right) {
+    return LongMath.saturatedAdd(left, right) != left + right;
   }
 
   private static RecordKind getResultKind(Operation operation) {

@@ -360,6 +360,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void sumsTheAddsOfOneTransactionFirst() {
+    recordCommit(1, 10, add(X, Long.MAX_VALUE));
+    recordCommit(2, 20, add(X, 6), add(X, -6));
+    assertAnomalies();
+    recordCommit(3, 30, add(X, -6), add(X, 7));
+    assertAnomalies(Anomaly.INVALID_WRITE);
+  }
+
+  @Test
   void findsFalseWrongKind() {
     Response wrongKind = createAborted(AbortReason.ABORT_REASON_WRONG_KIND);
     recordCommit(1, 10, add(X, 1));

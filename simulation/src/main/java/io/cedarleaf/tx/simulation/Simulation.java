@@ -66,7 +66,7 @@ public final class Simulation {
     cluster.waitUntil("every intent and open record is gone", this::isDrained);
     CedartxClient client = cluster.createClient();
     commitOnEveryShard(client);
-    cluster.waitFor(FinalPhase.completeHistory(cluster.getHistory(), client, scheduler));
+    readEverything(client);
     readFromEveryReplica(client);
     cluster.waitUntil("the replicas have converged", () -> isDrained() && isConverged());
     CheckResult result = cluster.checkHistory();
@@ -144,8 +144,15 @@ public final class Simulation {
       cluster.waitUntil(
           "replica " + replicaIndex + " of every group leads",
           () -> getGroups().filter(group -> !requestLeader(group, replicaIndex)).count() == 0);
-      cluster.waitFor(FinalPhase.completeHistory(cluster.getHistory(), client, scheduler));
+      readEverything(client);
     }
+  }
+
+  /** Gets the status of every transaction and reads every key, without overloading a node. */
+  private void readEverything(CedartxClient client) {
+    int concurrency = Math.min(64, cluster.getConfig().options().transactions().maxRequestCount());
+    cluster.waitFor(
+        FinalPhase.completeHistory(cluster.getHistory(), client, scheduler, concurrency));
   }
 
   private boolean requestLeader(int group, int replicaIndex) {

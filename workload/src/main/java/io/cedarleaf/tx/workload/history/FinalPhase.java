@@ -28,18 +28,20 @@ import java.util.function.Function;
  * reads every written key in full. Uses no thread or clock of its own.
  */
 public final class FinalPhase {
-  private static final int CONCURRENCY = 256;
+  private static final int DEFAULT_CONCURRENCY = 256;
   private static final int KEYS_PER_READ = 4;
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final long RETRY_DELAY_NANOS = 200_000_000;
 
   private final CedartxClient client;
   private final Scheduler scheduler;
+  private final int concurrency;
 
   private final Set<UUID> ids = new LinkedHashSet<>();
   private final Set<Key> writtenKeys = new LinkedHashSet<>();
 
-  private FinalPhase(CedartxClient client, Scheduler scheduler) {
+  private FinalPhase(CedartxClient client, Scheduler scheduler, int concurrency) {
+    this.concurrency = concurrency;
     this.client = client;
     this.scheduler = scheduler;
   }
@@ -50,7 +52,13 @@ public final class FinalPhase {
    */
   public static CompletableFuture<Void> completeHistory(
       History history, CedartxClient client, Scheduler scheduler) {
-    var phase = new FinalPhase(client, scheduler);
+    return completeHistory(history, client, scheduler, DEFAULT_CONCURRENCY);
+  }
+
+  /** Runs the phase with at most concurrency requests at a time. */
+  public static CompletableFuture<Void> completeHistory(
+      History history, CedartxClient client, Scheduler scheduler, int concurrency) {
+    var phase = new FinalPhase(client, scheduler, concurrency);
     history.forEachCall(phase::collectCall);
     Iterator<Request> statusRequests =
         Iterators.transform(phase.ids.iterator(), FinalPhase::createStatusRequest);
@@ -128,7 +136,7 @@ public final class FinalPhase {
   private <T> CompletableFuture<Void> runConcurrently(
       Iterator<T> inputs, Function<T, CompletableFuture<?>> action) {
     return AsyncLoops.runLoops(
-        scheduler, CONCURRENCY, _ -> inputs.hasNext() ? action.apply(inputs.next()) : null);
+        scheduler, concurrency, _ -> inputs.hasNext() ? action.apply(inputs.next()) : null);
   }
 
   private static Request createStatusRequest(UUID id) {

@@ -22,10 +22,14 @@ final class Generator {
 
   private Generator() {}
 
-  /** Runs one generator and verifies everything but the counters. */
+  /**
+   * Runs one generator, with one client for each of its threads, and verifies everything but the
+   * counters.
+   */
   static GeneratorResult runGenerator(
-      CedartxClient client, WorkloadOptions options, Consumer<String> progress)
+      List<CedartxClient> clients, WorkloadOptions options, Consumer<String> progress)
       throws InterruptedException {
+    CedartxClient client = clients.getFirst();
     ClusterMap map = client.asBlocking().getClusterMap();
     var dataSet = new DataSet(options);
     var violations = new Violations();
@@ -60,7 +64,7 @@ final class Generator {
       Load load =
           options.profile == Profile.CONTENDED
               ? new ContendedLoad(context, statistics)
-              : new SaveLoad(context, statistics);
+              : new SaveLoad(context, statistics, clients);
       try (var monitor = new Monitor(client, map.getNodesList(), statistics, progress)) {
         TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
         load.generateLoad(startNanos);

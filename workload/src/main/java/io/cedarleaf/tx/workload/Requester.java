@@ -31,9 +31,9 @@ final class Requester implements AutoCloseable {
 
   static <T> CompletableFuture<T> runAfterDelay(
       long delayNanos, Supplier<CompletableFuture<T>> task) {
-    return CompletableFuture.supplyAsync(
-            task, CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS))
-        .thenCompose(future -> future);
+    return CompletableFuture.completedFuture(task)
+        .thenComposeAsync(
+            Supplier::get, CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS));
   }
 
   /** Asks for the status until it is final. Never completes if this requester is closed first. */

@@ -10,4 +10,8 @@ record RunContext(
     DataSet dataSet,
     Ledger ledger,
     Violations violations,
-    int shardCount) {}
+    int shardCount) {
+  RunContext withClient(CedartxClient replacement) {
+    return new RunContext(options, replacement, requester, dataSet, ledger, violations, shardCount);
+  }
+}

@@ -3,78 +3,63 @@ package io.cedarleaf.tx.workload;
 import static io.cedarleaf.tx.workload.WorkloadOptions.MAX_IN_FLIGHT_COUNT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.cedarleaf.tx.workload.Statistics.Event;
+import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
-import java.util.OptionalInt;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/**
- * The load of all profiles but contended. One thread starts every save and read, and their replies
- * are handled on the client's threads.
- */
+/** The load of all profiles but contended: one driver thread for each client. */
 final class SaveLoad implements Load {
-  /** The remaining reads of a save are of the hot counter alone. */
-  private static final double NOTE_READ_FRACTION = 0.70;
-
-  private static final double SNAPSHOT_READ_FRACTION = 0.15;
-
-  /** Of the reads that the read rate adds, the fraction that includes a note and a log. */
-  private static final double HOT_SNAPSHOT_READ_FRACTION = 0.25;
-
-  private static final int RECENT_USER_COUNT = 64;
-  private static final long IDLE_WAIT_NANOS = 1_000_000;
-
   private final RunContext context;
   private final WorkloadOptions options;
-  private final Statistics statistics;
-  private final Saver saver;
-  private final Reader reader;
-  private final IdleUsers idleUsers;
-  private final SplittableRandom random;
+  private final List<SaveDriver> drivers;
   private final Observations observations = new Observations();
   private final Semaphore savePermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
   private final Semaphore readPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
 
-  /** Snapshots read these users, whose commits are in flight or still being resolved. */
-  private final int[] recentUsers = new int[RECENT_USER_COUNT];
-
-  private long startedSaveCount;
-
-  SaveLoad(RunContext context, Statistics statistics) {
+  SaveLoad(RunContext context, Statistics statistics, List<CedartxClient> clients) {
     this.context = context;
-    this.statistics = statistics;
     options = context.options();
-    saver = new Saver(context, statistics);
-    reader = new Reader(context, statistics, observations);
-    idleUsers = new IdleUsers(context.dataSet().getUserCount());
-    random = new SplittableRandom(options.seed + ((long) options.generatorIndex << Integer.SIZE));
+    var shared =
+        new SaveDriver.SharedState(
+            new IdleUsers(context.dataSet().getUserCount()),
+            observations,
+            savePermits,
+            readPermits);
+    drivers =
+        IntStream.range(0, clients.size())
+            .mapToObj(
+                index ->
+                    new SaveDriver(
+                        context.withClient(clients.get(index)), statistics, shared, index))
+            .toList();
   }
 
   @Override
   public void generateLoad(long startNanos) throws InterruptedException {
-    var saves = new Schedule(startNanos, options.rate);
-    var reads = new Schedule(startNanos, options.readRate);
-    var idleClients = new Semaphore(options.concurrency);
-    long endNanos = statistics.getEndNanos();
-    while (true) {
-      long nowNanos = System.nanoTime();
-      long nextDueNanos = Math.min(saves.getDueNanos(), reads.getDueNanos());
-      if (nextDueNanos <= nowNanos && nextDueNanos < endNanos) {
-        if (nextDueNanos == saves.getDueNanos()) {
-          startOpenLoopSave(saves.takeDueNanos());
-        } else {
-          startHotCounterRead(reads.takeDueNanos());
-        }
-      } else if (nowNanos >= endNanos) {
-        return;
-      } else if (idleClients.tryAcquire(Math.min(nextDueNanos, endNanos) - nowNanos, NANOSECONDS)) {
-        startClosedLoopSave(idleClients);
+    List<Callable<Boolean>> tasks =
+        drivers.stream()
+            .<Callable<Boolean>>map(
+                driver ->
+                    () -> {
+                      driver.generateLoad(startNanos);
+                      return true;
+                    })
+            .toList();
+    try (ExecutorService executor =
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("workload-driver-", 0).factory())) {
+      for (Future<Boolean> task : executor.invokeAll(tasks)) {
+        task.get();
       }
+    } catch (ExecutionException exception) {
+      throw new IllegalStateException(exception.getMessage(), exception);
     }
   }
 
@@ -96,137 +81,5 @@ final class SaveLoad implements Load {
         .setCounterEvidence(CounterVerifier.collectEvidence(context.ledger(), observations))
         .setCheckedReadCount(observations.getNoteReadCount())
         .setCheckedRecordCount(verifier.verifyRecords());
-  }
-
-  private void startOpenLoopSave(long dueNanos) {
-    if (!startSave(dueNanos, () -> {})) {
-      statistics.recordFailedSave(dueNanos);
-      statistics.recordEvent(dueNanos, Event.DROP);
-      statistics.recordFailureMessage("save not sent: no idle user, or too many saves in flight");
-    }
-    for (int index = 0; index < options.profile.getReadsPerSave(); index++) {
-      startMixedRead(dueNanos, () -> {});
-    }
-  }
-
-  /** The client is idle again after its save and reads. It does not wait for a stalled phone. */
-  private void startClosedLoopSave(Semaphore idleClients) {
-    long dueNanos = System.nanoTime();
-    var pendingCount = new AtomicInteger(1 + options.profile.getReadsPerSave());
-    Runnable onRequestEnd =
-        () -> {
-          if (pendingCount.decrementAndGet() == 0) {
-            idleClients.release();
-          }
-        };
-    var saveEnded = new CompletableFuture<Boolean>();
-    var _ = saveEnded.thenRun(onRequestEnd);
-    if (!startSave(dueNanos, () -> saveEnded.complete(true))) {
-      LockSupport.parkNanos(IDLE_WAIT_NANOS);
-      idleClients.release();
-      return;
-    }
-    for (int index = 0; index < options.profile.getReadsPerSave(); index++) {
-      startMixedRead(dueNanos, onRequestEnd);
-    }
-  }
-
-  /** Returns whether a save started. If so, onClientIdle runs at least once. */
-  private boolean startSave(long dueNanos, Runnable onClientIdle) {
-    if (!savePermits.tryAcquire()) {
-      return false;
-    }
-    OptionalInt user = idleUsers.acquireUser(random);
-    if (user.isEmpty()) {
-      savePermits.release();
-      return false;
-    }
-    int userIndex = user.getAsInt();
-    recentUsers[(int) (startedSaveCount++ % RECENT_USER_COUNT)] = userIndex;
-    runOnCompletion(
-        saver.saveNote(userIndex, dueNanos, random, onClientIdle),
-        () -> {
-          idleUsers.releaseUser(userIndex);
-          savePermits.release();
-          onClientIdle.run();
-        });
-    return true;
-  }
-
-  private void startMixedRead(long dueNanos, Runnable onEnd) {
-    startRead(
-        dueNanos,
-        onEnd,
-        () -> {
-          double choice = random.nextDouble();
-          if (choice < NOTE_READ_FRACTION) {
-            return reader.readNote(random.nextInt(context.dataSet().getUserCount()), dueNanos);
-          }
-          return choice < NOTE_READ_FRACTION + SNAPSHOT_READ_FRACTION
-              ? readRecentSnapshot(dueNanos)
-              : reader.readHotCounter(dueNanos);
-        });
-  }
-
-  private void startHotCounterRead(long dueNanos) {
-    startRead(
-        dueNanos,
-        () -> {},
-        () ->
-            random.nextDouble() < HOT_SNAPSHOT_READ_FRACTION
-                ? readRecentSnapshot(dueNanos)
-                : reader.readHotCounter(dueNanos));
-  }
-
-  private CompletableFuture<?> readRecentSnapshot(long dueNanos) {
-    return reader.readSnapshot(recentUsers[random.nextInt(RECENT_USER_COUNT)], dueNanos);
-  }
-
-  private void startRead(long dueNanos, Runnable onEnd, Supplier<CompletableFuture<?>> sendRead) {
-    if (!readPermits.tryAcquire()) {
-      statistics.recordRead(dueNanos, Latencies.INFINITE_NANOS);
-      statistics.recordEvent(dueNanos, Event.DROP);
-      onEnd.run();
-      return;
-    }
-    runOnCompletion(
-        sendRead.get(),
-        () -> {
-          readPermits.release();
-          onEnd.run();
-        });
-  }
-
-  private void runOnCompletion(CompletableFuture<?> future, Runnable action) {
-    var _ =
-        future.whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                context.violations().addViolation("a reply could not be checked: %s", error);
-              }
-              action.run();
-            });
-  }
-
-  /** Evenly spaced send times. At rate 0, nothing is ever due. */
-  private static final class Schedule {
-    private final long startNanos;
-    private final int rate;
-    private long takenCount;
-
-    Schedule(long startNanos, int rate) {
-      this.startNanos = startNanos;
-      this.rate = rate;
-    }
-
-    long getDueNanos() {
-      return rate == 0 ? Long.MAX_VALUE : startNanos + (long) (takenCount * 1e9 / rate);
-    }
-
-    long takeDueNanos() {
-      long dueNanos = getDueNanos();
-      takenCount++;
-      return dueNanos;
-    }
   }
 }

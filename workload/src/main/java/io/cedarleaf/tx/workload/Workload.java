@@ -2,6 +2,7 @@ package io.cedarleaf.tx.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.CedartxClient;
@@ -38,13 +39,19 @@ public final class Workload {
             options.resultFile == null ? null : Files.newOutputStream(options.resultFile);
         HistoryRecorder recorder =
             options.historyFile == null ? null : HistoryRecorder.createInFile(options.historyFile);
-        CedartxClient client = connectClient(endpoints, recorder)) {
-      GeneratorResult result = Generator.runGenerator(client, options, progress);
+        Closer closer = Closer.create()) {
+      List<CedartxClient> clients = new ArrayList<>();
+      for (int index = 0; index < options.getThreadCount(); index++) {
+        CedartxClient client = connectClient(endpoints, recorder);
+        closer.register(client::close);
+        clients.add(client);
+      }
+      GeneratorResult result = Generator.runGenerator(clients, options, progress);
       if (resultStream != null) {
         result.writeTo(resultStream);
       }
       return options.generatorCount == 1
-          ? Generator.completeRun(client, List.of(result), options.verificationTimeout)
+          ? Generator.completeRun(clients.getFirst(), List.of(result), options.verificationTimeout)
           : new Reports(List.of(result)).createReport();
     }
   }

@@ -16,6 +16,9 @@ public final class WorkloadOptions {
 
   static final Duration DEFAULT_VERIFICATION_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int REQUESTS_PER_SECOND_PER_THREAD = 75_000;
+  private static final int CLOSED_LOOP_CLIENTS_PER_THREAD = 2_048;
+  private static final int MAX_THREAD_COUNT = 64;
   private static final int MAX_RATE = 1_000_000;
   private static final Duration MAX_DURATION = Duration.ofHours(24);
 
@@ -35,6 +38,7 @@ public final class WorkloadOptions {
 
   String runId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 12);
   private boolean runIdSet;
+  private int threadCount;
   int generatorIndex;
   int generatorCount = 1;
   @Nullable Instant startTime;
@@ -69,6 +73,14 @@ public final class WorkloadOptions {
   /** Sets the active users of all generators together. */
   public WorkloadOptions setUserCount(int userCount) {
     this.userCount = checkRange("user count", userCount, 1, DataSet.ACCOUNT_COUNT);
+    return this;
+  }
+
+  /**
+   * Sets the threads that send requests, each with its own client. The default follows the load.
+   */
+  public WorkloadOptions setThreadCount(int threadCount) {
+    this.threadCount = checkRange("thread count", threadCount, 1, MAX_THREAD_COUNT);
     return this;
   }
 
@@ -137,8 +149,9 @@ public final class WorkloadOptions {
         "a run with several generators needs a run ID and a result file");
     if (profile == Profile.CONTENDED) {
       checkArgument(
-          rate == 0 && readRate == 0 && generatorCount == 1 && !preload,
-          "profile contended takes a concurrency, and no rate, read rate, preload or shared run");
+          rate == 0 && readRate == 0 && generatorCount == 1 && threadCount <= 1 && !preload,
+          "profile contended takes a concurrency, and no rate, read rate, preload,"
+              + " thread count or generator count");
     } else {
       checkArgument(
           userCount / generatorCount >= Math.max(1, concurrency),
@@ -146,6 +159,20 @@ public final class WorkloadOptions {
           userCount,
           (long) Math.max(1, concurrency) * generatorCount);
     }
+  }
+
+  int getThreadCount() {
+    if (threadCount > 0) {
+      return threadCount;
+    }
+    // More clients than needed would send smaller batches, which cost the servers more.
+    int requestRate = rate * (1 + profile.getReadsPerSave()) + readRate;
+    return Math.clamp(
+        Math.max(
+            Math.ceilDiv(requestRate, REQUESTS_PER_SECOND_PER_THREAD),
+            Math.ceilDiv(concurrency, CLOSED_LOOP_CLIENTS_PER_THREAD)),
+        1,
+        MAX_THREAD_COUNT);
   }
 
   private static <T extends Comparable<T>> T checkRange(String name, T value, T min, T max) {

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.workload.history.HistoryChecker;
 import io.cedarleaf.tx.workload.history.HistoryRecorder;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ class GeneratorTest {
   @Test
   void stagesDuplicatesRacesAndReadsInCedarleafProfile() throws Exception {
     var store = new FakeStore(Fault.NONE);
-    WorkloadReport report = runWorkload(store, createOptions(Profile.CEDARLEAF));
+    WorkloadReport report = runWorkload(store, createOptions(Profile.CEDARLEAF).setThreadCount(4));
 
     // 4,000 saves with the warm-up: 5%, 1%, and 0.5% of the 3,000 measured ones.
     assertThat(store.getStagedCount()).isBetween(140, 260);
@@ -162,7 +163,7 @@ class GeneratorTest {
     try (HistoryRecorder recorder = HistoryRecorder.createInMemory(System::nanoTime);
         CedartxClient client =
             new FakeStore(Fault.NONE).createClient(Workload.createRecordingInterceptor(recorder))) {
-      var _ = Generator.runGenerator(client, createOptions(Profile.HOT_COUNTER), _ -> {});
+      var _ = Generator.runGenerator(List.of(client), createOptions(Profile.HOT_COUNTER), _ -> {});
       CheckResult result = HistoryChecker.checkHistory(recorder);
 
       assertThat(result.violations()).isEmpty();
@@ -177,7 +178,7 @@ class GeneratorTest {
             .setUserCount(10_001)
             .setRunId("shared")
             .setGenerator(generatorIndex, 2);
-    return Generator.runGenerator(client, options, _ -> {});
+    return Generator.runGenerator(List.of(client), options, _ -> {});
   }
 
   /** There are more users than saves, so none is dropped however slow the machine is. */
@@ -196,7 +197,9 @@ class GeneratorTest {
       throws InterruptedException {
     options.validateOptions();
     try (CedartxClient client = store.createClient()) {
-      GeneratorResult result = Generator.runGenerator(client, options, _ -> {});
+      GeneratorResult result =
+          Generator.runGenerator(
+              Collections.nCopies(options.getThreadCount(), client), options, _ -> {});
       return Generator.completeRun(client, List.of(result), options.verificationTimeout);
     }
   }

@@ -93,6 +93,13 @@ final class RunCommand implements Callable<Integer> {
   private Optional<Integer> readRate;
 
   @Option(
+      names = "--threads",
+      paramLabel = "N",
+      showDefaultValue = NEVER,
+      description = "Sending threads, each with its own connections. Default: as the load needs.")
+  private Optional<Integer> threadCount;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       showDefaultValue = NEVER,
@@ -174,6 +181,7 @@ final class RunCommand implements Callable<Integer> {
     userCount.ifPresent(options::setUserCount);
     preload.ifPresent(options::setPreload);
     readRate.ifPresent(options::setReadRate);
+    threadCount.ifPresent(options::setThreadCount);
     historyFile.ifPresent(options::setHistoryFile);
     resultFile.ifPresent(options::setResultFile);
     runId.ifPresent(options::setRunId);

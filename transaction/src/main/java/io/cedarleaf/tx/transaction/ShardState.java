@@ -125,15 +125,13 @@ final class ShardState {
         OpenRecord.newBuilder()
             .setId(stage.getId())
             .setDeadline(stage.getDeadline())
-            // The copy releases the log entry whose memory the digest shares.
-            .addSteps(
-                StagedStep.newBuilder()
-                    .setStepIndex(step.getStepIndex())
-                    .setDigest(ByteString.copyFrom(step.getDigest().toByteArray())))
+            .addSteps(step.toBuilder().clearStep())
             .build());
   }
 
-  private static void addSteps(CheckpointTable<OpenRecord> table, OpenRecord addition) {
+  private static void addSteps(CheckpointTable<OpenRecord> table, OpenRecord command) {
+    // A digest shares the memory of the frame in which it arrived, and may be kept for hours.
+    OpenRecord addition = Protos.parse(OpenRecord.parser(), command.toByteString());
     UUID id = Messages.toUuid(addition.getId());
     OpenRecord existing = table.get(id);
     if (existing == null) {

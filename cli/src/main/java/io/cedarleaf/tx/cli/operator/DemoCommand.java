@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
         "Start a temporary cluster, save notes with a viral counter, kill and restart a node,"
             + " verify every record, and clean up.")
 public final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
   private static final int USER_COUNT = 20_000;
   private static final Duration WARM_UP = Duration.ofSeconds(5);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
@@ -71,7 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
   private WorkloadReport runInTemporaryCluster(WorkloadOptions options)
       throws IOException, ExecutionException, InterruptedException {
     var settings =
-        LocalCluster.Settings.createWithFreePorts(NODE_COUNT, NodeConfig.DEFAULT_SHARD_COUNT);
+        LocalCluster.Settings.createWithFreePorts(CLUSTER_SIZE, NodeConfig.DEFAULT_SHARD_COUNT);
     Path directory = Files.createTempDirectory("cedartx-demo-");
     var cluster = new LocalCluster(directory, settings);
     try {

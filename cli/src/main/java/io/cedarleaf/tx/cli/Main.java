@@ -6,6 +6,10 @@ import io.cedarleaf.tx.cli.operator.ClusterCommand;
 import io.cedarleaf.tx.cli.operator.DemoCommand;
 import io.cedarleaf.tx.cli.operator.NodeCommand;
 import io.cedarleaf.tx.cli.operator.StatusCommand;
+import io.cedarleaf.tx.cli.data.GetCommand;
+import io.cedarleaf.tx.cli.data.ScanCommand;
+import io.cedarleaf.tx.cli.data.TransactionCommand;
+import io.cedarleaf.tx.cli.data.WriteCommand;
 import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
@@ -38,6 +42,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       SimulateCommand.class,
       FaultsCommand.class,
+      GetCommand.class,
+      WriteCommand.Put.class,
+      WriteCommand.Delete.class,
+      WriteCommand.Add.class,
+      WriteCommand.Append.class,
+      ScanCommand.class,
+      TransactionCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

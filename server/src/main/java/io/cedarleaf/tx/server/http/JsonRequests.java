@@ -10,7 +10,6 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,8 +41,9 @@ public final class JsonRequests {
 
   private JsonRequests() {}
 
-  public static CommitRequest parseCommit(TransactionId id, byte[] body) {
-    return JsonReader.readDocument(body, reader -> readCommit(reader, id));
+  /** Returns the commit without its ID. */
+  public static CommitRequest.Builder parseCommit(byte[] body) {
+    return JsonReader.readDocument(body, JsonRequests::readCommit);
   }
 
   /** Parses a cursor as {@link JsonResponses#formatCursor} wrote it. */
@@ -76,8 +76,8 @@ public final class JsonRequests {
     }
   }
 
-  private static CommitRequest readCommit(JsonReader reader, TransactionId id) {
-    var commit = CommitRequest.newBuilder().setId(id);
+  private static CommitRequest.Builder readCommit(JsonReader reader) {
+    var commit = CommitRequest.newBuilder();
     reader.readObject(
         COMMIT_FIELDS,
         name -> {
@@ -88,7 +88,7 @@ public final class JsonRequests {
             default -> throw new IllegalStateException(name);
           }
         });
-    return commit.build();
+    return commit;
   }
 
   private static Step readStep(JsonReader reader) {

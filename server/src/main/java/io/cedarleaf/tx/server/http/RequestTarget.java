@@ -48,7 +48,7 @@ record RequestTarget(Route route, List<String> segments, QueryParams parameters)
         Request.newBuilder()
             .setTimeoutMillis(parseCount("timeout_millis", Limits.MAX_TIMEOUT_MILLIS));
     switch (route) {
-      case COMMIT -> request.setCommit(JsonRequests.parseCommit(parseId(), body));
+      case COMMIT -> request.setCommit(JsonRequests.parseCommit(body).setId(parseId()));
       case STAGE ->
           request.setStage(
               StageRequest.newBuilder()

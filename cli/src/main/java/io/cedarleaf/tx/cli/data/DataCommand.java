@@ -1,0 +1,178 @@
+package io.cedarleaf.tx.cli.data;
+
+import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.cli.DurationConverter;
+import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.server.http.JsonResponses;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Sends one request, prints the response and derives the exit code from it. */
+abstract class DataCommand implements Callable<Integer> {
+  static final int EXIT_CODE_UNKNOWN = 3;
+
+  @Spec CommandSpec command;
+  @Mixin private EndpointOptions endpoints;
+  @Mixin private OutputOptions output;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10s",
+      converter = DurationConverter.class,
+      description = "Deadline of the request, resends included.")
+  private Duration timeout;
+
+  abstract Request.Builder buildRequest(CedartxClient client) throws IOException;
+
+  /** Runs before the response is printed. */
+  void processResponse(Response response) throws IOException {}
+
+  @Override
+  public final Integer call() throws IOException {
+    Request request = Request.getDefaultInstance();
+    Response response;
+    try (var client = CedartxClient.connect(ClientOptions.create(endpoints.getEndpoints()))) {
+      checkArguments();
+      request = buildRequest(client).setTimeoutMillis((int) timeout.toMillis()).build();
+      response = executeRequest(client, request);
+      processResponse(response);
+    } catch (InvalidRequestException exception) {
+      response = Response.newBuilder().setRefusal(exception.toRefusal()).build();
+    }
+    printResponse(request, response);
+    return getExitCode(request, response);
+  }
+
+  /** Reads a file, or standard input for "-". */
+  static byte[] readInput(String optionName, String fileName, int limitBytes) throws IOException {
+    byte[] bytes;
+    if (fileName.equals("-")) {
+      bytes = System.in.readNBytes(limitBytes + 1);
+    } else {
+      try (InputStream input = Files.newInputStream(Path.of(fileName))) {
+        bytes = input.readNBytes(limitBytes + 1);
+      }
+    }
+    if (bytes.length > limitBytes) {
+      throw new InvalidRequestException(
+          RefusalCode.LIMIT_EXCEEDED,
+          "%s %s exceeds the limit of %d bytes".formatted(optionName, fileName, limitBytes));
+    }
+    return bytes;
+  }
+
+  private void checkArguments() {
+    long timeoutMillis = timeout.toMillis();
+    if (timeoutMillis < 1 || timeoutMillis > Limits.MAX_TIMEOUT_MILLIS) {
+      throw createInvalid(
+          "--timeout is %d ms; expected 1 to %d ms"
+              .formatted(timeoutMillis, Limits.MAX_TIMEOUT_MILLIS));
+    }
+    // The JVM substitutes U+FFFD for bytes that the locale cannot decode.
+    for (String argument : command.commandLine().getParseResult().originalArgs()) {
+      if (argument.indexOf(0xFFFD) >= 0) {
+        throw createInvalid(
+            "an argument is not valid in the locale's encoding; set LC_ALL=C.UTF-8, or pass a value with --value-file");
+      }
+    }
+  }
+
+  /** An interrupted commit has an unknown outcome too, and its ID must not be lost. */
+  private Response executeRequest(CedartxClient client, Request request) {
+    if (!request.hasCommit()) {
+      return client.execute(request).join();
+    }
+    var shutdownHook = new Thread(() -> printUnknownAdvice(request));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      return client.execute(request).join();
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+  }
+
+  private void printResponse(Request request, Response response) {
+    if (output.isJson()) {
+      output
+          .getOut()
+          .println(
+              TerminalText.escapeJson(
+                  new String(JsonResponses.formatResponse(response), UTF_8).strip()));
+    } else if (response.hasRefusal()) {
+      output.getErr().println("error: " + TextResponses.formatRefusal(response.getRefusal()));
+    } else if (response.hasOutcome()) {
+      output.getOut().println(TextResponses.formatOutcome(getId(request), response.getOutcome()));
+    } else {
+      output.getOut().println(TextResponses.formatReadResult(response.getReadResult()));
+    }
+    if (getExitCode(request, response) == EXIT_CODE_UNKNOWN) {
+      printUnknownAdvice(request);
+    }
+  }
+
+  private void printUnknownAdvice(Request request) {
+    String id = TransactionIds.formatId(getId(request));
+    output
+        .getErr()
+        .printf("The outcome of transaction %s is unknown: it may have committed.%n", id);
+    if (request.hasCommit()) {
+      output
+          .getErr()
+          .printf(
+              "To resend it, which applies at most once, repeat this command with %s%n",
+              (this instanceof TransactionCommand ? "the ID " : "--id ") + id);
+    }
+    output
+        .getErr()
+        .printf(
+            "To get the final outcome, run: cedartx txn %s --status --endpoints %s%n",
+            id, String.join(",", endpoints.getEndpoints()));
+  }
+
+  private static TransactionId getId(Request request) {
+    return switch (request.getBodyCase()) {
+      case COMMIT -> request.getCommit().getId();
+      case GET_STATUS -> request.getGetStatus();
+      case ABORT -> request.getAbort();
+      case INSPECT -> request.getInspect().getId();
+      default -> throw new IllegalArgumentException(request.getBodyCase() + " has no ID");
+    };
+  }
+
+  private static int getExitCode(Request request, Response response) {
+    if (!response.hasOutcome()) {
+      return response.hasRefusal() ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+    TransactionStatus status = response.getOutcome().getStatus();
+    if (status == TransactionStatus.UNKNOWN) {
+      return EXIT_CODE_UNKNOWN;
+    }
+    boolean failed =
+        (request.hasCommit() && status != TransactionStatus.COMMITTED)
+            || (request.hasAbort() && status != TransactionStatus.ABORTED);
+    return failed ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+}

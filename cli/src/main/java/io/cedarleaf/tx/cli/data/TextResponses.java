@@ -1,0 +1,142 @@
+package io.cedarleaf.tx.cli.data;
+
+import static io.cedarleaf.tx.api.Versions.formatVersion;
+import static io.cedarleaf.tx.cli.data.TerminalText.escapeText;
+import static io.cedarleaf.tx.cli.data.TerminalText.quoteText;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.server.http.JsonResponses;
+import java.util.Base64;
+import java.util.Locale;
+
+/** Formats responses as lines of name=value pairs, with the field names of the JSON form. */
+final class TextResponses {
+  private TextResponses() {}
+
+  static String formatRefusal(Refusal refusal) {
+    return refusal.getCode() + ": " + escapeText(refusal.getMessage());
+  }
+
+  static String formatOutcome(TransactionId id, Outcome outcome) {
+    var text = new StringBuilder(outcome.getStatus() + " id=" + TransactionIds.formatId(id));
+    switch (outcome.getStatus()) {
+      case COMMITTED -> text.append(" commit_timestamp=").append(outcome.getCommitTimestamp());
+      case ABORTED ->
+          text.append(" reason=")
+              .append(JsonResponses.formatReason(outcome.getReason()))
+              .append("\nNothing was applied, and this ID can never commit. ")
+              .append(explainReason(outcome.getReason()));
+      case OPEN ->
+          text.append(
+              "\nThese steps are staged. They are invisible and block nobody until the commit.");
+      case NOT_FOUND ->
+          text.append(
+              "\nThis ID has no record, but a commit may still arrive. --status gives a final answer.");
+      case UNKNOWN, UNRECOGNIZED -> {}
+    }
+    if (!outcome.getMessage().isEmpty()) {
+      text.append("\n  ").append(escapeText(outcome.getMessage()));
+    }
+    for (Conflict conflict : outcome.getConflictsList()) {
+      text.append(
+          "\n  %s expected_version=%s current_version=%s"
+              .formatted(
+                  formatKey(conflict.getKey()),
+                  formatVersion(conflict.getExpectedVersion()),
+                  formatVersion(conflict.getCurrentVersion())));
+    }
+    for (StagedStep staged : outcome.getStagedStepsList()) {
+      text.append(
+          "\n  step_index=%d digest=%s %s%s"
+              .formatted(
+                  staged.getStepIndex(),
+                  JsonResponses.formatDigest(staged.getDigest()),
+                  formatKey(staged.getKey()),
+                  staged.hasStep() ? formatStep(staged.getStep()) : ""));
+    }
+    return text.toString();
+  }
+
+  static String formatReadResult(ReadResult result) {
+    var text = new StringBuilder();
+    for (KeyRecord record : result.getRecordsList()) {
+      appendRecord(text, record);
+      text.append('\n');
+    }
+    return text + "snapshot=" + result.getSnapshot() + formatCursor(result.getCursor());
+  }
+
+  private static void appendRecord(StringBuilder text, KeyRecord record) {
+    text.append(
+        "%s kind=%s version=%s"
+            .formatted(
+                formatKey(record.getKey()),
+                record.getKind().name().toLowerCase(Locale.ROOT),
+                formatVersion(record.getVersion())));
+    switch (record.getKind()) {
+      case VALUE -> text.append(formatValue(record.getValue()));
+      case COUNTER -> text.append(" value=").append(record.getCounter());
+      case LOG -> text.append(formatCursor(record.getCursor()));
+      case ABSENT, UNRECOGNIZED -> {}
+    }
+    for (LogEntry entry : record.getEntriesList()) {
+      text.append("\n  commit_timestamp=")
+          .append(entry.getCommitTimestamp())
+          .append(formatValue(entry.getValue()));
+    }
+  }
+
+  private static String explainReason(AbortReason reason) {
+    return switch (reason) {
+      case ABORT_REASON_CONFLICT -> "A key did not have the expected version; read it again.";
+      case ABORT_REASON_WRONG_KIND -> "A key holds another kind of record (value, counter or log).";
+      case ABORT_REASON_UNAVAILABLE -> "A shard was unreachable; see 'cedartx status'.";
+      case ABORT_REASON_SNAPSHOT_EXPIRED -> "A condition's snapshot was too old; read again.";
+      case ABORT_REASON_COUNTER_OVERFLOW -> "A counter would have left the signed 64-bit range.";
+      case ABORT_REASON_REQUESTED -> "An abort or a status query came before any commit.";
+      case ABORT_REASON_TIMED_OUT -> "The staged steps expired before a commit.";
+      case ABORT_REASON_UNSPECIFIED, UNRECOGNIZED -> "The reason is not known to this version.";
+    };
+  }
+
+  private static String formatStep(Step step) {
+    String condition =
+        step.hasExpectedVersion()
+            ? " expected_version=" + formatVersion(step.getExpectedVersion())
+            : "";
+    String operand =
+        switch (step.getOperation()) {
+          case PUT, APPEND -> formatValue(step.getValue());
+          case ADD -> " delta=" + step.getDelta();
+          case CHECK_RANGE -> " snapshot=" + step.getSnapshot();
+          default -> "";
+        };
+    return " op=" + step.getOperation().name().toLowerCase(Locale.ROOT) + condition + operand;
+  }
+
+  private static String formatKey(Key key) {
+    return "partition=" + quoteText(key.getPartition()) + " item=" + quoteText(key.getItem());
+  }
+
+  private static String formatValue(ByteString value) {
+    return value.isValidUtf8()
+        ? " value=" + quoteText(value.toStringUtf8())
+        : " value_base64=" + Base64.getEncoder().encodeToString(value.toByteArray());
+  }
+
+  private static String formatCursor(ByteString cursor) {
+    return cursor.isEmpty() ? "" : " cursor=" + JsonResponses.formatCursor(cursor);
+  }
+}

@@ -1,0 +1,133 @@
+package io.cedarleaf.tx.cli.data;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.client.CedartxClient;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that commit a transaction of one step. */
+public abstract class WriteCommand extends DataCommand {
+  @Parameters(index = "0", paramLabel = "PARTITION", description = "The key's partition.")
+  private String partition;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "ITEM",
+      showDefaultValue = Visibility.NEVER,
+      description = "The key's item. Empty if omitted.")
+  private String item = "";
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "The transaction ID, generated if omitted. One ID applies at most once.")
+  private @Nullable String id;
+
+  abstract Step buildStep(Key key) throws IOException;
+
+  @Override
+  final Request.Builder buildRequest(CedartxClient client) throws IOException {
+    return Request.newBuilder()
+        .setCommit(
+            CommitRequest.newBuilder()
+                .addSteps(buildStep(Steps.key(partition, item)))
+                .setId(id == null ? client.generateId(partition) : TransactionIds.parseId(id)));
+  }
+
+  @Command(name = "put", description = "Write a value if the key has the expected version.")
+  public static final class Put extends WriteCommand {
+    @ArgGroup(multiplicity = "1")
+    private ValueOptions value;
+
+    @Mixin private ConditionOption condition;
+
+    @Override
+    Step buildStep(Key key) throws IOException {
+      return Steps.put(key, value.readValue(), condition.parseVersion());
+    }
+  }
+
+  @Command(name = "delete", description = "Delete a key if it has the expected version.")
+  public static final class Delete extends WriteCommand {
+    @Mixin private ConditionOption condition;
+
+    @Override
+    Step buildStep(Key key) {
+      return Steps.delete(key, condition.parseVersion());
+    }
+  }
+
+  @Command(name = "add", description = "Add to a counter.")
+  public static final class Add extends WriteCommand {
+    @Option(
+        names = "--delta",
+        paramLabel = "N",
+        required = true,
+        showDefaultValue = Visibility.NEVER,
+        description = "A signed 64-bit integer.")
+    private long delta;
+
+    @Override
+    Step buildStep(Key key) {
+      return Steps.add(key, delta);
+    }
+  }
+
+  @Command(name = "append", description = "Append an entry to a log.")
+  public static final class Append extends WriteCommand {
+    @ArgGroup(multiplicity = "1")
+    private ValueOptions value;
+
+    @Override
+    Step buildStep(Key key) throws IOException {
+      return Steps.append(key, value.readValue());
+    }
+  }
+
+  private static final class ValueOptions {
+    @Option(names = "--value", paramLabel = "TEXT", description = "The value, stored as UTF-8.")
+    private @Nullable String text;
+
+    @Option(
+        names = "--value-file",
+        paramLabel = "FILE",
+        description = "A file with the value's bytes, or - for standard input.")
+    private @Nullable String fileName;
+
+    ByteString readValue() throws IOException {
+      return fileName == null
+          ? ByteString.copyFromUtf8(Objects.requireNonNull(text))
+          : ByteString.copyFrom(readInput("--value-file", fileName, Limits.MAX_VALUE_BYTES));
+    }
+  }
+
+  private static final class ConditionOption {
+    @Option(
+        names = "--expected-version",
+        paramLabel = "VERSION|absent|any",
+        required = true,
+        description = "The version that get printed, 'absent', or 'any' for no condition.")
+    private String text;
+
+    Version parseVersion() {
+      return Versions.parseVersion("--expected-version", text);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.cedarleaf.tx.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.TextFormat;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A real server with a fake executor, and a client that sends exactly the given bytes. */
+final class HttpFixture implements AutoCloseable {
+  static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+  record Reply(int status, String headers, String body) {
+    JsonNode parseJson() {
+      return JsonMapper.shared().readTree(body);
+    }
+  }
+
+  /** The requests that passed validation. */
+  final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+
+  private final Server server;
+  private volatile Consumer<Consumer<Response>> responder;
+
+  HttpFixture() throws IOException {
+    setResponse("outcome { status: COMMITTED commit_timestamp: 4096 }");
+    ServerBuilder builder =
+        Server.builder()
+            .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .service("/other", (_, _) -> HttpResponse.of("other"));
+    new HttpApi(this::executeRequest, MAX_BUFFERED_BYTES).registerRoutes(builder);
+    server = builder.build();
+    server.start().join();
+  }
+
+  int getPort() {
+    return server.activeLocalPort();
+  }
+
+  void setResponse(String textFormat) throws IOException {
+    Response response = TextFormat.parse(textFormat, Response.class);
+    setResponder(callback -> callback.accept(response));
+  }
+
+  void setResponder(Consumer<Consumer<Response>> responder) {
+    this.responder = responder;
+  }
+
+  /** Sends what curl -d sends. */
+  Reply sendRequest(String methodAndTarget, String body) throws IOException {
+    return sendRequest(methodAndTarget, body.getBytes(UTF_8));
+  }
+
+  Reply sendRequest(String methodAndTarget, byte[] body) throws IOException {
+    return sendRawRequest(
+        methodAndTarget,
+        "Host: localhost\nContent-Type: application/x-www-form-urlencoded\nContent-Length: "
+            + body.length,
+        body);
+  }
+
+  Reply sendRawRequest(String methodAndTarget, String headers, byte[] body) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), getPort())) {
+      socket.setSoTimeout(30_000);
+      String head = methodAndTarget + " HTTP/1.1\n" + headers + "\nConnection: close\n\n";
+      socket.getOutputStream().write(head.replace("\n", "\r\n").getBytes(UTF_8));
+      socket.getOutputStream().write(body);
+      String[] parts =
+          new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
+      return new Reply(Integer.parseInt(parts[0].substring(9, 12)), parts[0], parts[1]);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+
+  private void executeRequest(Request request, Consumer<Response> callback) {
+    try {
+      RequestValidator.validateRequest(request);
+    } catch (InvalidRequestException exception) {
+      callback.accept(Response.newBuilder().setRefusal(exception.toRefusal()).build());
+      return;
+    }
+    Consumer<Consumer<Response>> currentResponder = responder;
+    requests.add(request);
+    currentResponder.accept(callback);
+  }
+}

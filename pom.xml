@@ -94,6 +94,9 @@
     <!-- The formatter check and Error Prone on all code, and NullAway on the main sources. -->
     <profile>
       <id>lint</id>
+      <modules>
+        <module>tools/model</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

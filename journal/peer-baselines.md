@@ -1,0 +1,52 @@
+# Which existing system to compare against
+
+## Problem
+
+A throughput figure means little without the same save on an existing system, on the same cores and with the same durability. [tools/peers](../tools/peers/README.md) runs one save (a 1 KiB note with a version check, a counter increment and a log entry, fsynced on 2 of 3 replicas) on each candidate, and verifies the totals. Its README gives the profiles, versions and method. The servers had 12 cores of one 32-vCPU AMD EPYC virtual machine, on loopback.
+
+## Results
+
+The run with the highest throughput for each peer and profile. `tools/peers/results.csv` has every run.
+
+| Peer | Profile | Saves/s | Concurrency | p50 ms | p99 ms | p50 ms at concurrency 1 | Attempts per commit | Server CPU ms per save |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| MongoDB, 3 shards | uniform | 453 | 192 | 428.9 | 777 | 17.2 | 1.00 | 25.64 |
+| MongoDB, 3 shards | zipf | 244 | 64 | 118.8 | 5,313 | 17.1 | 1.90 | 47.00 |
+| MongoDB, 3 shards | viral | 189 | 16 | 71.2 | 457 | 24.9 | 1.33 | 57.65 |
+| PostgreSQL, unsharded | uniform | 19,854 | 256 | 11.0 | 44 | 1.3 | 1.00 | 0.38 |
+| PostgreSQL, unsharded | zipf | 7,834 | 64 | 1.6 | 175 | 1.6 | 1.00 | 0.72 |
+| PostgreSQL, unsharded | viral | 5,787 | 16 | 1.4 | 27 | 1.2 | 1.00 | 0.65 |
+| PostgreSQL, 3 shards, 2PC | uniform | 8,198 | 192 | 21.9 | 83 | 4.4 | 1.00 | 1.23 |
+| PostgreSQL, 3 shards, 2PC | zipf | 4,983 | 64 | 7.6 | 164 | 5.2 | 1.00 | 1.91 |
+| PostgreSQL, 3 shards, 2PC | viral | 3,840 | 64 | 6.5 | 239 | 3.8 | 1.00 | 2.27 |
+
+All 36 MongoDB and PostgreSQL runs passed verification, with no unknown outcomes.
+
+**Ignite has no valid result.** Two `uniform` runs at concurrency 64 completed. The second reached 2,908 saves/s
+(p50 21 ms, p99 44 ms, 3.5 ms of CPU per save; the JIT compiler may not have been warm). Both failed verification: the
+counter sum equalled the acknowledged commits, but `SELECT COUNT(*)` on the log was 5.4% lower. The cause is not
+determined. Ignite may answer `COUNT(*)` from a size estimate, so this does not establish data loss; verify with a
+full scan first. In the next run, at concurrency 256, the client connections closed and no further run completed.
+
+**etcd is not measured.** `EtcdPeer` compiles, but neither it nor `scripts/etcd.sh` has been run.
+
+## Decision
+
+- **Unsharded PostgreSQL on `uniform` is the baseline for cost:** 19,854 saves/s at 0.38 ms of CPU each. It does no distributed commit, and was the fastest.
+- **PostgreSQL with two-phase commit is the baseline for a sharded save:** 8,198 saves/s, and 3,840 on `viral`.
+- MongoDB was starved of CPU in this setup, so a ratio against it would flatter this project.
+- Every measured peer lost more than half of its throughput on `viral`, where saves contend for one counter. That supports commuting counter intents.
+
+## Limitations
+
+- Each number is a single run on a shared machine: other work used the disk and 5-87% of the other 16 cores. The
+  variance is large: at concurrency 16, unsharded PostgreSQL measured 3,358 saves/s for `zipf` and 5,787 for the more
+  contended `viral`. Repeat the runs on an idle machine before publishing a ratio.
+- `uniform` throughput was still rising at the highest concurrency, so those three rows are lower bounds.
+- MongoDB is CPU-bound (11 processes on 12 cores), and its numbers probably understate a production deployment.
+  Transparent huge pages are not set as it recommends. Its profile shows tcmalloc's slow path and 43% kernel time, and
+  with `GLIBC_TUNABLES=glibc.pthread.rseq=0`, the documented setting for per-CPU caches, it refuses to start on this
+  kernel (SERVER-121912). Runs of 3-4 s with 7.0.34 and 8.0.23 gave similar `uniform` throughput, 360-470 saves/s.
+- The two-phase commit client has no coordinator recovery and no cross-shard snapshot, so a reader can see part of a
+  save. No peer was run at serializable isolation, with stalled clients, or with faults.
+- With 3 shards, only 2 of 9 saves touch three distinct shards. With 60 shards nearly all would.

@@ -1,0 +1,230 @@
+openapi: 3.1.0
+info:
+  title: cedartx
+  version: 0.1.0
+  description: All-or-nothing updates over sharded, replicated data. http-api.md explains the retry rules and lists the errors.
+servers:
+  - url: http://localhost:7400
+paths:
+  /v1/transactions/{id}/commit:
+    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout']
+    post:
+      operationId: commitTransaction
+      summary: Commits steps atomically, at most once per ID.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Commit'}}}}
+      responses:
+        '200': {$ref: '#/components/responses/Outcome'}
+        '409': {$ref: '#/components/responses/Outcome'}
+        '503': {$ref: '#/components/responses/Unknown'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/transactions/{id}/steps/{index}:
+    parameters:
+      - $ref: '#/components/parameters/id'
+      - $ref: '#/components/parameters/timeout'
+      - {name: index, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 9999}}
+      - {name: lifetime_seconds, in: query, schema: {type: integer, minimum: 0, maximum: 86400, default: 600}}
+    put:
+      operationId: stageStep
+      summary: Stages one step durably. 409 means that the transaction is already final.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Step'}}}}
+      responses:
+        '200':
+          description: The digest that the commit lists at this index.
+          content: {application/json: {schema: {type: object, required: [digest], properties: {digest: {type: string}}}}}
+        '409': {$ref: '#/components/responses/Outcome'}
+        '503': {$ref: '#/components/responses/Unknown'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/transactions/{id}/status:
+    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout']
+    post:
+      operationId: getStatus
+      summary: Returns the final outcome. Waits briefly for a running commit, then aborts the transaction.
+      responses: &outcomeResponses
+        '200': {$ref: '#/components/responses/Outcome'}
+        '503': {$ref: '#/components/responses/Unknown'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/transactions/{id}/abort:
+    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout']
+    post:
+      operationId: abortTransaction
+      summary: Aborts the transaction unless it has committed, and returns the final outcome.
+      responses: *outcomeResponses
+  /v1/transactions/{id}:
+    parameters:
+      - $ref: '#/components/parameters/id'
+      - $ref: '#/components/parameters/timeout'
+      - {name: include_steps, in: query, schema: {type: boolean, default: false}}
+    get:
+      operationId: inspectTransaction
+      summary: Returns the status record and changes nothing.
+      responses: *outcomeResponses
+  /v1/read:
+    parameters: [$ref: '#/components/parameters/timeout']
+    post:
+      operationId: readKeys
+      summary: Reads keys at one snapshot.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Read'}}}}
+      responses: &readResponses
+        '200':
+          description: Records, in request order for a read and in item order for a scan.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReadResult'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/scan:
+    parameters: [$ref: '#/components/parameters/timeout']
+    post:
+      operationId: scanPartition
+      summary: Returns one page of a partition's items.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Scan'}}}}
+      responses: *readResponses
+  /v1/cluster:
+    parameters: [$ref: '#/components/parameters/timeout']
+    get:
+      operationId: getClusterMap
+      summary: Returns the nodes and the placement of shards.
+      responses:
+        '200':
+          description: The cluster map.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ClusterMap'}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  parameters:
+    id: {name: id, in: path, required: true, description: Up to 128 bytes of UTF-8., schema: {type: string, minLength: 1, maxLength: 128}}
+    timeout: {name: timeout_millis, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 5000}}
+  responses:
+    Outcome:
+      description: The transaction's status record.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Outcome'}}}
+    Unknown:
+      description: No durable answer by the deadline. Resend under the same ID, or ask for the status.
+      content: {application/json: {schema: {oneOf: [$ref: '#/components/schemas/Outcome', $ref: '#/components/schemas/Error']}}}
+    Error:
+      description: A refusal, which speaks only for this request. 429 carries Retry-After.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
+  schemas:
+    Int64: {type: [string, integer], pattern: '^-?[0-9]+$', description: A signed 64-bit integer.}
+    Decimal: {type: string, pattern: '^-?[0-9]+$'}
+    PageSize: {type: integer, minimum: 0, maximum: 10000, default: 1000}
+    Partition: {type: string, minLength: 1}
+    Placement: {type: object, properties: {node_ids: {type: array, items: {type: integer}}}}
+    Step:
+      type: object
+      additionalProperties: false
+      required: [op, partition]
+      properties:
+        op: {enum: [put, delete, add, append, check, check_range]}
+        partition: {$ref: '#/components/schemas/Partition'}
+        item: {type: string, description: All operations but check_range. Empty if omitted.}
+        value: {type: string, description: put and append need this or value_base64.}
+        value_base64: {type: string, contentEncoding: base64}
+        expected_version:
+          type: [string, integer]
+          description: Required for put, delete and check. A version that a read returned, "absent" or "any".
+        delta: {$ref: '#/components/schemas/Int64', description: Required for add.}
+        prefix: {type: string, description: For check_range. Empty if omitted.}
+        snapshot: {$ref: '#/components/schemas/Int64', description: Required for check_range.}
+    Commit:
+      type: object
+      additionalProperties: false
+      required: [steps]
+      properties:
+        steps:
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items:
+            oneOf:
+              - $ref: '#/components/schemas/Step'
+              - {type: object, additionalProperties: false, required: [staged], properties: {staged: {type: string}}}
+        priority: {$ref: '#/components/schemas/Int64'}
+    Read:
+      type: object
+      additionalProperties: false
+      required: [keys]
+      properties:
+        keys:
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items:
+            type: object
+            additionalProperties: false
+            required: [partition]
+            properties: {partition: {$ref: '#/components/schemas/Partition'}, item: {type: string}}
+        snapshot: {$ref: '#/components/schemas/Int64'}
+        entry_limit: {$ref: '#/components/schemas/PageSize'}
+        cursor: {type: string, description: A log record's cursor. Needs exactly one key.}
+        allow_stale: {type: boolean}
+    Scan:
+      type: object
+      additionalProperties: false
+      required: [partition]
+      properties:
+        partition: {$ref: '#/components/schemas/Partition'}
+        prefix: {type: string}
+        limit: {$ref: '#/components/schemas/PageSize'}
+        cursor: {type: string}
+        snapshot: {$ref: '#/components/schemas/Int64'}
+    Outcome:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [COMMITTED, ABORTED, UNKNOWN, OPEN, NOT_FOUND]}
+        commit_timestamp: {$ref: '#/components/schemas/Decimal'}
+        reason: {enum: [CONFLICT, WRONG_KIND, UNAVAILABLE, SNAPSHOT_EXPIRED, COUNTER_OVERFLOW, REQUESTED, TIMED_OUT]}
+        conflicts:
+          type: array
+          items:
+            type: object
+            properties: {partition: {type: string}, item: {type: string}, expected_version: {type: string}, current_version: {type: string}}
+        staged_steps:
+          type: array
+          items:
+            type: object
+            properties: {step_index: {type: integer}, digest: {type: string}, partition: {type: string}, item: {type: string}, step: {$ref: '#/components/schemas/Step'}}
+        priority: {$ref: '#/components/schemas/Decimal'}
+        retry_after_micros: {type: integer}
+        message: {type: string}
+    ReadResult:
+      type: object
+      required: [snapshot, records]
+      properties:
+        snapshot: {$ref: '#/components/schemas/Decimal'}
+        records: {type: array, items: {$ref: '#/components/schemas/Record'}}
+        cursor: {type: string, description: Set if a scan has more records.}
+    Record:
+      type: object
+      required: [partition, item, kind, version]
+      properties:
+        partition: {type: string}
+        item: {type: string}
+        kind: {enum: [value, counter, log, absent]}
+        version: {type: string}
+        value: {type: string, description: 'Text, or the decimal value of a counter.'}
+        value_base64: {type: string, contentEncoding: base64}
+        entries:
+          type: array
+          items:
+            type: object
+            properties:
+              value: {type: string}
+              value_base64: {type: string, contentEncoding: base64}
+              commit_timestamp: {$ref: '#/components/schemas/Decimal'}
+              transaction_id: {type: string, format: uuid}
+              step_index: {type: integer}
+        cursor: {type: string, description: Set if the log has older entries.}
+    ClusterMap:
+      type: object
+      properties:
+        cluster_id: {type: string}
+        version: {$ref: '#/components/schemas/Decimal'}
+        nodes:
+          type: array
+          items:
+            type: object
+            properties: {node_id: {type: integer}, client_address: {type: string}, peer_address: {type: string}, zone: {type: string}, machine_id: {type: string}}
+        shards: {type: array, items: {$ref: '#/components/schemas/Placement'}}
+        metadata: {$ref: '#/components/schemas/Placement'}
+    Error:
+      type: object
+      required: [error, message]
+      properties: {error: {type: string}, message: {type: string}}

@@ -1,15 +1,15 @@
 package io.cedarleaf.tx.cli;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.cli.data.GetCommand;
+import io.cedarleaf.tx.cli.data.ScanCommand;
+import io.cedarleaf.tx.cli.data.TransactionCommand;
+import io.cedarleaf.tx.cli.data.WriteCommand;
 import io.cedarleaf.tx.cli.faults.FaultsCommand;
 import io.cedarleaf.tx.cli.operator.ClusterCommand;
 import io.cedarleaf.tx.cli.operator.DemoCommand;
 import io.cedarleaf.tx.cli.operator.NodeCommand;
 import io.cedarleaf.tx.cli.operator.StatusCommand;
-import io.cedarleaf.tx.cli.data.GetCommand;
-import io.cedarleaf.tx.cli.data.ScanCommand;
-import io.cedarleaf.tx.cli.data.TransactionCommand;
-import io.cedarleaf.tx.cli.data.WriteCommand;
 import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;

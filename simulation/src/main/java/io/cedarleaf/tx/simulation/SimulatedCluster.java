@@ -12,6 +12,7 @@ import io.cedarleaf.tx.client.ClientClock;
 import io.cedarleaf.tx.client.ClientEnvironment;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.History;
 import io.cedarleaf.tx.workload.history.HistoryChecker;
@@ -43,6 +44,7 @@ public final class SimulatedCluster {
   private static final long START_EPOCH_MICROS =
       Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration REPORT_EXPIRY = Duration.ofMillis(1_300);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** The request_id of a duplicate. It matches no call, so its response is ignored. */
@@ -189,11 +191,18 @@ public final class SimulatedCluster {
 
   /**
    * Runs until nodeId serves group. The leader balancer later moves leadership back to the
-   * preferred leader, unless the network drops ReplicaReport messages.
+   * preferred leader, unless it is disabled.
    */
   public void moveLeader(int group, int nodeId) {
     waitUntil(
         "node %d leads group %d".formatted(nodeId, group), () -> requestLeader(group, nodeId));
+  }
+
+  /** Keeps leaders where they are, by losing the replica reports, until the rule is stopped. */
+  public MessageRule disableLeaderBalancing() {
+    MessageRule rule = network.dropMessages(Envelope.matching(ReplicaReport.class, _ -> true));
+    runFor(REPORT_EXPIRY);
+    return rule;
   }
 
   /** Returns whether nodeId serves group, and otherwise tries to start a transfer to it. */

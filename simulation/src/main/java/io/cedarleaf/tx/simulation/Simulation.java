@@ -9,7 +9,6 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Scheduler;
-import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.FinalPhase;
 import io.cedarleaf.tx.workload.history.random.RandomWorkload;
@@ -138,7 +137,7 @@ public final class Simulation {
 
   /** Only leaders serve reads, so each replica leads in turn while all data is read again. */
   private void readFromEveryReplica(CedartxClient client) {
-    cluster.getNetwork().dropMessages(Envelope.matching(ReplicaReport.class, _ -> true));
+    cluster.disableLeaderBalancing();
     for (int position = 1; position < cluster.getConfig().replicaCount(); position++) {
       int replicaIndex = position;
       cluster.waitUntil(

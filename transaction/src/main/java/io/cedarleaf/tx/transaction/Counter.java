@@ -41,12 +41,16 @@ final class Counter {
   /** Returns the version and total at snapshot, or null if they are not in memory. */
   @Nullable Delta getTotalAt(long snapshot) {
     int count = countDeltasUpTo(snapshot);
-    if (snapshot < baseTimestamp || (count == 0 && baseTimestamp == 0)) {
+    if (snapshot < baseTimestamp) {
       return null;
     }
     long sum = total;
     for (Delta later : deltas.subList(count, deltas.size())) {
       sum -= later.amount();
+    }
+    if (count == 0 && sum == 0) {
+      // The base may be no add at all, but the key's initial absence or a deletion.
+      return null;
     }
     return new Delta(count == 0 ? baseTimestamp : deltas.get(count - 1).timestamp(), sum);
   }

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.raft.RaftReplica;
 import java.util.Collection;
 
 /**
@@ -8,11 +7,14 @@ import java.util.Collection;
  *
  * <p>Each replica, leader or not, keeps the flushed entries that another replica has not reported,
  * so that one which was down briefly needs no snapshot. It stops doing so when they are too old and
- * that replica does not respond, or when the log is too large.
+ * that replica does not respond, or when the log is too large. Only the entries that follow a
+ * snapshot in transit are exempt from the size limit; without them, a large snapshot would be
+ * obsolete on arrival, every time.
  */
 final class LogCompactor {
   private static final int CHECKPOINT_INTERVAL_TICKS = 100;
   private static final int TRUNCATION_INTERVAL_TICKS = 25;
+  private static final long MAX_REWRITE_BYTES = 64 << 20;
 
   private final LoopContext context;
   private final LoopDisk disk;
@@ -95,6 +97,11 @@ final class LogCompactor {
         long index = replica.getRetention().getIndexFlushedBy(nowNanos - ageNanos);
         truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED_BY_SIZE);
       }
+      // A group without a majority cannot apply its last entries, and so never releases them.
+      long maxBytes = Math.min(MAX_REWRITE_BYTES, options.maxLogBytes() / 4);
+      if (disk.getLog().rewriteOldestEntries(maxBytes) > 0) {
+        context.countEvent(LoopEvent.LOG_REWRITTEN);
+      }
     }
   }
 
@@ -111,9 +118,9 @@ final class LogCompactor {
   private void truncateGroup(ReplicaDriver replica, long flushedIndex, LoopEvent event) {
     // An applied entry may not have reached the log yet.
     long index = Math.min(flushedIndex, replica.getCompletedIndex());
+    index = Math.min(index, replica.getRetention().getHeldIndex(context.getNowNanos()));
     if (replica.isRunning() && replica.getRetention().advanceTruncatedIndex(index)) {
-      RaftReplica raft = replica.getRaft();
-      raft.compactLog(index);
+      replica.getRaft().compactLog(index);
       disk.getLog().releaseEntries(replica.getGroup(), index);
       replica.noteRaftChange();
       context.countEvent(event);

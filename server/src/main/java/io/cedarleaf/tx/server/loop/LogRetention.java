@@ -1,11 +1,16 @@
 package io.cedarleaf.tx.server.loop;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The flushed checkpoints of one replica up to which its log has not yet been truncated. */
 final class LogRetention {
   private record FlushPoint(long index, long flushedNanos) {}
 
+  private record Hold(long index, long untilNanos) {}
+
+  private final Map<Integer, Hold> holdsByNodeId = new HashMap<>();
   private final ArrayDeque<FlushPoint> flushPoints = new ArrayDeque<>();
   private long truncatedIndex;
   private long flushedIndex;
@@ -56,6 +61,23 @@ final class LogRetention {
   /** Returns the time since the oldest flush whose entries are still in the log, or -1. */
   long getOldestFlushAgeNanos(long nowNanos) {
     return flushPoints.isEmpty() ? -1 : nowNanos - flushPoints.getFirst().flushedNanos();
+  }
+
+  /** Keeps the entries above index for nodeId until untilNanos. Replaces its earlier hold. */
+  void holdEntries(int nodeId, long index, long untilNanos) {
+    holdsByNodeId.put(nodeId, new Hold(index, untilNanos));
+  }
+
+  /** Shrinks the hold of nodeId, which has reported that it has the entries up to index. */
+  void releaseHeldEntries(int nodeId, long index) {
+    holdsByNodeId.computeIfPresent(
+        nodeId, (_, hold) -> new Hold(Math.max(hold.index(), index), hold.untilNanos()));
+  }
+
+  /** Returns the highest index up to which the holds permit a truncation. */
+  long getHeldIndex(long nowNanos) {
+    holdsByNodeId.values().removeIf(hold -> nowNanos - hold.untilNanos() > 0);
+    return holdsByNodeId.values().stream().mapToLong(Hold::index).min().orElse(Long.MAX_VALUE);
   }
 
   /** Records a truncation up to index. Returns false if it would remove nothing. */

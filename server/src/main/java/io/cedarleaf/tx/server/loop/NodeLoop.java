@@ -313,7 +313,7 @@ public final class NodeLoop implements AutoCloseable {
     for (ReplicaReport report : frame.getReplicaReportsList()) {
       ReplicaDriver replica = findReplica(report.getGroup());
       if (replica != null) {
-        replica.getPeerReports().addReport(sourceId, report, context.getNowNanos());
+        replica.receiveReport(sourceId, report);
       } else if (isOnSibling(report.getGroup())) {
         getRoutedFrame(report.getGroup()).addReplicaReports(report);
       }

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.raft.StoredState;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.wal.RecoveredLog;
 import io.cedarleaf.tx.transaction.GroupStateMachine;
@@ -134,6 +135,11 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
       stateMachine.describe(status);
     }
     return status.build();
+  }
+
+  void receiveReport(int sourceId, ReplicaReport report) {
+    peerReports.addReport(sourceId, report, context.getNowNanos());
+    retention.releaseHeldEntries(sourceId, report.getIndex());
   }
 
   void restoreStateMachine() {

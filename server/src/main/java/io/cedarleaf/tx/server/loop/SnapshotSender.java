@@ -85,12 +85,14 @@ final class SnapshotSender {
   private final class Transfer {
     private final Request request;
     private final long id = context.getRandom().nextLong();
+    private final long startNanos = context.getNowNanos();
+    private final long snapshotIndex;
     private final ReplicaStore.Export export;
     private final ArrayDeque<SnapshotMessage> unacknowledged = new ArrayDeque<>();
     private long nextSequence;
     private boolean reading;
     private boolean exhausted;
-    private long lastStatusNanos = context.getNowNanos();
+    private long lastStatusNanos = startNanos;
     private long lastProgressNanos = lastStatusNanos;
     private long lastResendNanos = lastStatusNanos;
 
@@ -99,6 +101,8 @@ final class SnapshotSender {
       ReplicaDriver replica = request.replica();
       replica.writeCheckpoint();
       export = replica.getStore().openExport();
+      snapshotIndex = replica.getCheckpointIndex();
+      holdLaterEntries();
       send(
           SnapshotMessage.newBuilder()
               .setOffer(
@@ -121,6 +125,7 @@ final class SnapshotSender {
 
     void checkTimeouts() {
       long nowNanos = context.getNowNanos();
+      holdLaterEntries();
       SnapshotMessage oldest = unacknowledged.peek();
       if (!request.isCurrent()
           || nowNanos - lastStatusNanos > SILENCE_TIMEOUT_NANOS
@@ -131,6 +136,13 @@ final class SnapshotSender {
         context.countEvent(LoopEvent.SNAPSHOT_CHUNK_RESENT);
         outbox.send(request.targetId(), oldest);
       }
+    }
+
+    /** After the transfer, the receiver gets twice its duration to catch up from the log. */
+    private void holdLaterEntries() {
+      long nowNanos = context.getNowNanos();
+      long untilNanos = nowNanos + 2 * (nowNanos - startNanos) + SILENCE_TIMEOUT_NANOS;
+      request.replica().getRetention().holdEntries(request.targetId(), snapshotIndex, untilNanos);
     }
 
     private void acknowledge(long sequence) {

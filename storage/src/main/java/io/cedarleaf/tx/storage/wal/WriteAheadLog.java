@@ -49,6 +49,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private long nextSyncNanos;
   private int writingBytes;
+  private int rewriteCount;
 
   private WriteAheadLog(SegmentFiles files, Options options, StorageEnvironment environment) {
     this.files = files;
@@ -155,6 +156,26 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  /**
+   * Copies the entries of each group that uses the oldest segment to the newest, so that a group
+   * which cannot release its entries does not keep all later segments. Skips a group that retains
+   * more than maxBytes, or whose entries change meanwhile. Returns the number of copies started.
+   */
+  public int rewriteOldestEntries(long maxBytes) {
+    if (rewriteCount > 0 || segments.size() == 1) {
+      return 0;
+    }
+    for (int group : index.getGroups()) {
+      List<Location> locations = index.getLocations(group);
+      if (!locations.isEmpty()
+          && locations.getFirst().segment().equals(segments.getFirst())
+          && locations.stream().mapToLong(Location::sizeBytes).sum() <= maxBytes) {
+        rewriteEntries(group, List.copyOf(locations));
+      }
+    }
+    return rewriteCount;
+  }
+
   /** Returns the size of all segments. Flush the store and release entries when it is large. */
   public long getSizeBytes() {
     return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
@@ -174,6 +195,22 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private static LogRecord.Builder createRecord(int group) {
     return LogRecord.newBuilder().setGroup(group);
+  }
+
+  private void rewriteEntries(int group, List<Location> locations) {
+    rewriteCount++;
+    readEntries(
+        group,
+        locations.getFirst().index(),
+        locations.getLast().index(),
+        Long.MAX_VALUE,
+        entries -> {
+          // The copies share one frame, so a crash keeps either all of them or the originals.
+          if (locations.equals(index.getLocations(group))) {
+            appendEntries(group, entries);
+          }
+          sync(() -> rewriteCount--);
+        });
   }
 
   private void addRecord(LogRecord.Builder builder) {

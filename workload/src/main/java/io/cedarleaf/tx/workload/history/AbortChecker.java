@@ -4,7 +4,6 @@ import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
-import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import java.util.List;
@@ -70,15 +69,9 @@ final class AbortChecker {
           && expected.getAbsentSince() == step.getSnapshot()
           && couldHaveMet(transaction, key, state -> state.timestamp() > step.getSnapshot());
     }
-    // The version of a deleted key is not a timestamp, so such a condition may fail on it.
     return step.getKey().equals(key)
         && step.getExpectedVersion().equals(expected)
-        && couldHaveMet(
-            transaction,
-            key,
-            state ->
-                !state.satisfies(expected)
-                    || (expected.hasTimestamp() && state.kind() == RecordKind.ABSENT));
+        && couldHaveMet(transaction, key, state -> !state.satisfies(expected));
   }
 
   private boolean explainsFailure(TransactionTrace transaction, List<Step> steps) {

@@ -40,7 +40,7 @@ record KeyState(
   /** Returns true if a step with this condition may commit. */
   boolean satisfies(Version condition) {
     return switch (condition.getKindCase()) {
-      case TIMESTAMP -> timestamp == condition.getTimestamp();
+      case TIMESTAMP -> kind != RecordKind.ABSENT && timestamp == condition.getTimestamp();
       case ABSENT_SINCE -> kind == RecordKind.ABSENT && timestamp <= condition.getAbsentSince();
       case ABSENT -> kind == RecordKind.ABSENT;
       case ANY, KIND_NOT_SET -> true;

@@ -44,11 +44,9 @@ final class Intent extends Claim {
     this.createdNanos = createdNanos;
   }
 
-  /** Returns whether this intent may still become a write at or below snapshot. */
-  boolean blocksRead(long snapshot) {
-    return !isReleased()
-        && content.getMinCommitTimestamp() <= snapshot
-        && pushedTimestamp < snapshot;
+  /** Returns the lowest timestamp at which this intent may still become a write. */
+  long getBlockedTimestamp() {
+    return Math.max(content.getMinCommitTimestamp(), pushedTimestamp + 1);
   }
 
   void runWhenApplied(Runnable callback) {

@@ -1,13 +1,16 @@
 package io.cedarleaf.tx.transaction;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What the reads on one shard leader share. */
 final class Reader {
   final Validator validator;
   final Leadership leadership;
   private final List<SnapshotRead> staleReads = new ArrayList<>();
+  private final Map<KeyState, ReadQueue> queues = new LinkedHashMap<>();
 
   /** This replica still led at some moment after it learned of this tick. */
   private long confirmedTick;
@@ -36,6 +39,17 @@ final class Reader {
 
   void addStaleRead(SnapshotRead read) {
     staleReads.add(read);
+  }
+
+  ReadQueue getQueue(KeyState key) {
+    return queues.computeIfAbsent(key, _ -> new ReadQueue(key, validator.settler));
+  }
+
+  void finishTurn() {
+    if (!queues.isEmpty()) {
+      queues.values().forEach(ReadQueue::releaseReads);
+      queues.values().removeIf(queue -> !queue.isActive());
+    }
   }
 
   void tick() {

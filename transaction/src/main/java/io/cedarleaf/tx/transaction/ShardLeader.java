@@ -141,6 +141,7 @@ final class ShardLeader {
   }
 
   void finishTurn() {
+    reader.finishTurn();
     validator.settler.finishTurn();
   }
 }

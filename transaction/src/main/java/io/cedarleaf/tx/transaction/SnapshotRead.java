@@ -11,14 +11,13 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
-import io.cedarleaf.tx.transaction.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import java.util.ArrayDeque;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One read or scan on a shard leader. */
-final class SnapshotRead implements Waiter {
+final class SnapshotRead {
   /** How long a read with allow_stale waits for intents before it offers an older snapshot. */
   private static final long STALE_DELAY_MILLIS = 250;
 
@@ -28,7 +27,7 @@ final class SnapshotRead implements Waiter {
   private final Responder responder;
   private final long deadlineNanos;
   private final long staleDeadlineNanos;
-  private final ArrayDeque<Intent> blockers = new ArrayDeque<>(0);
+  private final Set<ReadQueue> blockers = new LinkedHashSet<>();
   private long snapshot;
   private boolean confirmed;
   private boolean finished;
@@ -47,8 +46,11 @@ final class SnapshotRead implements Waiter {
         .formatted(snapshot, leadership.context.options.snapshotLifetime().toSeconds());
   }
 
-  @Override
-  public boolean isActive() {
+  long getSnapshot() {
+    return snapshot;
+  }
+
+  boolean isActive() {
     return !finished && leadership.isActiveBefore(deadlineNanos);
   }
 
@@ -94,7 +96,6 @@ final class SnapshotRead implements Waiter {
       if (request.getRead().getAllowStale()) {
         reader.addStaleRead(this);
       }
-      resume();
     }
     reader.confirmSnapshot(
         snapshot,
@@ -107,39 +108,33 @@ final class SnapshotRead implements Waiter {
   private void findBlockers() {
     for (Key key : request.getRead().getKeysList()) {
       KeyState state = reader.validator.keys.findKey(key);
-      for (KeyUse use : state == null ? List.<KeyUse>of() : state.getUses()) {
-        if (use.access != Access.CHECK) {
-          addBlocker(use.claim);
-        }
+      if (state != null) {
+        waitIfBlocked(state);
       }
     }
     if (request.hasScan()) {
       Key range = Steps.key(request.getScan().getPartition(), request.getScan().getPrefix());
-      for (Claim claim : reader.validator.claims.getClaims()) {
-        if (claim.writesInRange(range)) {
-          addBlocker(claim);
-        }
+      reader.validator.claims.getClaims().stream()
+          .flatMap(claim -> claim.keyUses.stream())
+          .map(use -> use.key)
+          .filter(state -> Claim.isInRange(state.key, range))
+          .distinct()
+          .forEach(this::waitIfBlocked);
+    }
+  }
+
+  private void waitIfBlocked(KeyState key) {
+    if (ReadQueue.isBlocked(key, snapshot)) {
+      ReadQueue queue = reader.getQueue(key);
+      if (blockers.add(queue)) {
+        queue.addRead(this);
       }
     }
   }
 
-  private void addBlocker(Claim claim) {
-    if (claim instanceof Intent intent && intent.blocksRead(snapshot)) {
-      blockers.add(intent);
-      reader.validator.settler.settleForReader(intent, snapshot);
-    }
-  }
-
-  @Override
-  public void resume() {
-    while (!blockers.isEmpty() && !blockers.element().blocksRead(snapshot)) {
-      blockers.remove();
-    }
-    if (blockers.isEmpty()) {
-      readIfReady();
-    } else {
-      blockers.element().addWaiter(this);
-    }
+  void removeBlocker(ReadQueue queue) {
+    blockers.remove(queue);
+    readIfReady();
   }
 
   /** Offers an older snapshot if that is due. Returns whether this read needs no further check. */
@@ -152,10 +147,8 @@ final class SnapshotRead implements Waiter {
     }
     finished = true;
     long blockedTimestamp = snapshot;
-    for (Intent intent : blockers) {
-      if (intent.blocksRead(snapshot)) {
-        blockedTimestamp = Math.min(blockedTimestamp, intent.content.getMinCommitTimestamp());
-      }
+    for (ReadQueue queue : blockers) {
+      blockedTimestamp = Math.min(blockedTimestamp, queue.getBlockedTimestamp());
     }
     leadership.context.countEvent(Event.READ_STALE);
     responder.sendReply(Reply.newBuilder().setBlockedTimestamp(blockedTimestamp));

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.transaction;
 
-/** A read or validation that waits for a {@link Claim}. */
+/** A queue of reads, or a validation, that waits for a {@link Claim}. */
 interface Waiter {
   /** Returns false once the work was cancelled or its deadline has passed. */
   boolean isActive();

@@ -149,7 +149,7 @@ final class Generator {
   }
 
   private static void addIncompleteVerification(Violations violations, Exception cause) {
-    violations.addViolation("verification is incomplete: %s", cause.getMessage());
+    violations.addViolation("verification is incomplete: %s", String.valueOf(cause.getMessage()));
   }
 
   private static GeneratorResult addViolations(

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.workload;
 
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +130,7 @@ public record WorkloadReport(
 
   @FormatMethod
   private static void appendLine(
-      StringBuilder text, String label, String format, Object... arguments) {
+      StringBuilder text, String label, @FormatString String format, Object... arguments) {
     text.append("%-15s%s\n".formatted(label, String.format(Locale.ROOT, format, arguments)));
   }
 }

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.cli.operator.NodeCommand;
 import io.cedarleaf.tx.cli.operator.StatusCommand;
 import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
@@ -91,6 +92,9 @@ public final class Main {
             .filter(t -> !(t instanceof CompletionException || t instanceof ExecutionException))
             .findFirst()
             .orElse(failure);
+    if (cause instanceof NoSuchFileException) {
+      return "no such file or directory: " + cause.getMessage();
+    }
     // The message of a file system exception is often only a path.
     return cause.getMessage() == null || cause instanceof FileSystemException
         ? cause.toString()

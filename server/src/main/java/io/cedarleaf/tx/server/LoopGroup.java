@@ -7,6 +7,7 @@ import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.kv.RocksResources;
+import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,8 +122,9 @@ final class LoopGroup implements Closeable {
   }
 
   private static boolean isCorruption(Throwable error) {
-    return error instanceof RocksDBException rocks
-        && rocks.getStatus() != null
-        && rocks.getStatus().getCode() == Status.Code.Corruption;
+    return error instanceof CorruptLogException
+        || (error instanceof RocksDBException rocks
+            && rocks.getStatus() != null
+            && rocks.getStatus().getCode() == Status.Code.Corruption);
   }
 }

@@ -14,9 +14,11 @@ import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.PeerLink;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
+import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +40,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one NodeLoop on a Netty event loop, with the real clock, sockets and disk. */
-final class LoopThread implements LoopEnvironment, PeerServer.FrameReceiver {
+final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServer.FrameReceiver {
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
 
   private final LoopIdentity identity;
@@ -91,7 +93,7 @@ final class LoopThread implements LoopEnvironment, PeerServer.FrameReceiver {
     try {
       eventLoop.execute(() -> runGuarded(() -> action.accept(requireNonNull(loop))));
     } catch (RejectedExecutionException e) {
-      reportFatalError("a task of the event loop failed", e);
+      reportFatalError(e);
     }
   }
 
@@ -159,7 +161,7 @@ final class LoopThread implements LoopEnvironment, PeerServer.FrameReceiver {
     try {
       var _ = eventLoop.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS);
     } catch (RejectedExecutionException e) {
-      reportFatalError("a task of the event loop failed", e);
+      reportFatalError(e);
     }
   }
 
@@ -170,9 +172,14 @@ final class LoopThread implements LoopEnvironment, PeerServer.FrameReceiver {
           try {
             task.run();
           } catch (RuntimeException | Error e) {
-            reportFatalError("a task of the event loop failed", e);
+            reportFatalError(e);
           }
         });
+  }
+
+  @Override
+  public void reportFatalError(Throwable error) {
+    reportFatalError("a task of the event loop failed", error);
   }
 
   @Override
@@ -205,12 +212,16 @@ final class LoopThread implements LoopEnvironment, PeerServer.FrameReceiver {
             sibling.receiveFrame(frame);
           });
     } catch (RejectedExecutionException e) {
-      sibling.reportFatalError("a task of the event loop failed", e);
+      sibling.reportFatalError(e);
     }
   }
 
   private NodeLoop openLoop(Path directory, RocksResources resources) throws IOException {
     var logDirectory = new DiskDirectory(directory.resolve("log"));
+    if (map.getMetadata().getNodeIdsCount() == 1) {
+      // NodeLoop discards a corrupt log. Without a peer to rebuild from, corruption must throw.
+      WriteAheadLog.open(logDirectory, LoopOptions.DEFAULT.log(), this).close();
+    }
     RocksStore store = RocksStore.open(directory.resolve("store"), resources);
     try {
       return new NodeLoop(identity, map, LoopOptions.DEFAULT, this, logDirectory, store);
@@ -239,7 +250,7 @@ final class LoopThread implements LoopEnvironment, PeerServer.FrameReceiver {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      reportFatalError("a task of the event loop failed", e);
+      reportFatalError(e);
     }
   }
 }

@@ -45,8 +45,9 @@ class OperatorTest {
     corrupted.waitForStop();
     assertThat(corrupted.getLogFile()).content().contains("Node 1 stopped");
     corruptStore(corrupted);
+    corruptLog(corrupted, 1);
     cluster.start();
-    assertThat(corrupted.getLogFile()).content().contains("loop-0.corrupt-");
+    assertThat(corrupted.getLogFile()).content().contains("loop-0.corrupt-", "corrupt log");
 
     // Only the two rebuilt replicas remain, and one of them restarts.
     processes.getNode(2).kill();
@@ -86,8 +87,13 @@ class OperatorTest {
     assertThat(cluster.readRecord(0, "note").get("value").asString()).isEqualTo("saved");
     assertThat(runCommand("cluster", "stop", option).text()).startsWith("Stopped 1 nodes");
 
-    corruptStore(cluster.processes.getNode(0));
-    assertThatThrownBy(cluster::start).hasMessageContaining("no other replica to rebuild from");
+    NodeProcess node = cluster.processes.getNode(0);
+    corruptLog(node, 1);
+    assertThatThrownBy(cluster::start)
+        .hasMessageContainingAll("loop 1", "no other replica to rebuild from");
+    corruptStore(node);
+    assertThatThrownBy(cluster::start)
+        .hasMessageContainingAll("loop 0", "no other replica to rebuild from");
   }
 
   @Test
@@ -118,6 +124,15 @@ class OperatorTest {
     cluster.start();
     assertThat(cluster.commit(0, "save", formatPut("note", "saved", "absent")).status())
         .isEqualTo(200);
+  }
+
+  private static void corruptLog(NodeProcess node, int loopIndex) throws Exception {
+    try (var segments = Files.list(node.getDataDirectory().resolve("loop-" + loopIndex + "/log"))) {
+      Path firstSegment = segments.sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(firstSegment);
+      bytes[40] ^= 1;
+      Files.write(firstSegment, bytes);
+    }
   }
 
   private static void corruptStore(NodeProcess node) throws Exception {

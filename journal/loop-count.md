@@ -1,0 +1,29 @@
+# How many event loops a node runs
+
+**Problem.** More loops raise a node's ceiling, because each loop is one thread with its own log and
+store. But each also ends its own turns, syncs its own log and sends its own frames, so at a given
+load more loops mean smaller batches and more system calls per save.
+
+**Measurements.** Three nodes and 60 shards on loopback, `workload run --profile uniform --rate
+10000`, with `cluster start --node-option=--loops=N`. These are single runs on different commits, on
+32 cores that other builds kept at a load average of 35 to 50. They show a direction, and nothing
+about latency.
+
+| Loops per node | Warm-up and window | Saves/s | Server CPU per save |
+|---|---|---|---|
+| 1 | 15 s, 15 s | 1,454, at 3.8 attempts per commit | 2,952 µs |
+| 1 | 10 s, 10 s | 9,898 | 586 µs |
+| 2 | 15 s, 15 s | 10,014 | 879 µs |
+| 4 | 5 s, 40 s | 9,999 | 1,227 µs |
+
+With four loops, no Java method had more than 4% of the profile's samples. In the first row
+throughput collapsed, although every record verified; the cause was not found, and the second run
+did not repeat it.
+
+**Decision.** One loop for every two cores, at most four, which leaves cores for the disk, client
+and collector threads and favours the ceiling over CPU per save at low load. `--loops` overrides it.
+The count is fixed in the data directory, because group g lives in the files of loop g % count.
+
+**Consequence for placement.** Assigning leaders round-robin by shard number would put all of a
+node's leaders on one loop whenever the loop count divides the node count. Placement therefore gives
+consecutive numbers to the shards with the same replicas and leader.

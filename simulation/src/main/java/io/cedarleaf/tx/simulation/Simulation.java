@@ -78,7 +78,10 @@ public final class Simulation {
   private CompletableFuture<Void> runSafetyPhase() {
     // A short run is dense in both transactions and faults; a long run reaches the timeouts.
     Duration faultGap = Duration.ofMillis(List.of(100, 400, 1_000).get(random.nextInt(3)));
-    int sessionCount = random.nextInt(2, 17);
+    boolean contended = faultGap.toMillis() == 100 && random.nextBoolean();
+    int sessionCount = contended ? random.nextInt(16, 41) : random.nextInt(2, 17);
+    Duration maxThinkTime =
+        contended ? Duration.ofMillis(20) : faultGap.multipliedBy(sessionCount).dividedBy(40);
     List<CedartxClient> clients = new ArrayList<>();
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       clients.add(cluster.createClient(this::customizeClient));
@@ -92,7 +95,7 @@ public final class Simulation {
                 random.nextLong(),
                 sessionCount,
                 random.nextInt(1, 6),
-                faultGap.multipliedBy(sessionCount).dividedBy(40),
+                maxThinkTime,
                 Duration.ofSeconds(2)));
     var faults = new FaultInjector(cluster, random.split(), faultGap);
     if (random.nextInt(8) != 0) {
@@ -168,7 +171,6 @@ public final class Simulation {
                     && status.getOpenTransactionCount() == 0);
   }
 
-  /** Returns whether every replica reaches the entries that its group has now. */
   private boolean isConverged() {
     return getGroups()
         .allMatch(

@@ -1,0 +1,73 @@
+package io.cedarleaf.tx.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 300);
+  private static final int REPEATED_SEED_COUNT = 12;
+
+  /** The first is too rare for the sample. The second needs a digest that no reply returned. */
+  private static final List<String> EXEMPT_EVENTS =
+      List.of("tick_offset_overflowed", "step_missing");
+
+  /** Prints the digests of the repeated seeds, for the comparison between two JVMs. */
+  public static void main(String[] arguments) {
+    System.out.print(computeDigests());
+  }
+
+  @Test
+  void passesSampleOfSeedsAndReachesEveryRarePath() {
+    List<SimulationResult> results =
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(Simulation::runSeed).toList();
+    Map<String, Long> counts = new TreeMap<>();
+    for (SimulationResult result : results) {
+      assertThat(result.failure()).as("seed %d", result.seed()).isNull();
+      result.eventCounts().forEach((name, count) -> counts.merge(name, count, Long::sum));
+    }
+    assertThat(counts.keySet())
+        .containsAll(
+            Arrays.stream(Fault.values())
+                .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))
+                .toList())
+        .contains("node_stopped_by_disk_error");
+    assertThat(counts.keySet().stream().filter(name -> counts.get(name) == 0))
+        .as("events that never occurred")
+        .isSubsetOf(EXEMPT_EVENTS);
+  }
+
+  /** The other JVM has other identity hash codes and another salt for immutable collections. */
+  @Test
+  void repeatsEachTraceInAnotherJvm() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SimulationTest.class.getName())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    List<Long> digests = computeDigests();
+    assertThat(digests).doesNotHaveDuplicates();
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .endsWith(digests.toString());
+    assertThat(process.waitFor()).isZero();
+  }
+
+  private static List<Long> computeDigests() {
+    return LongStream.rangeClosed(1, REPEATED_SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> Simulation.runSeed(seed).traceDigest())
+        .toList();
+  }
+}

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.storage.StorageEnvironment;
+import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -15,7 +16,7 @@ final class LoopContext implements StorageEnvironment {
   private final LoopOptions options;
   private final LoopEnvironment environment;
   private final Runnable turnTask;
-  private final long[] eventCounts = new long[LoopEvent.values().length];
+  private final Map<LoopEvent, long[]> eventCounts = new EnumMap<>(LoopEvent.class);
   private boolean turnScheduled;
   private volatile boolean stopped;
 
@@ -64,12 +65,12 @@ final class LoopContext implements StorageEnvironment {
   }
 
   void countEvent(LoopEvent event) {
-    eventCounts[event.ordinal()]++;
+    getCounter(event)[0]++;
   }
 
   void addEventCounts(Map<String, Long> counts) {
     for (LoopEvent event : LoopEvent.values()) {
-      counts.merge(event.name().toLowerCase(Locale.ROOT), eventCounts[event.ordinal()], Long::sum);
+      counts.merge(event.name().toLowerCase(Locale.ROOT), getCounter(event)[0], Long::sum);
     }
   }
 
@@ -96,6 +97,10 @@ final class LoopContext implements StorageEnvironment {
   @Override
   public void reportFatalError(Throwable error) {
     fail("had a storage failure", error);
+  }
+
+  private long[] getCounter(LoopEvent event) {
+    return eventCounts.computeIfAbsent(event, _ -> new long[1]);
   }
 
   private void runGuarded(Runnable task) {

@@ -143,7 +143,7 @@ final class Commit implements Validation.Listener {
     } else if (reply.hasFailure()) {
       onFailed(reply.getFailure());
     } else {
-      refuse(reply.getResponse());
+      confirmRefusal(reply.getResponse());
     }
   }
 
@@ -222,7 +222,12 @@ final class Commit implements Validation.Listener {
 
   @Override
   public void onStepMissing(int stepIndex) {
-    leadership.confirmLeadership(() -> refuse(createStepMissing(stepIndex)));
+    confirmRefusal(createStepMissing(stepIndex));
+  }
+
+  /** Staged intents are also missing once a later leader has finished the transaction. */
+  private void confirmRefusal(Response refusal) {
+    leadership.confirmLeadership(() -> refuse(refusal));
   }
 
   private void refuse(Response refusal) {

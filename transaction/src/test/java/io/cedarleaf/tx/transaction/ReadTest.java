@@ -1,0 +1,147 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.Versions.ofAbsentSince;
+import static io.cedarleaf.tx.api.proto.RefusalCode.INVALID_ARGUMENT;
+import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
+import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Snapshots, and reads that meet intents or deposed leaders. */
+class ReadTest extends Scenario {
+  @Test
+  void readsSeveralShardsAtOneSnapshotInRequestOrder() {
+    long first = commit(HOME, add(HOME_KEY, 1), add(KEY, 2), add(OTHER_KEY, 3));
+    commit(HOME, add(HOME_KEY, 10), add(KEY, 10), add(OTHER_KEY, 10));
+
+    assertThat(submit(createRead(first, OTHER_KEY, HOME_KEY, KEY)).awaitRead().getRecordsList())
+        .extracting(KeyRecord::getCounter)
+        .containsExactly(3L, 1L, 2L);
+    assertThat(readAt(first - 1, KEY).getVersion()).isEqualTo(ofAbsentSince(first - 1));
+  }
+
+  @Test
+  void scanSettlesIntentsAndKeepsItsSnapshotAcrossPages() {
+    Key secondKey = createKey(PARTICIPANT, "key2");
+    holdResolutions(PARTICIPANT);
+    commit(HOME, put(KEY, OLD, ABSENT), put(secondKey, OLD, ABSENT));
+    var scan = ScanRequest.newBuilder().setPartition(KEY.getPartition()).setLimit(1);
+    ReadResult firstPage = submit(Request.newBuilder().setScan(scan)).awaitRead();
+    commit(HOME, put(secondKey, NEW, ANY));
+    scan.setCursor(firstPage.getCursor());
+    KeyRecord second = submit(Request.newBuilder().setScan(scan)).awaitRecord();
+
+    assertThat(firstPage.getRecordsList()).extracting(KeyRecord::getKey).containsExactly(KEY);
+    assertThat(second.getKey()).isEqualTo(secondKey);
+    assertThat(second.getValue()).isEqualTo(OLD);
+  }
+
+  @Test
+  void futureSnapshotIsRefused() {
+    long future = takeSnapshot() + Timestamps.toInterval(Duration.ofSeconds(1));
+
+    submit(createRead(future, KEY)).awaitRefusal(INVALID_ARGUMENT);
+  }
+
+  @Test
+  void deposedLeaderServesNoRead() {
+    read(KEY);
+    participant.deposeLeader();
+    commit(PARTICIPANT, add(KEY, 1));
+
+    assertThat(submit(cluster.addStaleGateway(), createRead(0, KEY)).awaitRecord().getCounter())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void confirmedSnapshotNeedsNoFurtherConfirmation() {
+    long snapshot = startRead(KEY).awaitRead().getSnapshot();
+    participant.holdConfirmations();
+    PendingResponse fresh = startRead(KEY);
+
+    assertThat(submit(createRead(snapshot, KEY)).isDone()).isTrue();
+    assertThat(fresh.isDone()).isFalse();
+    participant.releaseConfirmations();
+    assertThat(fresh.isDone()).isTrue();
+  }
+
+  @Test
+  void newLeaderServesNothingBeforeItsFirstTick() {
+    holdResolutions(PARTICIPANT);
+    commit(HOME, add(KEY, 1));
+    Filter tick = network.hold(isCall(GET_TICK, ORACLE).and(isFrom(participant.replicas.get(1))));
+    participant.replaceLeader();
+    PendingResponse read = startRead(KEY, OTHER_KEY);
+    tick.release();
+
+    assertThat(read.awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void readWaitsForProposedIntent() {
+    assertReadIsRepeatable(participant, KEY);
+  }
+
+  @Test
+  void readWaitsForProposedFlip() {
+    assertReadIsRepeatable(home, HOME_KEY);
+  }
+
+  @Test
+  void readOvertakenByHorizonExpires() {
+    long snapshot = commit(PARTICIPANT, put(KEY, OLD, ABSENT));
+    commit(PARTICIPANT, put(KEY, NEW, ANY));
+    cluster.advanceMillis(19_000);
+    assertThat(readAt(snapshot, KEY).getValue()).isEqualTo(OLD);
+    participant.getLeader().holdLoads("readRecords");
+    PendingResponse slowRead = submit(createRead(snapshot, KEY));
+    cluster.advanceMillis(4_000);
+    participant.getLeader().releaseLoads();
+
+    slowRead.awaitRefusal(SNAPSHOT_EXPIRED);
+    submit(createRead(snapshot, KEY)).awaitRefusal(SNAPSHOT_EXPIRED);
+    assertThat(read(KEY).getValue()).isEqualTo(NEW);
+  }
+
+  @Test
+  void onlyStaleReadPassesIntentOfUnreachableHome() {
+    commit(PARTICIPANT, add(KEY, 1), add(OTHER_KEY, 1));
+    home.holdCommits();
+    startCommit(id, add(KEY, 10));
+    commit(OTHER, add(KEY, 100), add(OTHER_KEY, 100));
+    Request.Builder staleRead = createRead(0, KEY, OTHER_KEY);
+    staleRead.getReadBuilder().setAllowStale(true);
+
+    assertThat(submit(staleRead).awaitRead().getRecordsList())
+        .extracting(KeyRecord::getCounter)
+        .containsExactly(1L, 1L);
+    startRead(KEY).awaitRefusal(UNAVAILABLE);
+  }
+
+  private void assertReadIsRepeatable(TestGroup group, Key key) {
+    group.holdCommits();
+    PendingResponse write = startCommit(id, add(key, 1));
+    PendingResponse read = startRead(key);
+    group.releaseCommits();
+    write.awaitCommit();
+    ReadResult first = read.awaitRead();
+    assertDrained();
+
+    assertThat(readAt(first.getSnapshot(), key)).isEqualTo(first.getRecords(0));
+  }
+}

@@ -1,0 +1,220 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ofTimestamp;
+import static io.cedarleaf.tx.api.proto.RefusalCode.ID_REUSED;
+import static io.cedarleaf.tx.api.proto.TransactionStatus.UNKNOWN;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.RESOLVE;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.VALIDATE;
+import static io.cedarleaf.tx.transaction.proto.Reply.BodyCase.RESPONSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.proto.Call;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resent requests and late messages. No version check can hide a second add or append. */
+class RetryTest extends Scenario {
+  private static final Key LOG_KEY = createKey(OTHER, "log");
+
+  private final Step[] steps = {add(HOME_KEY, 1), add(KEY, 1), append(LOG_KEY, NEW)};
+
+  @Test
+  void retryReturnsFirstOutcome() {
+    long timestamp = startCommit(id, steps).awaitCommit();
+    assertDrained();
+    home.replaceLeader();
+
+    assertThat(startCommit(id, steps).awaitCommit()).isEqualTo(timestamp);
+    assertAppliedOnce();
+  }
+
+  @Test
+  void retryDuringCommitWaitsForItsOutcome() {
+    Filter replies = holdValidatedReplies(PARTICIPANT);
+    PendingResponse first = startCommit(id, steps);
+    PendingResponse retry = startCommit(id, steps);
+    replies.release();
+
+    assertThat(retry.awaitCommit()).isEqualTo(first.awaitCommit());
+    assertAppliedOnce();
+  }
+
+  @Test
+  void retryDuringLoadOfRecordCommitsOnce() {
+    home.getLeader().holdLoads("loadFinalRecord");
+    PendingResponse first = startCommit(id, steps);
+    PendingResponse retry = startCommit(id, steps);
+    home.getLeader().releaseLoads();
+
+    assertThat(retry.awaitCommit()).isEqualTo(first.awaitCommit());
+    assertAppliedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REQUEST, 0", "VALIDATE, 1", "VALIDATE, 2", "RESOLVE, 1", "GET_TICK, 3"})
+  void callReleasedAfterRetryAndLeaderChangesAppliesOnce(Call.BodyCase type, int group) {
+    Filter held = network.hold(isCall(type, group));
+    PendingResponse first = startCommit(id, steps);
+    held.remove();
+    assertThat(held.getMessageCount()).isPositive();
+    long timestamp = startCommit(id, steps).awaitCommit();
+    cluster.advanceMillis(1_000);
+    for (int count = 0; count < 3 * TestCluster.SHARD_COUNT; count++) {
+      cluster.getGroup(count % TestCluster.SHARD_COUNT).replaceLeader();
+    }
+    held.release();
+
+    assertThat(first.awaitCommit()).isEqualTo(timestamp);
+    assertAppliedOnce();
+  }
+
+  @Test
+  void lostReplyIsNotReportedAsConflict() {
+    Filter replies = network.hold(isReply(RESPONSE, HOME));
+    PendingResponse write = startCommit(id, put(HOME_KEY, NEW, ABSENT), put(KEY, NEW, ABSENT));
+    replies.remove();
+    home.replaceLeader();
+
+    assertThat(ofTimestamp(write.awaitCommit())).isEqualTo(read(KEY).getVersion());
+  }
+
+  @Test
+  void idWithOtherStepsIsRefused() {
+    startCommit(id, steps).awaitCommit();
+
+    startCommit(id, add(KEY, 2)).awaitRefusal(ID_REUSED);
+    assertAppliedOnce();
+  }
+
+  @Test
+  void flipIsAcknowledgedOnlyOnceCommitted() {
+    home.holdCommits();
+    PendingResponse write = startCommit(id, steps);
+    cluster.advanceMillis(100);
+    home.replaceLeader();
+
+    assertThat(write.awaitCommit()).isEqualTo(startGetStatus().awaitCommit());
+    assertAppliedOnce();
+  }
+
+  @Test
+  void flipThatNextLeaderCommitsAppliesOnce() {
+    home.holdCommits();
+    PendingResponse write = startCommit(id, steps);
+    home.replaceLeaderKeepingEntries();
+
+    write.awaitCommit();
+    assertThat(cluster.getEventCount(Event.ATTEMPT_STARTED)).isEqualTo(1);
+    assertAppliedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void participantFailoverDuringValidationAppliesOnce(boolean keepsEntries) {
+    participant.holdCommits();
+    PendingResponse write = startCommit(id, steps);
+    if (keepsEntries) {
+      participant.replaceLeaderKeepingEntries();
+    } else {
+      participant.replaceLeader();
+    }
+
+    write.awaitCommit();
+    assertAppliedOnce();
+  }
+
+  @Test
+  void repeatedValidationKeepsIntent() {
+    Filter validation = network.duplicate(isCall(VALIDATE, PARTICIPANT));
+    Filter replies = holdValidatedReplies(OTHER);
+    PendingResponse write = startCommit(id, steps);
+    validation.release();
+    replies.release();
+
+    write.awaitCommit();
+    assertAppliedOnce();
+  }
+
+  @Test
+  void lateValidationOfLowerAttemptKeepsIntent() {
+    Filter validation = network.duplicate(isCall(VALIDATE, PARTICIPANT));
+    Filter replies = holdValidatedReplies(OTHER);
+    startCommit(id, steps);
+    validation.remove();
+    home.replaceLeader();
+    PendingResponse retry = startCommit(id, steps);
+    validation.release();
+    replies.release();
+
+    retry.awaitCommit();
+    assertAppliedOnce();
+  }
+
+  @Test
+  void validationRepeatedAfterResolutionIsDead() {
+    Filter validation = network.duplicate(isCall(VALIDATE, PARTICIPANT));
+    Filter otherResolutions = holdResolutions(OTHER);
+    startCommit(id, steps).awaitCommit();
+    cluster.advanceMillis(20);
+    validation.release();
+
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+    otherResolutions.release();
+    assertAppliedOnce();
+  }
+
+  @Test
+  void repeatedResolutionSkipsRecreatedIntent() {
+    Filter validation = network.duplicate(isCall(VALIDATE, PARTICIPANT));
+    Filter resolution = network.duplicate(isCall(RESOLVE, PARTICIPANT));
+    startCommit(id, steps).awaitCommit();
+    cluster.advanceMillis(20);
+    validation.release();
+    Filter settlement = network.hold(isCall(SETTLE, HOME));
+    for (int count = 0; count < 3; count++) {
+      participant.replaceLeader();
+    }
+    resolution.release();
+    cluster.advanceMillis(20);
+    settlement.release();
+
+    assertAppliedOnce();
+  }
+
+  @Test
+  void refusalAfterUnansweredSendIsUnknown() {
+    Step step = add(KEY, 1);
+    Filter firstSend = network.hold(isCall(REQUEST, HOME));
+    PendingResponse write = startCommit(id, createReference(step));
+    firstSend.remove();
+
+    write.awaitOutcome(UNKNOWN);
+    stage(0, step);
+    firstSend.release();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  private void assertAppliedOnce() {
+    ReadResult result = startRead(HOME_KEY, KEY, LOG_KEY).awaitRead();
+    assertThat(result.getRecords(0).getCounter()).isEqualTo(1);
+    assertThat(result.getRecords(1).getCounter()).isEqualTo(1);
+    assertThat(result.getRecords(2).getEntriesCount()).isEqualTo(1);
+    assertDrained();
+    assertThat(startRead(HOME_KEY, KEY, LOG_KEY).awaitRead().getRecordsList())
+        .isEqualTo(result.getRecordsList());
+  }
+}

@@ -1,0 +1,173 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.key;
+import static io.cedarleaf.tx.api.Steps.staged;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.RESOLVE;
+import static io.cedarleaf.tx.transaction.proto.Reply.BodyCase.VALIDATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.InspectRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.StageRequest;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+
+/** A cluster, one key on each shard, and a client's requests. */
+abstract class Scenario {
+  static final int HOME = 0;
+  static final int PARTICIPANT = 1;
+  static final int OTHER = 2;
+  static final int ORACLE = TestCluster.SHARD_COUNT;
+
+  static final Key HOME_KEY = createKey(HOME, "key");
+  static final Key KEY = createKey(PARTICIPANT, "key");
+  static final Key OTHER_KEY = createKey(OTHER, "key");
+  static final ByteString OLD = ByteString.copyFromUtf8("old");
+  static final ByteString NEW = ByteString.copyFromUtf8("new");
+
+  /** A small cache, so that keys are evicted and loaded again. */
+  private static final TransactionOptions OPTIONS =
+      new TransactionOptions(Duration.ofSeconds(20), 16_384, 256 << 20, 4, 8);
+
+  final TestCluster cluster = new TestCluster(OPTIONS);
+  final TestNetwork network = cluster.network;
+  final TestGroup home = cluster.getGroup(HOME);
+  final TestGroup participant = cluster.getGroup(PARTICIPANT);
+  final TestGroup oracle = cluster.getGroup(ORACLE);
+
+  private final Random random = new Random(1);
+
+  /** The transaction under test. */
+  final TransactionId id = createId(HOME);
+
+  static Key createKey(int shard, String item) {
+    int suffix = 0;
+    while (Sharding.getShard("partition" + suffix, TestCluster.SHARD_COUNT) != shard) {
+      suffix++;
+    }
+    return key("partition" + suffix, item);
+  }
+
+  TransactionId createId(int homeShard) {
+    return TransactionIds.generateId(createKey(homeShard, "").getPartition(), 1, random);
+  }
+
+  static Request.Builder createCommit(TransactionId transactionId, Step... steps) {
+    return Request.newBuilder()
+        .setCommit(CommitRequest.newBuilder().setId(transactionId).addAllSteps(List.of(steps)));
+  }
+
+  static Request.Builder createRead(long snapshot, Key... keys) {
+    return Request.newBuilder()
+        .setRead(ReadRequest.newBuilder().setSnapshot(snapshot).addAllKeys(List.of(keys)));
+  }
+
+  static Step createReference(Step step) {
+    return staged(new StepDigester().computeDigest(step));
+  }
+
+  /** Submits request, and runs the cluster as far as it gets without a timer. */
+  PendingResponse submit(TestNode gateway, Request.Builder request) {
+    var pending = new PendingResponse(cluster, gateway, request.build());
+    cluster.runUntilIdle();
+    return pending;
+  }
+
+  PendingResponse submit(Request.Builder request) {
+    return submit(cluster.addGateway(OPTIONS), request);
+  }
+
+  PendingResponse startCommit(TransactionId transactionId, Step... steps) {
+    return submit(createCommit(transactionId, steps));
+  }
+
+  PendingResponse startCommit(int homeShard, Step... steps) {
+    return startCommit(createId(homeShard), steps);
+  }
+
+  long commit(int homeShard, Step... steps) {
+    return startCommit(homeShard, steps).awaitCommit();
+  }
+
+  PendingResponse startRead(Key... keys) {
+    return submit(createRead(0, keys));
+  }
+
+  KeyRecord read(Key key) {
+    return startRead(key).awaitRecord();
+  }
+
+  KeyRecord readAt(long snapshot, Key key) {
+    return submit(createRead(snapshot, key)).awaitRecord();
+  }
+
+  long takeSnapshot() {
+    return startRead(OTHER_KEY).awaitRead().getSnapshot();
+  }
+
+  PendingResponse startStage(int stepIndex, Step step, int lifetimeSeconds) {
+    return submit(
+        Request.newBuilder()
+            .setStage(
+                StageRequest.newBuilder()
+                    .setId(id)
+                    .setStepIndex(stepIndex)
+                    .setStep(step)
+                    .setLifetimeSeconds(lifetimeSeconds)));
+  }
+
+  /** Returns the step that refers to the staged one. */
+  Step stage(int stepIndex, Step step) {
+    Response response = startStage(stepIndex, step, 0).awaitResponse();
+    assertThat(response.hasDigest()).as("%s", response).isTrue();
+    return staged(response.getDigest());
+  }
+
+  PendingResponse startGetStatus() {
+    return submit(Request.newBuilder().setGetStatus(id));
+  }
+
+  PendingResponse startAbort() {
+    return submit(Request.newBuilder().setAbort(id));
+  }
+
+  PendingResponse startInspect() {
+    return submit(
+        Request.newBuilder()
+            .setInspect(InspectRequest.newBuilder().setId(id).setIncludeSteps(true)));
+  }
+
+  /** Keeps attempts with a step on shard live, with their intents validated. */
+  Filter holdValidatedReplies(int shard) {
+    return network.hold(isReply(VALIDATED, shard));
+  }
+
+  /** Keeps the intents of finished transactions on shard, until the shard settles them. */
+  Filter holdResolutions(int shard) {
+    return network.hold(isCall(RESOLVE, shard));
+  }
+
+  /** Waits for all background work, and checks that it leaves no intent and no OPEN record. */
+  void assertDrained() {
+    cluster.advanceMillis(2_000);
+    for (int shard = 0; shard < TestCluster.SHARD_COUNT; shard++) {
+      assertThat(cluster.getGroup(shard).getLeader().getStatus())
+          .isEqualTo(ReplicaStatus.newBuilder().setServing(true).build());
+    }
+  }
+}

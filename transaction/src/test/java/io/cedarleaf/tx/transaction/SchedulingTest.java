@@ -1,0 +1,111 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.Versions.ofTimestamp;
+import static io.cedarleaf.tx.api.proto.RefusalCode.INVALID_ARGUMENT;
+import static io.cedarleaf.tx.api.proto.RefusalCode.OVERLOADED;
+import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
+import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The queue of reruns, and admission. */
+class SchedulingTest extends Scenario {
+  private static final Version STALE = ofTimestamp(1);
+
+  @Test
+  void rerunConflictsAreReportedOneAtATimeOldestFirst() {
+    long version = commit(HOME, put(HOME_KEY, OLD, ABSENT));
+    PendingResponse first = startRerun(30, STALE);
+    PendingResponse younger = startRerun(20, STALE);
+    PendingResponse older = startRerun(10, STALE);
+    assertThat(first.awaitConflict().getPriority()).isEqualTo(30);
+    assertThat(List.of(younger, older)).noneMatch(PendingResponse::isDone);
+
+    version = startRerun(30, ofTimestamp(version)).awaitCommit();
+    assertThat(older.isDone()).isTrue();
+    assertThat(younger.isDone()).isFalse();
+    startRerun(10, ofTimestamp(version)).awaitCommit();
+    assertThat(younger.isDone()).isTrue();
+  }
+
+  @Test
+  void reservationLetsRerunPrecedeYoungerWriter() {
+    long version = commit(HOME, put(HOME_KEY, OLD, ABSENT));
+    long priority = startCommit(HOME, put(HOME_KEY, NEW, STALE)).awaitConflict().getPriority();
+    startRerun(priority, STALE).awaitConflict();
+    PendingResponse younger = startCommit(HOME, put(HOME_KEY, OLD, ofTimestamp(version)));
+
+    startRerun(priority, ofTimestamp(version)).awaitCommit();
+    younger.awaitConflict();
+  }
+
+  @Test
+  void abandonedReservationExpires() {
+    commit(HOME, put(HOME_KEY, OLD, ABSENT));
+    startRerun(1, STALE).awaitConflict();
+    PendingResponse younger = startCommit(HOME, put(HOME_KEY, NEW, ANY));
+    assertThat(younger.isDone()).isFalse();
+    cluster.advanceMillis(50);
+
+    assertThat(younger.isDone()).isTrue();
+    younger.awaitCommit();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1000000", "1000, 2000"})
+  void requestsBeyondLimitAreRefusedUntilOthersFinish(int maxCount, int maxBytes) {
+    TestNode gateway = addLimitedGateway(maxCount, maxBytes);
+    Step step = append(HOME_KEY, ByteString.copyFrom(new byte[1_000]));
+    home.holdCommits();
+    submit(gateway, createCommit(createId(HOME), step));
+    submit(gateway, createCommit(createId(HOME), step));
+
+    submit(gateway, createCommit(id, step)).awaitRefusal(OVERLOADED);
+    home.releaseCommits();
+    submit(gateway, createCommit(id, step)).awaitCommit();
+    assertThat(read(HOME_KEY).getEntriesCount()).isEqualTo(3);
+  }
+
+  @Test
+  void stalledShardFillsOnlyHalfOfCapacity() {
+    TestNode gateway = addLimitedGateway(4, 1_000_000);
+    home.holdCommits();
+    submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
+    submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
+    cluster.advanceMillis(1_000);
+
+    submit(gateway, createCommit(id, add(HOME_KEY, 1))).awaitRefusal(UNAVAILABLE);
+    submit(gateway, createCommit(createId(OTHER), add(KEY, 1))).awaitCommit();
+  }
+
+  @Test
+  void invalidRequestIsRefusedBeforeItReachesShard() {
+    startCommit(id, put(KEY, NEW, Version.getDefaultInstance())).awaitRefusal(INVALID_ARGUMENT);
+    startInspect().awaitOutcome(NOT_FOUND);
+  }
+
+  private PendingResponse startRerun(long priority, Version expected) {
+    Request.Builder request = createCommit(createId(HOME), put(HOME_KEY, NEW, expected));
+    request.getCommitBuilder().setPriority(priority);
+    return submit(request);
+  }
+
+  private TestNode addLimitedGateway(int maxCount, int maxBytes) {
+    return cluster.addGateway(
+        new TransactionOptions(Duration.ofMinutes(1), maxCount, maxBytes, 1, 1));
+  }
+}

@@ -1,0 +1,165 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.check;
+import static io.cedarleaf.tx.api.Versions.ofTimestamp;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
+import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
+import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.RESOLVE;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
+import static io.cedarleaf.tx.transaction.proto.Reply.BodyCase.SETTLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** How validated intents learn their outcome. */
+class SettlementTest extends Scenario {
+  @Test
+  void readPushesLiveAttempt() {
+    Filter replies = holdValidatedReplies(PARTICIPANT);
+    PendingResponse write = startCommit(id, add(KEY, 1));
+    ReadResult before = startRead(KEY).awaitRead();
+    replies.release();
+
+    assertThat(before.getRecords(0).getKind()).isEqualTo(RecordKind.ABSENT);
+    assertThat(write.awaitCommit()).isGreaterThan(before.getSnapshot());
+    assertThat(cluster.getEventCount(Event.ATTEMPT_ENDED)).isZero();
+  }
+
+  @Test
+  void pushDoesNotReleaseLaterRead() {
+    Filter replies = holdValidatedReplies(PARTICIPANT);
+    holdResolutions(PARTICIPANT);
+    PendingResponse write = startCommit(id, add(KEY, 1));
+    read(KEY);
+    replies.release();
+    write.awaitCommit();
+
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void answerWaitsForProposedFlip() {
+    home.holdCommits();
+    PendingResponse write = startCommit(id, add(KEY, 1));
+    PendingResponse read = startRead(KEY);
+    home.releaseCommits();
+
+    write.awaitCommit();
+    assertThat(read.awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void deposedHomeDoesNotJudgeAttemptOfLaterTerm() {
+    home.deposeLeader();
+    holdResolutions(PARTICIPANT);
+    startCommit(id, add(KEY, 1)).awaitCommit();
+
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void lateAnswerAboutEarlierAttemptKeepsIntent() {
+    Filter replies = holdValidatedReplies(OTHER);
+    startCommit(id, add(KEY, 1), add(OTHER_KEY, 1));
+    home.replaceLeader();
+    Filter deadAnswer = network.hold(isReply(SETTLED, HOME));
+    startRead(KEY);
+    PendingResponse retry = startCommit(id, add(KEY, 1), add(OTHER_KEY, 1));
+    deadAnswer.release();
+    cluster.advanceMillis(20);
+    replies.release();
+
+    retry.awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void deposedParticipantDoesNotReadPastIntentReportedDead() {
+    TestReplica oldLeader = participant.getLeader();
+    network.hold(isCall(RESOLVE, PARTICIPANT).and(isTo(oldLeader)));
+    startCommit(id, add(KEY, 1)).awaitCommit();
+    Filter settlement = network.hold(isCall(SETTLE, HOME).and(isFrom(oldLeader)));
+    PendingResponse read = startRead(KEY);
+    Filter resentRead = network.hold(isCall(REQUEST, PARTICIPANT));
+    participant.deposeLeader();
+    cluster.advanceMillis(200);
+    settlement.release();
+    resentRead.release();
+
+    assertThat(cluster.getEventCount(Event.SETTLED_DEAD)).isEqualTo(1);
+    assertThat(read.awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void deposedParticipantDoesNotAcknowledgeResolution() {
+    participant.deposeLeader();
+    Filter resolutions = holdResolutions(PARTICIPANT);
+    startCommit(id, add(KEY, 1)).awaitCommit();
+    resolutions.remove();
+    home.replaceLeader();
+    cluster.advanceMillis(20);
+
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void resolutionIsAcknowledgedOnlyOnceApplied() {
+    Filter resolutions = holdResolutions(PARTICIPANT);
+    startCommit(id, add(KEY, 1)).awaitCommit();
+    participant.holdCommits();
+    resolutions.release();
+    cluster.advanceMillis(20);
+    participant.replaceLeader();
+
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void newHomeResumesResolutionFromCheckpoint() {
+    Filter resolutions = holdResolutions(PARTICIPANT);
+    network.hold(isCall(SETTLE, HOME));
+    startCommit(id, add(KEY, 1)).awaitCommit();
+    for (TestGroup group : List.of(participant, home)) {
+      group.replicas.get(1).writeCheckpoint();
+      group.replicas.get(1).restoreCheckpoint();
+      group.replaceLeader();
+    }
+    resolutions.release();
+
+    assertDrained();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void sweeperSettlesIntentsThatNobodyReads() {
+    holdResolutions(PARTICIPANT);
+    commit(HOME, add(KEY, 1));
+    startCommit(HOME, add(KEY, 10), check(HOME_KEY, ofTimestamp(1))).awaitConflict();
+    assertThat(participant.getLeader().getStatus().getValidatedIntentCount()).isEqualTo(2);
+
+    assertDrained();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void settleRequestsDoNotGrowWithReaders() {
+    holdResolutions(PARTICIPANT);
+    IntStream.range(0, 20).forEach(_ -> commit(HOME, add(KEY, 1)));
+    Filter settlement = network.hold(isCall(SETTLE, HOME));
+    List<PendingResponse> reads = Stream.generate(() -> startRead(KEY)).limit(100).toList();
+    settlement.release();
+
+    assertThat(reads).allMatch(read -> read.awaitRecord().getCounter() == 20);
+    assertThat(cluster.getEventCount(Event.SETTLE_REQUEST)).isEqualTo(1);
+  }
+}

@@ -1,0 +1,173 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_TIMED_OUT;
+import static io.cedarleaf.tx.api.proto.RefusalCode.ID_REUSED;
+import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
+import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.STAGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** Transactions whose steps arrive one by one. */
+class StagingTest extends Scenario {
+  private final Step step = add(KEY, 1);
+
+  @Test
+  void stagedStepsAreInvisibleAndSurviveLeaderChanges() {
+    Step first = stage(0, put(KEY, NEW, ANY));
+    Step second = stage(1, add(HOME_KEY, 1));
+    commit(HOME, put(KEY, OLD, ABSENT));
+    home.replaceLeader();
+    participant.replaceLeader();
+    assertThat(read(KEY).getValue()).isEqualTo(OLD);
+
+    startCommit(id, first, second, add(OTHER_KEY, 1)).awaitCommit();
+    assertThat(read(KEY).getValue()).isEqualTo(NEW);
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(1);
+    assertDrained();
+  }
+
+  @Test
+  void stagedConditionIsCheckedAtCommit() {
+    Step reference = stage(0, put(KEY, NEW, ABSENT));
+    commit(HOME, put(KEY, OLD, ABSENT));
+
+    startCommit(id, reference).awaitConflict();
+    assertDrained();
+  }
+
+  @Test
+  void indexTakesOnlyOneStep() {
+    home.holdCommits();
+    startStage(0, step, 0);
+    PendingResponse other = startStage(0, add(KEY, 2), 0);
+    home.releaseCommits();
+
+    other.awaitRefusal(ID_REUSED);
+    startCommit(id, stage(0, step)).awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void commitMustListEveryStagedStep() {
+    stage(0, step);
+    stage(1, add(KEY, 2));
+
+    startCommit(id, step).awaitRefusal(STEP_MISSING);
+    startCommit(id, step, add(KEY, 3)).awaitRefusal(STEP_MISSING);
+    startCommit(id, step, add(KEY, 2)).awaitCommit();
+    assertDrained();
+  }
+
+  @Test
+  void stagingDuringCommitGetsItsOutcome() {
+    Filter replies = holdValidatedReplies(PARTICIPANT);
+    PendingResponse write = startCommit(id, stage(0, step));
+    PendingResponse lateStage = startStage(1, add(OTHER_KEY, 1), 0);
+    replies.release();
+
+    assertThat(lateStage.awaitCommit()).isEqualTo(write.awaitCommit());
+    assertDrained();
+  }
+
+  @Test
+  void retryMayListStepInlineOrAsDigest() {
+    Step reference = stage(0, step);
+    long timestamp = startCommit(id, reference).awaitCommit();
+    assertDrained();
+
+    assertThat(startCommit(id, reference).awaitCommit()).isEqualTo(timestamp);
+    assertThat(startCommit(id, step).awaitCommit()).isEqualTo(timestamp);
+  }
+
+  @Test
+  void commitWithoutStagedIntentIsRefused() {
+    Filter intent = network.hold(isCall(STAGE, PARTICIPANT));
+    startStage(0, step, 0);
+
+    startCommit(id, createReference(step)).awaitRefusal(STEP_MISSING);
+    intent.release();
+    startCommit(id, createReference(step)).awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void commitAfterRefusalDoesNotAdoptIntentOfRefusedOne() {
+    network.hold(isCall(STAGE, PARTICIPANT));
+    startStage(0, step, 0);
+    startCommit(id, createReference(step), add(OTHER_KEY, 1)).awaitRefusal(STEP_MISSING);
+
+    startCommit(id, step, add(OTHER_KEY, 5)).awaitCommit();
+    assertThat(read(OTHER_KEY).getCounter()).isEqualTo(5);
+  }
+
+  @Test
+  void deposedHomeDoesNotReportStepOfCommittedTransactionMissing() {
+    Step reference = stage(0, step);
+    home.deposeLeader();
+    long timestamp = startCommit(id, reference).awaitCommit();
+    cluster.advanceMillis(20);
+
+    assertThat(submit(cluster.addStaleGateway(), createCommit(id, reference)).awaitCommit())
+        .isEqualTo(timestamp);
+  }
+
+  @Test
+  void transactionAbortsAtEndOfItsLifetime() {
+    startStage(0, step, 3).awaitResponse();
+    cluster.advanceMillis(2_000);
+    startInspect().awaitOutcome(OPEN);
+    cluster.advanceMillis(1_000);
+
+    assertDrained();
+    startCommit(id, createReference(step)).awaitAbort(ABORT_REASON_TIMED_OUT);
+  }
+
+  @Test
+  void expiredIntentStaysWhileRecordIsOpen() {
+    startStage(0, step, 1).awaitResponse();
+    home.holdCommits();
+    cluster.advanceMillis(3_000);
+
+    assertThat(startInspect().awaitOutcome(OPEN).getStagedSteps(0).getStep()).isEqualTo(step);
+    home.releaseCommits();
+    assertDrained();
+  }
+
+  @Test
+  void intentThatArrivesAfterCommitExpires() {
+    Filter intent = network.duplicate(isCall(STAGE, PARTICIPANT));
+    startStage(0, step, 1).awaitResponse();
+    startCommit(id, createReference(step)).awaitCommit();
+    cluster.advanceMillis(20);
+    intent.release();
+    assertThat(participant.getLeader().getStatus().getStagedIntentCount()).isEqualTo(1);
+
+    assertDrained();
+    startGetStatus().awaitCommit();
+  }
+
+  @Test
+  void openRecordDoesNotShareMemoryWithItsLogEntry() {
+    home.holdCommits();
+    startStage(0, step, 0);
+    byte[] entry = home.getLeader().uncommittedEntries.getFirst().toByteArray();
+    home.getLeader().uncommittedEntries.set(0, UnsafeByteOperations.unsafeWrap(entry));
+    home.releaseCommits();
+    home.replaceLeader();
+    Arrays.fill(entry, (byte) 0);
+
+    assertThat(startInspect().awaitOutcome(OPEN).getStagedSteps(0).getDigest())
+        .isEqualTo(createReference(step).getDigest());
+  }
+}

@@ -1,0 +1,143 @@
+package io.cedarleaf.tx.transaction;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Three shards and the oracle on one thread. Each replica has a node to itself, so no two share a
+ * tick or a route, and clients use further nodes. Time passes only in {@link #advanceMillis}.
+ */
+final class TestCluster {
+  static final int SHARD_COUNT = 3;
+
+  private static final int REPLICA_COUNT = 3;
+  private static final int MAX_TURN_COUNT = 100_000;
+  private static final long CHECKPOINT_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
+
+  final TestNetwork network = new TestNetwork(this::runUntilIdle);
+
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final List<TestGroup> groups = new ArrayList<>();
+  private final ClusterMap map = createMap();
+  private long nowNanos;
+  private long startEpochMicros = 1_800_000_000_000_000L;
+
+  TestCluster(TransactionOptions options) {
+    for (int group = 0; group <= SHARD_COUNT; group++) {
+      List<TestReplica> replicas = new ArrayList<>();
+      for (int count = 0; count < REPLICA_COUNT; count++) {
+        replicas.add(
+            new TestReplica(addNode(map, options), group, createPlacement(group).getNodeIdsList()));
+      }
+      groups.add(new TestGroup(replicas, this::runUntilIdle));
+    }
+    advanceMillis(50);
+  }
+
+  TestGroup getGroup(int group) {
+    return groups.get(group);
+  }
+
+  /** Adds a node without replicas, which first calls each group's leader of the first term. */
+  TestNode addStaleGateway() {
+    return addNode(map, TransactionOptions.DEFAULT);
+  }
+
+  /** Adds a node without replicas, which first calls each shard's current leader. */
+  TestNode addGateway(TransactionOptions options) {
+    ClusterMap.Builder currentMap = map.toBuilder();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      List<Integer> nodeIds = new ArrayList<>(map.getShards(shard).getNodeIdsList());
+      Collections.swap(nodeIds, 0, nodeIds.indexOf(getGroup(shard).getLeader().leaderId));
+      currentMap.setShards(shard, GroupPlacement.newBuilder().addAllNodeIds(nodeIds));
+    }
+    return addNode(currentMap.build(), options);
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  long getEpochMicros() {
+    return startEpochMicros + NANOSECONDS.toMicros(nowNanos);
+  }
+
+  void stepWallClock(Duration step) {
+    startEpochMicros += NANOSECONDS.toMicros(step.toNanos());
+  }
+
+  long getEventCount(Event event) {
+    Map<String, Long> counts = new HashMap<>();
+    nodes.forEach(node -> node.service.addEventCounts(counts));
+    return counts.get(event.name().toLowerCase(Locale.ROOT));
+  }
+
+  void advanceMillis(long millis) {
+    long endNanos = nowNanos + MILLISECONDS.toNanos(millis);
+    runUntilIdle();
+    while (nowNanos < endNanos) {
+      nowNanos += TransactionService.TICK_INTERVAL_NANOS;
+      nodes.forEach(TestNode::tick);
+      if (nowNanos % CHECKPOINT_INTERVAL_NANOS == 0) {
+        groups.forEach(group -> group.replicas.forEach(TestReplica::writeCheckpoint));
+      }
+      runUntilIdle();
+    }
+  }
+
+  void runUntilIdle() {
+    int turnCount = 0;
+    while (turnCount < MAX_TURN_COUNT && runTurn()) {
+      turnCount++;
+    }
+    assertThat(turnCount).as("turns without a timer").isLessThan(MAX_TURN_COUNT);
+  }
+
+  private boolean runTurn() {
+    boolean progressed = false;
+    for (TestNode node : nodes) {
+      progressed |= node.runTasks();
+      node.service.finishTurn();
+    }
+    for (TestGroup group : groups) {
+      progressed |= group.advanceLog();
+    }
+    for (TestNetwork.Envelope envelope : network.takeMessages()) {
+      nodes.get(envelope.targetId()).service.receive(envelope.sourceId(), envelope.message());
+      progressed = true;
+    }
+    return progressed;
+  }
+
+  private TestNode addNode(ClusterMap nodeMap, TransactionOptions options) {
+    nodes.add(new TestNode(this, nodes.size(), nodeMap, options));
+    return nodes.getLast();
+  }
+
+  private static ClusterMap createMap() {
+    var map = ClusterMap.newBuilder().setMetadata(createPlacement(SHARD_COUNT));
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      map.addShards(createPlacement(shard));
+    }
+    return map.build();
+  }
+
+  private static GroupPlacement createPlacement(int group) {
+    var placement = GroupPlacement.newBuilder();
+    for (int index = 0; index < REPLICA_COUNT; index++) {
+      placement.addNodeIds(group * REPLICA_COUNT + index);
+    }
+    return placement.build();
+  }
+}

@@ -1,0 +1,129 @@
+package io.cedarleaf.tx.transaction;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A fake replicated log. The leader's entries commit, and its confirmations complete, at once
+ * unless a test holds them. Leadership moves through the replicas in order.
+ */
+final class TestGroup {
+  final List<TestReplica> replicas;
+
+  private final Runnable runUntilIdle;
+
+  /** An empty entry starts each term. */
+  private final List<ByteString> committedEntries = new ArrayList<>();
+
+  /** Former leaders that still act as leaders, and hear nothing from the group. */
+  private final List<TestReplica> deposedLeaders = new ArrayList<>();
+
+  private int term = 1;
+  private boolean commitsHeld;
+  private boolean confirmationsHeld;
+
+  TestGroup(List<TestReplica> replicas, Runnable runUntilIdle) {
+    this.replicas = replicas;
+    this.runUntilIdle = runUntilIdle;
+    startTerm();
+  }
+
+  TestReplica getLeader() {
+    return replicas.get((term - 1) % replicas.size());
+  }
+
+  void holdCommits() {
+    commitsHeld = true;
+  }
+
+  void releaseCommits() {
+    commitsHeld = false;
+    runUntilIdle.run();
+  }
+
+  void holdConfirmations() {
+    confirmationsHeld = true;
+  }
+
+  void releaseConfirmations() {
+    confirmationsHeld = false;
+    runUntilIdle.run();
+  }
+
+  /** Elects the next replica. The old leader steps down, and its uncommitted entries are lost. */
+  void replaceLeader() {
+    stepDown(getLeader());
+    electNextLeader();
+  }
+
+  /** Like replaceLeader, but the new leader has the uncommitted entries and commits them. */
+  void replaceLeaderKeepingEntries() {
+    committedEntries.addAll(getLeader().uncommittedEntries);
+    replaceLeader();
+  }
+
+  /** Elects the next replica without the knowledge of the old leader, which it returns. */
+  TestReplica deposeLeader() {
+    deposedLeaders.add(getLeader());
+    electNextLeader();
+    return deposedLeaders.getLast();
+  }
+
+  /** Commits and confirms what it may, and returns whether there was anything. */
+  boolean advanceLog() {
+    replicas.forEach(TestReplica::takeProposals);
+    TestReplica leader = getLeader();
+    boolean commits = !commitsHeld && !leader.uncommittedEntries.isEmpty();
+    if (commits) {
+      committedEntries.addAll(leader.uncommittedEntries);
+      leader.uncommittedEntries.clear();
+      updateReplicas();
+    }
+    boolean confirms = !confirmationsHeld && !leader.confirmations.isEmpty();
+    if (confirms) {
+      leader.confirmations.forEach(leader.node::execute);
+      leader.confirmations.clear();
+    }
+    return commits || confirms;
+  }
+
+  private static void stepDown(TestReplica leader) {
+    leader.stateMachine.stopLeading();
+    leader.uncommittedEntries.clear();
+    leader.confirmations.clear();
+  }
+
+  private void electNextLeader() {
+    term++;
+    commitsHeld = false;
+    confirmationsHeld = false;
+    if (deposedLeaders.remove(getLeader())) {
+      stepDown(getLeader());
+    }
+    startTerm();
+    runUntilIdle.run();
+  }
+
+  private void startTerm() {
+    committedEntries.add(ByteString.EMPTY);
+    updateReplicas();
+    getLeader().stateMachine.startLeading(term);
+  }
+
+  private void updateReplicas() {
+    for (TestReplica replica : replicas) {
+      if (deposedLeaders.contains(replica) || replica.recovering) {
+        continue;
+      }
+      replica.term = term;
+      replica.leaderId = getLeader().node.getNodeId();
+      while (replica.appliedIndex < committedEntries.size()) {
+        ByteString entry = committedEntries.get(replica.appliedIndex++);
+        if (!entry.isEmpty()) {
+          replica.stateMachine.applyEntry(replica.appliedIndex, entry);
+        }
+      }
+    }
+  }
+}

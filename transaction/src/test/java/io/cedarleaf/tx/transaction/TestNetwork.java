@@ -1,0 +1,98 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Delivers messages in order and at once, except those that a test holds. */
+final class TestNetwork {
+  record Envelope(int sourceId, int targetId, TransactionMessage message) {}
+
+  /** Collects the matching messages that are sent while it is installed. */
+  final class Filter {
+    private final Predicate<Envelope> predicate;
+    private final boolean holds;
+    private final List<Envelope> envelopes = new ArrayList<>();
+
+    private Filter(Predicate<Envelope> predicate, boolean holds) {
+      this.predicate = predicate;
+      this.holds = holds;
+      filters.add(this);
+    }
+
+    int getMessageCount() {
+      return envelopes.size();
+    }
+
+    /** Lets later messages pass. The collected ones are lost, unless release is called. */
+    void remove() {
+      filters.remove(this);
+    }
+
+    /** Removes the filter and delivers the collected messages. */
+    void release() {
+      remove();
+      inFlight.addAll(envelopes);
+      runUntilIdle.run();
+    }
+  }
+
+  private final List<Filter> filters = new ArrayList<>();
+  private final ArrayDeque<Envelope> inFlight = new ArrayDeque<>();
+  private final Runnable runUntilIdle;
+
+  TestNetwork(Runnable runUntilIdle) {
+    this.runUntilIdle = runUntilIdle;
+  }
+
+  static Predicate<Envelope> isCall(Call.BodyCase type, int targetGroup) {
+    return envelope ->
+        envelope.message.getGroup() == targetGroup
+            && envelope.message.getCall().getBodyCase() == type;
+  }
+
+  static Predicate<Envelope> isReply(Reply.BodyCase type, int sourceGroup) {
+    return envelope ->
+        envelope.message.getGroup() == sourceGroup
+            && envelope.message.getReply().getBodyCase() == type;
+  }
+
+  static Predicate<Envelope> isFrom(TestReplica replica) {
+    return envelope -> envelope.sourceId == replica.node.getNodeId();
+  }
+
+  static Predicate<Envelope> isTo(TestReplica replica) {
+    return envelope -> envelope.targetId == replica.node.getNodeId();
+  }
+
+  Filter hold(Predicate<Envelope> predicate) {
+    return new Filter(predicate, true);
+  }
+
+  /** Matching messages pass, and release delivers them a second time. */
+  Filter duplicate(Predicate<Envelope> predicate) {
+    return new Filter(predicate, false);
+  }
+
+  void send(Envelope envelope) {
+    for (Filter filter : filters) {
+      if (filter.predicate.test(envelope)) {
+        filter.envelopes.add(envelope);
+        if (filter.holds) {
+          return;
+        }
+      }
+    }
+    inFlight.add(envelope);
+  }
+
+  List<Envelope> takeMessages() {
+    List<Envelope> envelopes = List.copyOf(inFlight);
+    inFlight.clear();
+    return envelopes;
+  }
+}

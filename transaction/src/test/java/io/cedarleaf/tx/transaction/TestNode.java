@@ -1,0 +1,87 @@
+package io.cedarleaf.tx.transaction;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.util.ArrayDeque;
+
+/** One event loop. Storage timers fire at the next tick, and background tasks run on the loop. */
+final class TestNode implements Environment, StorageEnvironment {
+  final TransactionService service;
+
+  private final TestCluster cluster;
+  private final int nodeId;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+
+  TestNode(TestCluster cluster, int nodeId, ClusterMap map, TransactionOptions options) {
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    this.service = new TransactionService(this, map, options);
+  }
+
+  /** Returns whether any task ran. */
+  boolean runTasks() {
+    boolean hasTasks = !tasks.isEmpty();
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+    return hasTasks;
+  }
+
+  void tick() {
+    tasks.addAll(timers);
+    timers.clear();
+    service.tick();
+  }
+
+  @Override
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public int getLoopIndex() {
+    return 0;
+  }
+
+  @Override
+  public long getIncarnation() {
+    return 1;
+  }
+
+  @Override
+  public long getNowNanos() {
+    return cluster.getNowNanos();
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return cluster.getEpochMicros();
+  }
+
+  @Override
+  public void send(int targetId, TransactionMessage message) {
+    cluster.network.send(new TestNetwork.Envelope(nodeId, targetId, message));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    timers.add(task);
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void reportFatalError(Throwable error) {
+    throw new IllegalStateException("storage failed on node " + nodeId, error);
+  }
+}

@@ -1,0 +1,129 @@
+package io.cedarleaf.tx.transaction;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.LoopStore;
+import io.cedarleaf.tx.storage.ReplicaStore;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.kv.MemoryStore;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A state machine over the real store, with the view of the log that its group gives it. */
+final class TestReplica implements ReplicatedLog {
+  final TestNode node;
+  final GroupStateMachine stateMachine;
+  final List<ByteString> uncommittedEntries = new ArrayList<>();
+  final List<Runnable> confirmations = new ArrayList<>();
+
+  long term;
+  int leaderId = -1;
+  int appliedIndex;
+  boolean recovering;
+  boolean majorityContact = true;
+
+  private final List<Integer> voterIds;
+  private final ReplicaStore store;
+  private final List<Runnable> heldLoads = new ArrayList<>();
+  private String heldLoadMethod = "";
+  private boolean proposalRequested;
+
+  TestReplica(TestNode node, int group, List<Integer> voterIds) {
+    this.node = node;
+    this.voterIds = voterIds;
+    this.store = new LoopStore(new MemoryStore(), node).openReplica(group);
+    this.stateMachine = node.service.addReplica(group, this, interceptLoads());
+    restoreCheckpoint();
+  }
+
+  /** Loads of this ShardStore method still read at once, but report only at releaseLoads. */
+  void holdLoads(String methodName) {
+    heldLoadMethod = methodName;
+  }
+
+  void releaseLoads() {
+    heldLoadMethod = "";
+    heldLoads.forEach(node::execute);
+    heldLoads.clear();
+  }
+
+  void writeCheckpoint() {
+    stateMachine.writeCheckpoint();
+    store.writeCheckpoint(SnapshotMetadata.newBuilder().setIndex(appliedIndex).build());
+  }
+
+  void restoreCheckpoint() {
+    stateMachine.restore(() -> {});
+    node.runTasks();
+  }
+
+  ReplicaStatus getStatus() {
+    var status = ReplicaStatus.newBuilder();
+    stateMachine.describe(status);
+    return status.build();
+  }
+
+  void takeProposals() {
+    while (proposalRequested) {
+      ByteString entry = stateMachine.takeProposal();
+      proposalRequested = entry != null;
+      if (entry != null) {
+        uncommittedEntries.add(entry);
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The last parameter of every load is a Consumer of its result.
+  private ShardStore interceptLoads() {
+    return (ShardStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ShardStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals(heldLoadMethod)) {
+                var callback = (Consumer<Object>) arguments[arguments.length - 1];
+                Consumer<Object> holder = result -> heldLoads.add(() -> callback.accept(result));
+                arguments[arguments.length - 1] = holder;
+              }
+              return method.invoke(store, arguments);
+            });
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  @Override
+  public List<Integer> getVoterIds() {
+    return voterIds;
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return recovering;
+  }
+
+  @Override
+  public boolean hasRecentMajorityContact() {
+    return majorityContact;
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    confirmations.add(callback);
+  }
+
+  @Override
+  public void requestProposal() {
+    proposalRequested = true;
+  }
+}

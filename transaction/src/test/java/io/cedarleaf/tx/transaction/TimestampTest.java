@@ -1,0 +1,150 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.check;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.Versions.ofTimestamp;
+import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_UNAVAILABLE;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.VALIDATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The oracle, and the floors that order commits after what a shard has already served. */
+class TimestampTest extends Scenario {
+  @Test
+  void newOracleStartsAboveCeilingWhenWallClockStepsBack() {
+    long snapshot = takeSnapshot();
+    cluster.stepWallClock(Duration.ofHours(-1));
+    oracle.replaceLeader();
+
+    assertThat(commit(HOME, add(HOME_KEY, 1))).isGreaterThan(snapshot);
+  }
+
+  @Test
+  void oracleIssuesNoTickAboveReplicatedCeiling() {
+    oracle.holdCommits();
+    cluster.advanceMillis(5_000);
+    PendingResponse read = startRead(OTHER_KEY);
+    oracle.replaceLeader();
+    long snapshot = read.awaitRead().getSnapshot();
+
+    assertThat(commit(HOME, add(HOME_KEY, 1))).isGreaterThan(snapshot);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 999, 1001", "24, 1099, 1101", "-24, 899, 901"})
+  void ticksStayWithinTenPercentOfMonotonicClock(int stepHours, int minMillis, int maxMillis) {
+    long first = takeSnapshot();
+    cluster.stepWallClock(Duration.ofHours(stepHours));
+    cluster.advanceMillis(1_000);
+
+    assertThat((takeSnapshot() - first) / Timestamps.toInterval(Duration.ofMillis(1)))
+        .isBetween((long) minMillis, (long) maxMillis);
+  }
+
+  @Test
+  void tickOfDeposedOracleIsNotAccepted() {
+    Filter partition = network.hold(isTo(oracle.deposeLeader()));
+    commit(HOME, add(HOME_KEY, 1));
+    partition.remove();
+
+    assertThat(startRead(HOME_KEY, KEY).awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void recoveringReplicaDoesNotConfirmTick() {
+    Filter partition = network.hold(isTo(oracle.deposeLeader()));
+    commit(HOME, add(HOME_KEY, 1));
+    partition.remove();
+    TestReplica rolledBack = oracle.replicas.get(2);
+    rolledBack.recovering = true;
+    rolledBack.term = 1;
+    Filter newLeader = network.hold(isTo(oracle.getLeader()));
+    PendingResponse read = startRead(HOME_KEY, KEY);
+    cluster.advanceMillis(100);
+    newLeader.release();
+
+    assertThat(read.awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void readSeesCommitsThatExhaustedOffsetsOfOneTick() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    List<PendingResponse> commits = new ArrayList<>();
+    for (int count = 0; count < Timestamps.TICK_SPACING + 10; count++) {
+      Request request = createCommit(createId(HOME), put(HOME_KEY, NEW, ANY)).build();
+      commits.add(new PendingResponse(cluster, gateway, request));
+    }
+    long newest = commits.stream().mapToLong(PendingResponse::awaitCommit).max().orElseThrow();
+
+    assertThat(read(HOME_KEY).getVersion()).isEqualTo(ofTimestamp(newest));
+    assertThat(cluster.getEventCount(Event.TICK_OFFSET_OVERFLOWED)).isPositive();
+  }
+
+  @Test
+  void delayedWriteCommitsAboveEarlierWrite() {
+    assertDelayedWriteCommitsAbove(() -> commit(OTHER, put(KEY, OLD, ABSENT)));
+  }
+
+  @Test
+  void delayedWriteCommitsAboveEarlierCheck() {
+    assertDelayedWriteCommitsAbove(() -> commit(OTHER, check(KEY, ABSENT)));
+  }
+
+  @Test
+  void delayedWriteCommitsAboveReadOfPreviousLeader() {
+    assertDelayedWriteCommitsAbove(
+        () -> {
+          long snapshot = startRead(KEY).awaitRead().getSnapshot();
+          participant.replaceLeader();
+          return snapshot;
+        });
+  }
+
+  @Test
+  void flipCommitsAboveReadOfHomeKey() {
+    Filter replies = holdValidatedReplies(PARTICIPANT);
+    PendingResponse write = startCommit(id, add(HOME_KEY, 1), add(KEY, 1));
+    ReadResult before = startRead(HOME_KEY).awaitRead();
+    replies.release();
+
+    assertThat(write.awaitCommit()).isGreaterThan(before.getSnapshot());
+    assertThat(readAt(before.getSnapshot(), HOME_KEY)).isEqualTo(before.getRecords(0));
+  }
+
+  @Test
+  void commitAbortsWhenOracleIsUnreachable() {
+    network.hold(isCall(GET_TICK, ORACLE));
+
+    assertThat(startCommit(id, add(KEY, 1)).awaitAbort(ABORT_REASON_UNAVAILABLE).getMessage())
+        .contains("oracle");
+    assertDrained();
+  }
+
+  /** The write takes its tick before action runs, and validates after that. */
+  private void assertDelayedWriteCommitsAbove(LongSupplier action) {
+    Filter validation = network.hold(isCall(VALIDATE, PARTICIPANT));
+    PendingResponse write = startCommit(id, put(KEY, NEW, ANY));
+    validation.remove();
+    long timestamp = action.getAsLong();
+    validation.release();
+
+    assertThat(write.awaitCommit()).isGreaterThan(timestamp);
+    assertThat(read(KEY).getValue()).isEqualTo(NEW);
+  }
+}

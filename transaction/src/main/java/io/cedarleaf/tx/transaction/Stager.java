@@ -47,7 +47,17 @@ final class Stager {
             .build();
     var call =
         new StageCall(request, step, leadership.context.getDeadlineNanos(timeoutMillis), responder);
-    records.loadRecord(request.getId(), call.deadlineNanos, status -> addToRecord(status, call));
+    Runnable loadRecord =
+        () ->
+            records.loadRecord(
+                request.getId(), call.deadlineNanos, status -> addToRecord(status, call));
+    if (leadership.state.openRecords.get(Messages.toUuid(request.getId())) != null) {
+      loadRecord.run();
+    } else {
+      // The lifetime counts from the newest tick, which on an idle shard may be old.
+      leadership.ticks.fetchTick(
+          () -> leadership.isActiveBefore(call.deadlineNanos), _ -> loadRecord.run());
+    }
   }
 
   /** Lists the step in the OPEN record, and only then writes its intent. */

@@ -9,6 +9,7 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.ID_REUSED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.STAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -131,6 +132,17 @@ class StagingTest extends Scenario {
 
     assertDrained();
     startCommit(id, createReference(step)).awaitAbort(ABORT_REASON_TIMED_OUT);
+  }
+
+  @Test
+  void lifetimeStartsAtFirstStepAfterOracleOutage() {
+    Filter ticks = network.hold(isCall(GET_TICK, ORACLE));
+    cluster.advanceMillis(20_000);
+    ticks.remove();
+    startStage(0, step, 10).awaitResponse();
+    cluster.advanceMillis(9_900);
+
+    startCommit(id, createReference(step)).awaitCommit();
   }
 
   @Test

@@ -253,8 +253,11 @@ final class Commit implements Validation.Listener {
       return true;
     }
     leadership.context.countEvent(Event.ATTEMPT_ENDED);
+    // A failed home validation has yet to be reported. Another would only queue the rerun twice.
+    if (homeValidation == null || homeValidation.isActive()) {
+      leadership.context.defer(this::advance);
+    }
     endAttempt();
-    leadership.context.defer(this::advance);
     return false;
   }
 

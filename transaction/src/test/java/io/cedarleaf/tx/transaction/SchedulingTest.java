@@ -54,6 +54,21 @@ class SchedulingTest extends Scenario {
   }
 
   @Test
+  void queuedRerunKeepsOnePositionAfterItsAttemptIsEnded() {
+    commit(HOME, put(HOME_KEY, OLD, ABSENT));
+    for (int priority = 1; priority <= 25; priority++) {
+      Request.Builder request =
+          createCommit(createId(HOME), put(HOME_KEY, NEW, STALE), add(KEY, 1));
+      request.getCommitBuilder().setPriority(priority);
+      submit(request);
+    }
+
+    assertDrained();
+    assertThat(cluster.getEventCount(Event.ATTEMPT_ENDED)).isPositive();
+    assertThat(cluster.getEventCount(Event.RERUN_RESERVED)).isEqualTo(25);
+  }
+
+  @Test
   void abandonedReservationExpires() {
     commit(HOME, put(HOME_KEY, OLD, ABSENT));
     startRerun(1, STALE).awaitConflict();

@@ -107,8 +107,8 @@ final class TestCluster {
   private boolean runTurn() {
     boolean progressed = false;
     for (TestNode node : nodes) {
-      progressed |= node.runTasks();
       node.service.finishTurn();
+      progressed |= node.runTasks();
     }
     for (TestGroup group : groups) {
       progressed |= group.advanceLog();

@@ -99,6 +99,8 @@ public final class Node implements Closeable {
             new LoopGroup(metadata, directory, config.storeMemoryBytes(), fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;
+    // Resources close in reverse order. No connection may move to a loop that has stopped.
+    resources.register(peerServer::close);
     peerServer.acceptFrames(loopGroup.getThreads());
     dispatcher.attachLoops(loopGroup.getThreads(), metadata.getClusterMap().getShardsCount());
     admin.attachLoops(loopGroup);

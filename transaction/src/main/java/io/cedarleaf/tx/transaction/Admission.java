@@ -1,70 +1,165 @@
 package io.cedarleaf.tx.transaction;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
-import org.jspecify.annotations.Nullable;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
-/** Bounds the client requests in progress on one loop. */
+/**
+ * Starts the client requests of one loop as fast as the cluster finishes them. The others wait in a
+ * bounded queue, which absorbs a burst or a failover; under sustained overload they are refused.
+ */
 final class Admission {
   /** A shard on which requests wait and none succeeds for this long is taken to be down. */
   private static final long STALL_NANOS = SECONDS.toNanos(1);
 
+  /** A queue delay above this means sustained overload. It exceeds the time of a failover. */
+  private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
+
+  /** The queue delay that is allowed until no request has been refused for OVERLOAD_MILLIS. */
+  private static final long OVERLOADED_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long OVERLOAD_MILLIS = 3_000;
+
   private final LoopContext context;
+  private final Consumer<ClientRequest> starter;
+  private final ConcurrencyLimit limit;
+  private final ArrayDeque<ClientRequest> queue = new ArrayDeque<>();
   private final int[] requestCounts;
   private final long[] progressNanos;
   private int requestCount;
   private long requestBytes;
+  private long overloadEndNanos;
 
-  Admission(LoopContext context) {
+  /** Each request that is given to starter must be given to {@link #releaseRequest} later. */
+  Admission(LoopContext context, Consumer<ClientRequest> starter) {
     this.context = context;
+    this.starter = starter;
+    this.limit = new ConcurrencyLimit(context, Math.max(1, context.options.maxRequestCount() / 4));
     this.requestCounts = new int[context.map.getShardsCount()];
     this.progressNanos = new long[context.map.getShardsCount()];
+    this.overloadEndNanos = context.getNowNanos();
   }
 
-  /** Admits a request that needs these shards, or returns its refusal. */
-  @Nullable Response admitRequest(int[] shards, int sizeBytes) {
+  void addRequest(ClientRequest client) {
     TransactionOptions options = context.options;
     if (requestCount >= options.maxRequestCount() || requestBytes >= options.maxRequestBytes()) {
-      context.countEvent(Event.OVERLOADED);
-      return Messages.createRefusal(
-          RefusalCode.OVERLOADED,
-          "the node has %d requests of %d bytes in progress on one event loop; the limits are %d and %d"
+      refuseOverloaded(
+          client,
+          "the node has %d requests of %d bytes on one event loop; the limits are %d and %d"
               .formatted(
                   requestCount,
                   requestBytes,
                   options.maxRequestCount(),
                   options.maxRequestBytes()));
-    }
-    // Requests for shards that are down may fill only half of the capacity.
-    if (requestCount >= options.maxRequestCount() / 2
-        || requestBytes >= options.maxRequestBytes() / 2) {
-      for (int shard : shards) {
-        if (requestCounts[shard] > 0 && context.hasPassed(progressNanos[shard] + STALL_NANOS)) {
-          return Messages.createRefusal(
-              RefusalCode.UNAVAILABLE, "shard %d is not answering".formatted(shard));
-        }
-      }
+      return;
     }
     requestCount++;
-    requestBytes += sizeBytes;
-    for (int shard : shards) {
-      if (requestCounts[shard]++ == 0) {
-        progressNanos[shard] = context.getNowNanos();
-      }
-    }
-    return null;
+    requestBytes += client.sizeBytes;
+    queue.add(client);
+    startRequests();
   }
 
-  void releaseRequest(int[] shards, int sizeBytes, boolean succeeded) {
-    requestCount--;
-    requestBytes -= sizeBytes;
-    for (int shard : shards) {
+  void releaseRequest(ClientRequest client, Response response) {
+    removeRequest(client);
+    limit.release(client.cost);
+    long nowNanos = context.getNowNanos();
+    Outcome outcome = response.getOutcome();
+    boolean answered =
+        response.hasOutcome()
+            ? outcome.getStatus() != TransactionStatus.UNKNOWN
+                && outcome.getReason() != AbortReason.ABORT_REASON_UNAVAILABLE
+            : !response.hasRefusal();
+    for (int shard : client.shards) {
       requestCounts[shard]--;
-      if (succeeded) {
-        progressNanos[shard] = context.getNowNanos();
+      if (answered) {
+        progressNanos[shard] = nowNanos;
       }
     }
+    // A conflict may have been delayed on purpose.
+    if (answered && outcome.getStatus() != TransactionStatus.ABORTED) {
+      limit.recordLatency(nowNanos - client.startNanos);
+    }
+    startRequests();
+  }
+
+  void tick() {
+    limit.tick();
+    startRequests();
+    while (!queue.isEmpty() && hasWaitedTooLong(queue.element())) {
+      refuseDelayed(queue.remove());
+    }
+  }
+
+  private void startRequests() {
+    while (!queue.isEmpty() && limit.hasCapacity()) {
+      ClientRequest client = queue.remove();
+      if (hasWaitedTooLong(client)) {
+        refuseDelayed(client);
+      } else if (!refuseIfStalled(client)) {
+        startRequest(client);
+      }
+    }
+  }
+
+  private void startRequest(ClientRequest client) {
+    client.startNanos = context.getNowNanos();
+    limit.acquire(client.cost);
+    for (int shard : client.shards) {
+      if (requestCounts[shard]++ == 0) {
+        progressNanos[shard] = client.startNanos;
+      }
+    }
+    starter.accept(client);
+  }
+
+  private boolean hasWaitedTooLong(ClientRequest client) {
+    long delayNanos = context.getNowNanos() - client.arrivalNanos;
+    return delayNanos
+            > (context.hasPassed(overloadEndNanos) ? MAX_DELAY_NANOS : OVERLOADED_DELAY_NANOS)
+        || delayNanos > (client.deadlineNanos - client.arrivalNanos) / 2;
+  }
+
+  private void refuseDelayed(ClientRequest client) {
+    if (!context.hasPassed(overloadEndNanos)
+        || context.hasPassed(client.arrivalNanos + MAX_DELAY_NANOS)) {
+      overloadEndNanos = context.getDeadlineNanos(OVERLOAD_MILLIS);
+    }
+    removeRequest(client);
+    refuseOverloaded(client, "requests arrive faster than the cluster finishes them");
+  }
+
+  private void refuseOverloaded(ClientRequest client, String message) {
+    context.countEvent(Event.OVERLOADED);
+    client.finish(Messages.createRefusal(RefusalCode.OVERLOADED, message).toBuilder());
+  }
+
+  /** Requests for shards that are down may fill only half of the capacity. */
+  private boolean refuseIfStalled(ClientRequest client) {
+    if (limit.getCost() < context.options.maxRequestCount() / 8) {
+      return false;
+    }
+    for (int shard : client.shards) {
+      if (requestCounts[shard] > 0 && context.hasPassed(progressNanos[shard] + STALL_NANOS)) {
+        removeRequest(client);
+        client.finish(
+            Messages.createRefusal(
+                RefusalCode.UNAVAILABLE, "shard %d is not answering".formatted(shard))
+                .toBuilder());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void removeRequest(ClientRequest client) {
+    requestCount--;
+    requestBytes -= client.sizeBytes;
   }
 }

@@ -15,12 +15,27 @@ final class ClientRequest {
   /** A leader's timeout ends earlier by this much, or by a fifth, so that its answer arrives. */
   private static final int REPLY_MARGIN_MILLIS = 250;
 
+  /** A request costs one unit, and one more for each such number of bytes or keys. */
+  private static final int BYTES_PER_COST_UNIT = 16 << 10;
+
+  private static final int KEYS_PER_COST_UNIT = 5;
+
   final Request request;
 
   /** The shards that the request names. The first is the one that a forwarded request goes to. */
   final int[] shards;
 
+  final int sizeBytes;
+
+  /** An estimate of the work, in small requests. */
+  final int cost;
+
+  final long arrivalNanos;
   final long deadlineNanos;
+
+  /** When the request left the admission queue. */
+  long startNanos;
+
   private final LoopContext context;
   private final Consumer<Response> callback;
   private boolean finished;
@@ -30,6 +45,9 @@ final class ClientRequest {
     this.request = request;
     this.callback = callback;
     this.shards = findShards(context, request);
+    this.sizeBytes = request.getSerializedSize();
+    this.cost = 1 + sizeBytes / BYTES_PER_COST_UNIT + shards.length / KEYS_PER_COST_UNIT;
+    this.arrivalNanos = context.getNowNanos();
     this.deadlineNanos =
         context.getDeadlineNanos(
             request.getTimeoutMillis() == 0

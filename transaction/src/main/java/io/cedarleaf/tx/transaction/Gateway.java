@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
-import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -21,11 +22,15 @@ final class Gateway {
   private final Admission admission;
   private final Set<ClientRequest> requests = new LinkedHashSet<>();
 
+  /** No started request times out before this. */
+  private long earliestDeadlineNanos;
+
   Gateway(LoopContext context, Router router, TickClient ticks) {
     this.context = context;
     this.router = router;
     this.ticks = ticks;
-    this.admission = new Admission(context);
+    this.admission = new Admission(context, this::startRequest);
+    this.earliestDeadlineNanos = context.getNowNanos();
   }
 
   void submit(Request request, Consumer<Response> callback) {
@@ -40,13 +45,15 @@ final class Gateway {
       callback.accept(immediate.setClusterMap(context.map).build());
       return;
     }
-    var client = new ClientRequest(context, request, callback);
-    Response refusal = admission.admitRequest(client.shards, request.getSerializedSize());
-    if (refusal != null) {
-      client.finish(refusal.toBuilder());
-      return;
-    }
+    admission.addRequest(new ClientRequest(context, request, callback));
+  }
+
+  private void startRequest(ClientRequest client) {
+    Request request = client.request;
     requests.add(client);
+    if (client.deadlineNanos - earliestDeadlineNanos < 0) {
+      earliestDeadlineNanos = client.deadlineNanos;
+    }
     if (request.hasRead()) {
       new DistributedRead(router, ticks, client, response -> finishRequest(client, response))
           .start();
@@ -77,25 +84,28 @@ final class Gateway {
 
   private void finishRequest(ClientRequest client, Response response) {
     requests.remove(client);
-    boolean succeeded =
-        response.hasOutcome()
-            ? response.getOutcome().getStatus() != TransactionStatus.UNKNOWN
-                && response.getOutcome().getReason() != AbortReason.ABORT_REASON_UNAVAILABLE
-            : !response.hasRefusal();
-    admission.releaseRequest(client.shards, client.request.getSerializedSize(), succeeded);
     Response.Builder builder = response.toBuilder();
     int leaderId = router.getLeaderId(client.shards[0]);
-    if (succeeded && leaderId != context.environment.getNodeId()) {
+    if (!context.hasPassed(client.deadlineNanos) && leaderId != context.environment.getNodeId()) {
       builder.setLeaderHint(LeaderHint.newBuilder().setShard(client.shards[0]).setNodeId(leaderId));
     }
     client.finish(builder);
+    admission.releaseRequest(client, response);
   }
 
   void tick() {
-    for (ClientRequest client :
-        requests.stream().filter(client -> context.hasPassed(client.deadlineNanos)).toList()) {
-      context.countEvent(Event.REQUEST_TIMED_OUT);
-      finishRequest(client, createTimeout(client));
+    admission.tick();
+    if (!context.hasPassed(earliestDeadlineNanos)) {
+      return;
+    }
+    earliestDeadlineNanos = context.getDeadlineNanos(Limits.MAX_TIMEOUT_MILLIS);
+    for (ClientRequest client : List.copyOf(requests)) {
+      if (context.hasPassed(client.deadlineNanos)) {
+        context.countEvent(Event.REQUEST_TIMED_OUT);
+        finishRequest(client, createTimeout(client));
+      } else if (client.deadlineNanos - earliestDeadlineNanos < 0) {
+        earliestDeadlineNanos = client.deadlineNanos;
+      }
     }
   }
 

@@ -6,7 +6,8 @@ import java.time.Duration;
  * Settings of the transaction protocol on one event loop.
  *
  * @param snapshotLifetime how long a snapshot stays readable
- * @param maxRequestCount client requests in progress, beyond which new ones get OVERLOADED
+ * @param maxRequestCount client requests waiting or in progress, beyond which new ones get
+ *     OVERLOADED
  * @param maxRequestBytes the total size of those requests
  * @param cachedKeyCount keys whose newest version each shard leader keeps in memory
  * @param foldDeltaCount adds to a counter between folds
@@ -18,5 +19,5 @@ public record TransactionOptions(
     int cachedKeyCount,
     int foldDeltaCount) {
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(Duration.ofSeconds(60), 16_384, 256 << 20, 16_384, 32);
+      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 16_384, 32);
 }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster {
   private static final long START_EPOCH_MICROS =
       Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
-  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REPORT_EXPIRY = Duration.ofMillis(1_300);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 

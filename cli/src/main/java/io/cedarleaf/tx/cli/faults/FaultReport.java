@@ -4,19 +4,29 @@ import io.cedarleaf.tx.cli.workload.CheckReport;
 import io.cedarleaf.tx.workload.WorkloadReport;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The result of a harness run. */
 record FaultReport(
     long seed,
     List<FaultImpact.Summary> faults,
     WorkloadReport load,
+    @Nullable String randomLoadFailure,
     CheckReport history,
     boolean verified) {
 
   static FaultReport create(
-      long seed, List<FaultImpact.Summary> faults, WorkloadReport load, CheckResult check) {
-    boolean verified = load.verified() && load.committed() > 0 && check.isValidAndComplete();
-    return new FaultReport(seed, faults, load, CheckReport.of(check), verified);
+      long seed,
+      List<FaultImpact.Summary> faults,
+      WorkloadReport load,
+      @Nullable String randomLoadFailure,
+      CheckResult check) {
+    boolean verified =
+        load.verified()
+            && load.committed() > 0
+            && randomLoadFailure == null
+            && check.isValidAndComplete();
+    return new FaultReport(seed, faults, load, randomLoadFailure, CheckReport.of(check), verified);
   }
 
   String formatText(CheckResult check) {
@@ -34,6 +44,9 @@ record FaultReport(
               fault.recoveryMs(),
               fault.longestGapMs(),
               fault.errors().isEmpty() ? "none" : fault.errors()));
+    }
+    if (randomLoadFailure != null) {
+      text.append("\nThe random load failed: ").append(randomLoadFailure).append('\n');
     }
     return "%s\n%s\n\nHistory %s\nSeed %d %s"
         .formatted(

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.faults;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.cedarleaf.tx.cli.CommandException;
@@ -33,6 +34,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -161,14 +163,15 @@ public final class FaultsCommand implements Callable<Integer> {
     var injector = new FaultInjector(cluster, proxies);
     List<FaultImpact.Injection> injections = injectFaults(injector, List.of(saves, randomHistory));
     WorkloadReport load = saves.get();
-    List<History> histories = List.of(History.ofFile(saveFile), randomHistory.get());
+    String randomFailure = waitForFailure(randomHistory);
+    List<History> histories = List.of(History.ofFile(saveFile), History.ofFile(randomFile));
     injector.waitUntilHealthy();
     cluster.kill();
     printProgress("Checking the histories");
     CheckResult check = HistoryChecker.checkHistories(histories, CLOCK_TOLERANCE);
     var impact =
         FaultImpact.summarizeFaults(injections, histories.getFirst(), shardCount, loadEndTime);
-    FaultReport report = FaultReport.create(seed, impact, load, check);
+    FaultReport report = FaultReport.create(seed, impact, load, randomFailure, check);
     output.printResult(report, report.formatText(check));
     return report.verified();
   }
@@ -217,6 +220,16 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private void printProgress(String line) {
     output.getErr().println(line);
+  }
+
+  /** Waits until task ends. Returns its failure, or null if it succeeded. */
+  private static @Nullable String waitForFailure(Future<?> task) throws InterruptedException {
+    try {
+      task.get();
+      return null;
+    } catch (ExecutionException e) {
+      return Throwables.getRootCause(e).toString();
+    }
   }
 
   private static <T> Future<T> startTask(Callable<T> callable) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs {@link RandomWorkload} against a real cluster. */
 public final class RandomRun {
@@ -23,8 +24,11 @@ public final class RandomRun {
       clients.getClients().getFirst().asBlocking().getClusterMap();
       var workload = new RandomWorkload(clients.getClients(), clients, options);
       clients.schedule(duration.toNanos(), workload::stop);
-      workload.start().join();
+      CompletableFuture<Void> load = workload.start();
+      // After a failure, the checker still needs the outcomes to find a counterexample.
+      load.handle((_, _) -> history).join();
       clients.completeHistory(history);
+      load.join();
     }
     return history;
   }

@@ -1,6 +1,11 @@
 package io.cedarleaf.tx.cli;
 
+import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.client.Credentials;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The mixin for commands that connect to a cluster. */
@@ -13,7 +18,26 @@ public final class EndpointOptions {
       description = "Client addresses of one or more nodes.")
   private List<String> endpoints;
 
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:CEDARTX_CREDENTIALS}",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Connect with TLS, using the files ca.crt and token in DIRECTORY. Default: the environment variable CEDARTX_CREDENTIALS.")
+  private @Nullable Path credentialsDirectory;
+
   public List<String> getEndpoints() {
     return endpoints;
+  }
+
+  public Credentials loadCredentials() {
+    return credentialsDirectory == null || credentialsDirectory.toString().isEmpty()
+        ? Credentials.NONE
+        : Credentials.load(credentialsDirectory);
+  }
+
+  public ClientOptions createClientOptions() {
+    return ClientOptions.create(endpoints).withCredentials(loadCredentials());
   }
 }

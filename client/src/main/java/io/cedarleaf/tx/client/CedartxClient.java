@@ -56,7 +56,7 @@ public final class CedartxClient implements AutoCloseable {
     return new CedartxClient(
         options,
         new ClientEnvironment(
-            new GrpcTransport(scheduler),
+            new GrpcTransport(scheduler, options.credentials()),
             scheduler,
             scheduler,
             new SplittableRandom(new SecureRandom().nextLong())));
@@ -174,12 +174,12 @@ public final class CedartxClient implements AutoCloseable {
 
   /** Asks the node at endpoint, once, over a gRPC connection of its own. */
   public CompletableFuture<NodeStatus> getNodeStatus(String endpoint) {
-    return GrpcAdmin.getNodeStatus(endpoint, options.timeout());
+    return GrpcAdmin.getNodeStatus(endpoint, options);
   }
 
   /** Declares the disk of the node at endpoint current. This can lose confirmed writes. */
   public CompletableFuture<NodeStatus> trustDisk(String endpoint) {
-    return GrpcAdmin.trustDisk(endpoint, options.timeout());
+    return GrpcAdmin.trustDisk(endpoint, options);
   }
 
   /**

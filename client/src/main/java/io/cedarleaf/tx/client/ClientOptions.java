@@ -14,6 +14,7 @@ import java.util.List;
  * @param maxOutstandingRequests further requests are refused with OVERLOADED (100,000)
  * @param maxOutstandingBytes the same bound on the encoded size of requests (256 MiB)
  * @param interceptor sees every logical request
+ * @param credentials for TLS and authentication (none)
  */
 public record ClientOptions(
     List<String> endpoints,
@@ -21,7 +22,8 @@ public record ClientOptions(
     Duration runTimeout,
     int maxOutstandingRequests,
     long maxOutstandingBytes,
-    RequestInterceptor interceptor) {
+    RequestInterceptor interceptor,
+    Credentials credentials) {
   public ClientOptions {
     endpoints = List.copyOf(endpoints);
     Preconditions.checkArgument(!endpoints.isEmpty(), "endpoints must not be empty");
@@ -49,25 +51,56 @@ public record ClientOptions(
         Duration.ofSeconds(30),
         100_000,
         256L << 20,
-        (request, next) -> next.apply(request));
+        (request, next) -> next.apply(request),
+        Credentials.NONE);
   }
 
   public ClientOptions withTimeout(Duration value) {
     return new ClientOptions(
-        endpoints, value, runTimeout, maxOutstandingRequests, maxOutstandingBytes, interceptor);
+        endpoints,
+        value,
+        runTimeout,
+        maxOutstandingRequests,
+        maxOutstandingBytes,
+        interceptor,
+        credentials);
   }
 
   public ClientOptions withRunTimeout(Duration value) {
     return new ClientOptions(
-        endpoints, timeout, value, maxOutstandingRequests, maxOutstandingBytes, interceptor);
+        endpoints,
+        timeout,
+        value,
+        maxOutstandingRequests,
+        maxOutstandingBytes,
+        interceptor,
+        credentials);
   }
 
   public ClientOptions withMaxOutstanding(int requestCount, long sizeBytes) {
-    return new ClientOptions(endpoints, timeout, runTimeout, requestCount, sizeBytes, interceptor);
+    return new ClientOptions(
+        endpoints, timeout, runTimeout, requestCount, sizeBytes, interceptor, credentials);
   }
 
   public ClientOptions withInterceptor(RequestInterceptor value) {
     return new ClientOptions(
-        endpoints, timeout, runTimeout, maxOutstandingRequests, maxOutstandingBytes, value);
+        endpoints,
+        timeout,
+        runTimeout,
+        maxOutstandingRequests,
+        maxOutstandingBytes,
+        value,
+        credentials);
+  }
+
+  public ClientOptions withCredentials(Credentials value) {
+    return new ClientOptions(
+        endpoints,
+        timeout,
+        runTimeout,
+        maxOutstandingRequests,
+        maxOutstandingBytes,
+        interceptor,
+        value);
   }
 }

@@ -126,6 +126,7 @@ final class Dispatcher implements Transport.Listener {
       }
     }
     node.available = node.verified;
+    node.accessDenied = false;
     node.silent = false;
     node.lastResponseNanos = nowNanos;
     for (Response response : responses) {
@@ -148,6 +149,7 @@ final class Dispatcher implements Transport.Listener {
     nowNanos = readClock();
     Node node = router.getNode(endpoint);
     lastFailure = endpoint + ": " + cause;
+    node.accessDenied = false;
     node.available = false;
     node.verified = false;
     node.silent = false;
@@ -158,6 +160,20 @@ final class Dispatcher implements Transport.Listener {
     }
     checkCalls();
     flushOutboxes();
+  }
+
+  /** A new token reaches the nodes one at a time, so calls fail early only if all nodes refuse. */
+  @Override
+  public void onAccessDenied(String endpoint, String cause) {
+    onDisconnected(endpoint, cause);
+    router.getNode(endpoint).accessDenied = true;
+    if (router.isAccessDeniedEverywhere()) {
+      Response refusal = Responses.createRefusal(RefusalCode.UNAUTHENTICATED, lastFailure);
+      for (Call call : List.copyOf(calls.values())) {
+        call.abandonSend();
+        completeCall(call, refusal);
+      }
+    }
   }
 
   private long readClock() {

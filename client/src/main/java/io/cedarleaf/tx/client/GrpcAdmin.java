@@ -9,7 +9,6 @@ import io.cedarleaf.tx.api.proto.NodeStatusRequest;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -19,26 +18,26 @@ import org.jspecify.annotations.Nullable;
 final class GrpcAdmin {
   private GrpcAdmin() {}
 
-  static CompletableFuture<NodeStatus> getNodeStatus(String endpoint, Duration timeout) {
+  static CompletableFuture<NodeStatus> getNodeStatus(String endpoint, ClientOptions options) {
     return callNode(
-        endpoint, timeout, stub -> stub.getNodeStatus(NodeStatusRequest.getDefaultInstance()));
+        endpoint, options, stub -> stub.getNodeStatus(NodeStatusRequest.getDefaultInstance()));
   }
 
-  static CompletableFuture<NodeStatus> trustDisk(String endpoint, Duration timeout) {
+  static CompletableFuture<NodeStatus> trustDisk(String endpoint, ClientOptions options) {
     return callNode(
-        endpoint, timeout, stub -> stub.trustDisk(TrustDiskRequest.getDefaultInstance()));
+        endpoint, options, stub -> stub.trustDisk(TrustDiskRequest.getDefaultInstance()));
   }
 
   private static CompletableFuture<NodeStatus> callNode(
       String endpoint,
-      Duration timeout,
+      ClientOptions options,
       Function<CedartxAdminGrpc.CedartxAdminFutureStub, ListenableFuture<NodeStatus>> method) {
-    ManagedChannel channel = GrpcTransport.createChannel(endpoint);
+    ManagedChannel channel = GrpcTransport.createChannel(endpoint, options.credentials());
     var result = new CompletableFuture<NodeStatus>();
     Futures.addCallback(
         method.apply(
             CedartxAdminGrpc.newFutureStub(channel)
-                .withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS)),
+                .withDeadlineAfter(options.timeout().toNanos(), TimeUnit.NANOSECONDS)),
         new FutureCallback<NodeStatus>() {
           @Override
           public void onSuccess(@Nullable NodeStatus status) {
@@ -49,9 +48,12 @@ final class GrpcAdmin {
           @Override
           public void onFailure(Throwable failure) {
             channel.shutdown();
+            Status status = Status.fromThrowable(failure);
+            String message = endpoint + ": " + GrpcTransport.formatStatus(status);
             result.completeExceptionally(
-                new UnavailableException(
-                    endpoint + ": " + GrpcTransport.formatStatus(Status.fromThrowable(failure))));
+                GrpcTransport.isAccessDenied(status)
+                    ? new AccessDeniedException(message)
+                    : new UnavailableException(message));
           }
         },
         result.defaultExecutor());

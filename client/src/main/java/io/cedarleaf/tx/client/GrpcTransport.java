@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.client;
 
-import com.google.common.net.HostAndPort;
+import com.google.common.base.Throwables;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.Request;
@@ -11,7 +11,7 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,19 +30,20 @@ final class GrpcTransport implements Transport {
   private static final int MAX_PENDING_BATCH_COUNT = 256;
 
   private final Scheduler scheduler;
+  private final Credentials credentials;
   private final Map<String, Connection> connections = new LinkedHashMap<>();
 
   @SuppressWarnings("NullAway.Init") // Set by start.
   private Listener listener;
 
-  GrpcTransport(Scheduler scheduler) {
+  GrpcTransport(Scheduler scheduler, Credentials credentials) {
     this.scheduler = scheduler;
+    this.credentials = credentials;
   }
 
-  static ManagedChannel createChannel(String endpoint) {
-    HostAndPort address = HostAndPort.fromString(endpoint);
-    return NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
-        .usePlaintext()
+  static ManagedChannel createChannel(String endpoint, Credentials credentials) {
+    return credentials
+        .createChannelBuilder(endpoint)
         .directExecutor()
         .disableRetry()
         .disableServiceConfigLookUp()
@@ -52,7 +53,19 @@ final class GrpcTransport implements Transport {
 
   static String formatStatus(Status status) {
     Throwable cause = status.getCause();
-    return status.getCode() + ": " + (cause == null ? status.getDescription() : cause.getMessage());
+    return status.getCode()
+        + ": "
+        + (cause == null ? status.getDescription() : Throwables.getRootCause(cause).getMessage());
+  }
+
+  /** Returns whether other credentials are needed, so that a retry would fail in the same way. */
+  static boolean isAccessDenied(Status status) {
+    Throwable cause = status.getCause();
+    return status.getCode() == Status.Code.UNAUTHENTICATED
+        || status.getCode() == Status.Code.PERMISSION_DENIED
+        || (cause != null
+            && Throwables.getCausalChain(cause).stream()
+                .anyMatch(CertificateException.class::isInstance));
   }
 
   @Override
@@ -69,7 +82,7 @@ final class GrpcTransport implements Transport {
       } catch (IllegalArgumentException | IllegalStateException exception) {
         scheduler.schedule(
             0,
-            () -> listener.onDisconnected(endpoint, "invalid address: " + exception.getMessage()));
+            () -> listener.onDisconnected(endpoint, "cannot connect: " + exception.getMessage()));
         return;
       }
       connections.put(endpoint, connection);
@@ -102,7 +115,7 @@ final class GrpcTransport implements Transport {
 
     Connection(String endpoint) {
       this.endpoint = endpoint;
-      channel = createChannel(endpoint);
+      channel = createChannel(endpoint, credentials);
       call = channel.newCall(CedartxGrpc.getExecuteStreamMethod(), CallOptions.DEFAULT);
     }
 
@@ -122,7 +135,15 @@ final class GrpcTransport implements Transport {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      scheduleFailure(formatStatus(status));
+      if (!isAccessDenied(status)) {
+        scheduleFailure(formatStatus(status));
+        return;
+      }
+      scheduleIfCurrent(
+          () -> {
+            disconnect(endpoint);
+            listener.onAccessDenied(endpoint, formatStatus(status));
+          });
     }
 
     private void enqueueRequests(List<Request> requests) {

@@ -20,6 +20,9 @@ final class Node {
   /** Whether a probe has been sent, at silentSinceNanos, with no response of any kind since. */
   boolean silent;
 
+  /** Whether the last connection failed because of the credentials. */
+  boolean accessDenied;
+
   long silentSinceNanos;
   long nextProbeNanos;
   long lastResponseNanos;

@@ -35,6 +35,7 @@ final class Responses {
       case OVERLOADED -> new OverloadedException(refusal.getMessage());
       case UNAVAILABLE -> new UnavailableException(refusal.getMessage());
       case SNAPSHOT_EXPIRED -> new SnapshotExpiredException(refusal.getMessage());
+      case UNAUTHENTICATED, PERMISSION_DENIED -> new AccessDeniedException(refusal.getMessage());
       default -> new InvalidRequestException(refusal.getCode(), refusal.getMessage());
     };
   }

@@ -15,6 +15,11 @@ public interface Transport {
 
     /** The connection broke or could not be made. Requests sent on it may still take effect. */
     void onDisconnected(String endpoint, String cause);
+
+    /** Like onDisconnected, but one side did not accept the other's credentials. */
+    default void onAccessDenied(String endpoint, String cause) {
+      onDisconnected(endpoint, cause);
+    }
   }
 
   /** Called once, by the constructing thread, before any other method. */

@@ -27,11 +27,11 @@ public final class Workload {
   /**
    * Blocks until the run is verified. The counters of a shared run are left to mergeResults.
    *
-   * @param endpoints HOST:PORT of one or more nodes
+   * @param clientOptions the endpoints and credentials
    * @param progress receives one line a second, and one for each phase, from any thread
    */
   public static WorkloadReport runWorkload(
-      List<String> endpoints, WorkloadOptions options, Consumer<String> progress)
+      ClientOptions clientOptions, WorkloadOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     options.validateOptions();
     // The files are opened first, so that a wrong path fails before the run.
@@ -42,7 +42,7 @@ public final class Workload {
         Closer closer = Closer.create()) {
       List<CedartxClient> clients = new ArrayList<>();
       for (int index = 0; index < options.getThreadCount(); index++) {
-        CedartxClient client = connectClient(endpoints, recorder);
+        CedartxClient client = connectClient(clientOptions, recorder);
         closer.register(client::close);
         clients.add(client);
       }
@@ -57,13 +57,13 @@ public final class Workload {
   }
 
   /** Merges the result files of all generators of a run, and verifies their shared counters. */
-  public static WorkloadReport mergeResults(List<String> endpoints, List<Path> resultFiles)
+  public static WorkloadReport mergeResults(ClientOptions clientOptions, List<Path> resultFiles)
       throws IOException {
     List<GeneratorResult> results = new ArrayList<>();
     for (Path file : resultFiles) {
       results.add(readResult(file));
     }
-    try (CedartxClient client = connectClient(endpoints, null)) {
+    try (CedartxClient client = connectClient(clientOptions, null)) {
       return Generator.completeRun(client, results, WorkloadOptions.DEFAULT_VERIFICATION_TIMEOUT);
     }
   }
@@ -77,8 +77,7 @@ public final class Workload {
   }
 
   private static CedartxClient connectClient(
-      List<String> endpoints, @Nullable HistoryRecorder recorder) {
-    ClientOptions options = ClientOptions.create(endpoints);
+      ClientOptions options, @Nullable HistoryRecorder recorder) {
     return CedartxClient.connect(
         recorder == null ? options : options.withInterceptor(createRecordingInterceptor(recorder)));
   }

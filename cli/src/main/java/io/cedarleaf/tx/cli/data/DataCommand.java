@@ -15,7 +15,6 @@ import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.server.http.JsonResponses;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +53,7 @@ abstract class DataCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     Request request = Request.getDefaultInstance();
     Response response;
-    try (var client = CedartxClient.connect(ClientOptions.create(endpoints.getEndpoints()))) {
+    try (var client = CedartxClient.connect(endpoints.createClientOptions())) {
       checkArguments();
       request = buildRequest(client).setTimeoutMillis((int) timeout.toMillis()).build();
       response = executeRequest(client, request);

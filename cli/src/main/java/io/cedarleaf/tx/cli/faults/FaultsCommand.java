@@ -10,6 +10,7 @@ import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.cli.operator.Ports;
+import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.WorkloadOptions;
@@ -148,17 +149,17 @@ public final class FaultsCommand implements Callable<Integer> {
       WorkloadOptions saveOptions,
       RandomWorkload.Options randomOptions)
       throws IOException, ExecutionException, InterruptedException {
-    List<String> endpoints = cluster.getEndpoints();
+    ClientOptions clientOptions = cluster.createClientOptions();
     Path saveFile = directory.resolve("cedarleaf.history");
     Path randomFile = directory.resolve("random.history");
     saveOptions.setHistoryFile(saveFile);
     Duration loadDuration = WARM_UP.plus(duration).plus(maxFaultDuration);
     Instant loadEndTime = Instant.now().plus(loadDuration);
     Future<WorkloadReport> saves =
-        startTask(() -> Workload.runWorkload(endpoints, saveOptions, this::printProgress));
+        startTask(() -> Workload.runWorkload(clientOptions, saveOptions, this::printProgress));
     Future<History> randomHistory =
         startTask(
-            () -> RandomRun.recordHistory(endpoints, randomOptions, loadDuration, randomFile));
+            () -> RandomRun.recordHistory(clientOptions, randomOptions, loadDuration, randomFile));
     Thread.sleep(WARM_UP);
     var injector = new FaultInjector(cluster, proxies);
     List<FaultImpact.Injection> injections = injectFaults(injector, List.of(saves, randomHistory));

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.operator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
@@ -14,10 +15,9 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.grpc.Channel;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
@@ -31,10 +31,14 @@ import java.util.function.Function;
 public final class AdminClient {
   private static final int TIMEOUT_SECONDS = 3;
 
-  private AdminClient() {}
+  private final Credentials credentials;
+
+  public AdminClient(Credentials credentials) {
+    this.credentials = credentials;
+  }
 
   /** Gets the map from the first of endpoints that answers, then asks all nodes in parallel. */
-  public static ClusterStatus fetchClusterStatus(List<String> endpoints) {
+  public ClusterStatus fetchClusterStatus(List<String> endpoints) {
     ClusterMap map = fetchClusterMap(endpoints);
     Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -48,18 +52,18 @@ public final class AdminClient {
     return ClusterStatus.create(map, statuses);
   }
 
-  public static NodeStatus fetchNodeStatus(String endpoint) {
+  public NodeStatus fetchNodeStatus(String endpoint) {
     return callNode(
         endpoint,
         channel -> createStub(channel).getNodeStatus(NodeStatusRequest.getDefaultInstance()));
   }
 
-  public static NodeStatus trustDisk(String endpoint) {
+  public NodeStatus trustDisk(String endpoint) {
     return callNode(
         endpoint, channel -> createStub(channel).trustDisk(TrustDiskRequest.getDefaultInstance()));
   }
 
-  private static ClusterMap fetchClusterMap(List<String> endpoints) {
+  private ClusterMap fetchClusterMap(List<String> endpoints) {
     Request request =
         Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance()).build();
     List<String> failures = new ArrayList<>();
@@ -89,17 +93,14 @@ public final class AdminClient {
         .withDeadlineAfter(TIMEOUT_SECONDS, SECONDS);
   }
 
-  private static <T> T callNode(String endpoint, Function<Channel, T> call) {
-    var address = NodeConfig.parseAddress("--endpoints", endpoint);
-    ManagedChannel channel =
-        Grpc.newChannelBuilderForAddress(
-                address.getHost(), address.getPort(), InsecureChannelCredentials.create())
-            .build();
+  private <T> T callNode(String endpoint, Function<Channel, T> call) {
+    NodeConfig.parseAddress("--endpoints", endpoint);
+    ManagedChannel channel = credentials.createChannelBuilder(endpoint).build();
     try {
       return call.apply(channel);
     } catch (StatusRuntimeException e) {
-      String cause = e.getCause() != null ? e.getCause().getMessage() : e.getMessage();
-      throw new CommandException("no answer from %s: %s".formatted(endpoint, cause), e);
+      String cause = Throwables.getRootCause(e).getMessage();
+      throw new CommandException("the request to %s failed: %s".formatted(endpoint, cause), e);
     } finally {
       channel.shutdownNow();
     }

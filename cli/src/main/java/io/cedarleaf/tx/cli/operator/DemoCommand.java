@@ -90,12 +90,12 @@ public final class DemoCommand implements Callable<Integer> {
     printProgress("Saving %,d notes a second; each save spans three shards".formatted(rate));
     var load =
         new FutureTask<>(
-            () -> Workload.runWorkload(cluster.getEndpoints(), options, this::printProgress));
+            () ->
+                Workload.runWorkload(cluster.createClientOptions(), options, this::printProgress));
     Thread loadThread = Thread.ofPlatform().daemon().name("demo-load").start(load);
     Duration phase = Duration.ofSeconds(durationSeconds).dividedBy(3);
     if (!loadThread.join(WARM_UP.plus(phase))) {
-      Integer oracleId =
-          AdminClient.fetchClusterStatus(cluster.getEndpoints()).metadata().leaderId();
+      Integer oracleId = cluster.fetchStatus().metadata().leaderId();
       int victimId = oracleId == null ? 0 : oracleId;
       printProgress(">>> Killing node %d with SIGKILL".formatted(victimId));
       cluster.getNode(victimId).kill();

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -77,6 +78,14 @@ public final class LocalCluster {
 
   public List<String> getEndpoints() {
     return mapNodes(nodeId -> formatAddress(settings.basePort() + nodeId));
+  }
+
+  public ClientOptions createClientOptions() {
+    return ClientOptions.create(getEndpoints());
+  }
+
+  public ClusterStatus fetchStatus() {
+    return new AdminClient(createClientOptions().credentials()).fetchClusterStatus(getEndpoints());
   }
 
   /** Returns the addresses on which the nodes listen for each other. */
@@ -153,7 +162,7 @@ public final class LocalCluster {
       }
       String problems;
       try {
-        ClusterStatus status = AdminClient.fetchClusterStatus(getEndpoints());
+        ClusterStatus status = fetchStatus();
         if (condition.test(status)) {
           return status;
         }

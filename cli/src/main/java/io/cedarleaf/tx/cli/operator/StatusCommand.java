@@ -28,7 +28,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterStatus status = AdminClient.fetchClusterStatus(endpoints.getEndpoints());
+    ClusterStatus status =
+        new AdminClient(endpoints.loadCredentials()).fetchClusterStatus(endpoints.getEndpoints());
     if (output.isJson()) {
       output.printJson(status);
     } else {

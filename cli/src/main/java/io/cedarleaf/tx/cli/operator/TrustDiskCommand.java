@@ -36,7 +36,8 @@ final class TrustDiskCommand implements Callable<Integer> {
           "--endpoints must name exactly one node, but is " + endpoints.getEndpoints());
     }
     String endpoint = endpoints.getEndpoints().getFirst();
-    NodeStatus status = AdminClient.fetchNodeStatus(endpoint);
+    var admin = new AdminClient(endpoints.loadCredentials());
+    NodeStatus status = admin.fetchNodeStatus(endpoint);
     List<ReplicaStatus> recovering =
         status.getReplicasList().stream().filter(ReplicaStatus::getRecovering).toList();
     var result =
@@ -61,7 +62,7 @@ final class TrustDiskCommand implements Callable<Integer> {
     if (!confirmed && !askForConfirmation()) {
       throw new CommandException("not confirmed, and nothing changed; pass --yes to confirm");
     }
-    AdminClient.trustDisk(endpoint);
+    admin.trustDisk(endpoint);
     output.printResult(result, "Declared the disk of node %d current.".formatted(result.nodeId()));
     return 0;
   }

@@ -62,7 +62,7 @@ final class CheckCommand implements Callable<Integer> {
       if (Files.exists(file)) {
         throw new CommandException("--complete needs a new file, but " + file + " exists");
       }
-      try (var clients = new RecordedClients(endpoints.getEndpoints(), 1, file)) {
+      try (var clients = new RecordedClients(endpoints.createClientOptions(), 1, file)) {
         clients.completeHistory(visitor -> histories.forEach(part -> part.forEachCall(visitor)));
       }
       histories.add(History.ofFile(file));

@@ -25,6 +25,6 @@ final class MergeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     return RunCommand.printReport(
-        output, Workload.mergeResults(endpoints.getEndpoints(), resultFiles));
+        output, Workload.mergeResults(endpoints.createClientOptions(), resultFiles));
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.workload;
 
+import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.HistoryChecker;
 import io.cedarleaf.tx.workload.history.random.RandomRun;
@@ -28,6 +29,7 @@ final class RandomProfile {
           "--history",
           "--run-id",
           "--endpoints",
+          "--credentials",
           "--json");
 
   private RandomProfile() {}
@@ -45,7 +47,7 @@ final class RandomProfile {
   }
 
   static CheckResult runAndCheck(
-      List<String> endpoints,
+      ClientOptions clientOptions,
       Optional<String> runId,
       long seed,
       Optional<Integer> concurrency,
@@ -61,7 +63,7 @@ final class RandomProfile {
         historyFile.isPresent() ? historyFile.get() : Files.createTempFile("cedartx-", ".history");
     try {
       return HistoryChecker.checkHistory(
-          RandomRun.recordHistory(endpoints, options, duration, file));
+          RandomRun.recordHistory(clientOptions, options, duration, file));
     } finally {
       if (historyFile.isEmpty()) {
         Files.delete(file);

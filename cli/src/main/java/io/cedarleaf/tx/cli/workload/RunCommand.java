@@ -157,7 +157,7 @@ final class RunCommand implements Callable<Integer> {
       return CheckReport.printResult(
           output,
           RandomProfile.runAndCheck(
-              endpoints.getEndpoints(), runId, seed, concurrency, duration, historyFile));
+              endpoints.createClientOptions(), runId, seed, concurrency, duration, historyFile));
     }
     WorkloadOptions options;
     try {
@@ -166,7 +166,8 @@ final class RunCommand implements Callable<Integer> {
       throw new ParameterException(command.commandLine(), exception.getMessage(), exception);
     }
     return printReport(
-        output, Workload.runWorkload(endpoints.getEndpoints(), options, output.getErr()::println));
+        output,
+        Workload.runWorkload(endpoints.createClientOptions(), options, output.getErr()::println));
   }
 
   private WorkloadOptions createOptions() {

@@ -53,6 +53,8 @@ final class HttpResponses {
       case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
       case SNAPSHOT_EXPIRED -> HttpStatus.GONE;
+      case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
+      case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
       case REFUSAL_CODE_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.INTERNAL_SERVER_ERROR;
     };
   }
@@ -74,6 +76,8 @@ final class HttpResponses {
             .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
     if (status.equals(HttpStatus.TOO_MANY_REQUESTS)) {
       headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    } else if (status.equals(HttpStatus.UNAUTHORIZED)) {
+      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return headers;
   }

@@ -19,9 +19,8 @@ public final class RecordedClients implements Scheduler, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("history-scheduler").factory());
 
-  public RecordedClients(List<String> endpoints, int clientCount, Path historyFile)
+  public RecordedClients(ClientOptions options, int clientCount, Path historyFile)
       throws IOException {
-    ClientOptions options = ClientOptions.create(endpoints);
     recorder = HistoryRecorder.createInFile(historyFile);
     clients =
         Stream.generate(() -> CedartxClient.connect(options.withInterceptor(recorder)))

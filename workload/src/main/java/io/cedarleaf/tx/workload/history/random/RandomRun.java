@@ -1,11 +1,11 @@
 package io.cedarleaf.tx.workload.history.random;
 
+import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.history.History;
 import io.cedarleaf.tx.workload.history.RecordedClients;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs {@link RandomWorkload} against a real cluster. */
@@ -16,10 +16,13 @@ public final class RandomRun {
 
   /** Blocks until the load and the final phase have ended, and returns their history. */
   public static History recordHistory(
-      List<String> endpoints, RandomWorkload.Options options, Duration duration, Path historyFile)
+      ClientOptions clientOptions,
+      RandomWorkload.Options options,
+      Duration duration,
+      Path historyFile)
       throws IOException {
     History history = History.ofFile(historyFile);
-    try (var clients = new RecordedClients(endpoints, CLIENT_COUNT, historyFile)) {
+    try (var clients = new RecordedClients(clientOptions, CLIENT_COUNT, historyFile)) {
       // The workload tolerates an unreachable cluster, so a wrong address has to fail here.
       clients.getClients().getFirst().asBlocking().getClusterMap();
       var workload = new RandomWorkload(clients.getClients(), clients, options);

@@ -17,6 +17,7 @@ import java.util.Map;
  */
 final class LeaderBalancer {
   private static final int TRANSFER_INTERVAL_TICKS = 10;
+  private static final int MAX_UNAPPLIED_COUNT = 256;
 
   /** How long the preferred leader must have been healthy. */
   private static final long STABLE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -80,7 +81,11 @@ final class LeaderBalancer {
   private void sendReport(ReplicaDriver replica) {
     RaftReplica raft = replica.getRaft();
     // A replica that has received the log but is still applying it could not serve as leader.
-    boolean caughtUp = replica.isRunning() && !raft.isRecovering() && !disk.isStoreBacklogFull();
+    boolean caughtUp =
+        replica.isRunning()
+            && !raft.isRecovering()
+            && !disk.isStoreBacklogFull()
+            && raft.getCommitIndex() - raft.getAppliedIndex() <= MAX_UNAPPLIED_COUNT;
     ReplicaReport report =
         ReplicaReport.newBuilder()
             .setGroup(replica.getGroup())

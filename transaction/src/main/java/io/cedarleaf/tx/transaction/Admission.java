@@ -26,6 +26,7 @@ final class Admission {
   private static final long OVERLOADED_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   private static final long OVERLOAD_MILLIS = 3_000;
+  private static final int MAX_STALLED_COST = 8_192;
 
   private final LoopContext context;
   private final Consumer<ClientRequest> starter;
@@ -41,7 +42,8 @@ final class Admission {
   Admission(LoopContext context, Consumer<ClientRequest> starter) {
     this.context = context;
     this.starter = starter;
-    this.limit = new ConcurrencyLimit(context, Math.max(1, context.options.maxRequestCount() / 4));
+    this.limit =
+        new ConcurrencyLimit(context, Math.max(1, context.options.maxRequestCount() * 3 / 4));
     this.requestCounts = new int[context.map.getShardsCount()];
     this.progressNanos = new long[context.map.getShardsCount()];
     this.overloadEndNanos = context.getNowNanos();
@@ -140,9 +142,9 @@ final class Admission {
     client.finish(Messages.createRefusal(RefusalCode.OVERLOADED, message).toBuilder());
   }
 
-  /** Requests for shards that are down may fill only half of the capacity. */
+  /** Requests for shards that are down may fill at most half of the capacity. */
   private boolean refuseIfStalled(ClientRequest client) {
-    if (limit.getCost() < context.options.maxRequestCount() / 8) {
+    if (limit.getCost() < Math.min(MAX_STALLED_COST, context.options.maxRequestCount() / 2)) {
       return false;
     }
     for (int shard : client.shards) {

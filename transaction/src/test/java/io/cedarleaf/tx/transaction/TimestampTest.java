@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,9 +85,12 @@ class TimestampTest extends Scenario {
 
   @Test
   void readSeesCommitsThatExhaustedOffsetsOfOneTick() {
-    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    // One gateway starts only about a hundred requests at once.
+    List<TestNode> gateways =
+        Stream.generate(() -> cluster.addGateway(TransactionOptions.DEFAULT)).limit(50).toList();
     List<PendingResponse> commits = new ArrayList<>();
-    for (int count = 0; count < Timestamps.TICK_SPACING + 10; count++) {
+    for (int count = 0; count < Timestamps.TICK_SPACING + 1_000; count++) {
+      TestNode gateway = gateways.get(count % gateways.size());
       Request request = createCommit(createId(HOME), put(HOME_KEY, NEW, ANY)).build();
       commits.add(new PendingResponse(cluster, gateway, request));
     }

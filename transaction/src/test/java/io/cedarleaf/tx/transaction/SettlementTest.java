@@ -152,6 +152,22 @@ class SettlementTest extends Scenario {
   }
 
   @Test
+  void queuedReadWaitsOnlyForIntentsBelowItsSnapshot() {
+    holdResolutions(PARTICIPANT);
+    commit(HOME, add(KEY, 1));
+    Filter firstSettlement = network.hold(isCall(SETTLE, HOME));
+    Filter secondSettlement = network.hold(isCall(SETTLE, OTHER));
+    PendingResponse earlierRead = startRead(KEY);
+    commit(OTHER, add(KEY, 2));
+    PendingResponse laterRead = startRead(KEY);
+
+    firstSettlement.release();
+    assertThat(earlierRead.awaitRecord().getCounter()).isEqualTo(1);
+    secondSettlement.release();
+    assertThat(laterRead.awaitRecord().getCounter()).isEqualTo(3);
+  }
+
+  @Test
   void settleRequestsDoNotGrowWithReaders() {
     holdResolutions(PARTICIPANT);
     IntStream.range(0, 20).forEach(_ -> commit(HOME, add(KEY, 1)));

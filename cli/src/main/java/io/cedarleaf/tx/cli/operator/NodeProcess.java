@@ -125,7 +125,7 @@ public final class NodeProcess {
       List<String> lines = new String(log.readAllBytes(), UTF_8).lines().toList();
       String cause =
           lines.reversed().stream()
-              .filter(line -> line.matches("(error:|\\S+ ERROR) .*"))
+              .filter(line -> line.matches("(error:|\\S+ ERROR|Terminating due to) .*"))
               .findFirst()
               .orElse(String.join(" ", lines.subList(0, Math.min(1, lines.size()))));
       throw new CommandException(

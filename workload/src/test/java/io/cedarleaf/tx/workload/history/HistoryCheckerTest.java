@@ -389,7 +389,7 @@ class HistoryCheckerTest {
   @Test
   void skipsOnlyTheKeysOfUnresolvedTransactions() {
     recordCommit(1, 10, add(X, 1), add(Y, 1));
-    var unused = startCall(createCommit(2, add(X, 1)));
+    var _ = startCall(createCommit(2, add(X, 1)));
     recordRead(25, createCounter(X, 20, 2), createCounter(Y, 10, 1));
 
     CheckResult result = HistoryChecker.checkHistory(history);

@@ -52,7 +52,7 @@ class HistoryFileTest {
   void listsEveryRequestBeforeTheRecorderIsClosed() throws IOException {
     Path path = directory.resolve("history");
     try (var recorder = HistoryRecorder.createInFile(path)) {
-      var unused = recorder.recordRequest(createCommit(1, add(COUNTER, 1)));
+      var _ = recorder.recordRequest(createCommit(1, add(COUNTER, 1)));
       assertThat(readCalls(path)).extracting(Call::endNanos).containsExactly(Call.UNANSWERED);
     }
   }

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /** Maps partitions and transaction IDs to slots and shards. Part of the storage format. */
@@ -35,6 +36,16 @@ public final class Sharding {
 
   public static int getShard(String partition, int shardCount) {
     return getSlot(partition) % shardCount;
+  }
+
+  /** Returns the first partition, of prefix and a decimal number, that lies on shard. */
+  public static String findPartition(String prefix, int shard, int shardCount) {
+    Objects.checkIndex(shard, shardCount);
+    for (int suffix = 0; ; suffix++) {
+      if (getShard(prefix + suffix, shardCount) == shard) {
+        return prefix + suffix;
+      }
+    }
   }
 
   public static int getHomeShard(TransactionId id, int shardCount) {

@@ -224,12 +224,7 @@ public final class SimulatedCluster {
 
   /** Returns a partition that lies on shard and starts with prefix. */
   public String findPartition(String prefix, int shard) {
-    Preconditions.checkElementIndex(shard, config.shardCount(), "shard");
-    for (int suffix = 0; ; suffix++) {
-      if (Sharding.getShard(prefix + suffix, config.shardCount()) == shard) {
-        return prefix + suffix;
-      }
-    }
+    return Sharding.findPartition(prefix, shard, config.shardCount());
   }
 
   public History getHistory() {

@@ -69,8 +69,15 @@ final class FaultInjector {
     cluster.waitUntil(status -> status.problems().isEmpty(), LocalCluster.START_TIMEOUT);
   }
 
-  private void rollBackNode(int nodeId, Duration duration)
-      throws IOException, InterruptedException {
+  /** Sends SIGKILL to every node, and does not wait. */
+  static void destroyProcesses(LocalCluster cluster) {
+    for (int nodeId = 0; nodeId < cluster.getEndpoints().size(); nodeId++) {
+      cluster.getNode(nodeId).findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  /** Kills the node, and returns a copy of its data directory. */
+  Path copyDisk(int nodeId) throws IOException, InterruptedException {
     Path directory = cluster.getNode(nodeId).getDataDirectory();
     Path copy = directory.resolveSibling(directory.getFileName() + ".old");
     cluster.getNode(nodeId).kill();
@@ -79,11 +86,17 @@ final class FaultInjector {
         Files.copy(path, copy.resolve(directory.relativize(path)));
       }
     }
+    return copy;
+  }
+
+  private void rollBackNode(int nodeId, Duration duration)
+      throws IOException, InterruptedException {
+    Path copy = copyDisk(nodeId);
     cluster.startNode(nodeId);
     waitUntilHealthy();
     Thread.sleep(duration);
     wipeNode(nodeId);
-    Files.move(copy, directory);
+    Files.move(copy, cluster.getNode(nodeId).getDataDirectory());
     cluster.startNode(nodeId);
   }
 
@@ -103,7 +116,7 @@ final class FaultInjector {
     restartAfter(duration.plusSeconds(4), currentId);
   }
 
-  private void wipeNode(int nodeId) throws IOException, InterruptedException {
+  void wipeNode(int nodeId) throws IOException, InterruptedException {
     cluster.getNode(nodeId).kill();
     MoreFiles.deleteRecursively(
         cluster.getNode(nodeId).getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -121,21 +134,31 @@ final class FaultInjector {
     proxies.healPartition();
   }
 
-  private void sendSignal(String signal, int nodeId) throws IOException, InterruptedException {
-    ProcessHandle process =
-        cluster
-            .getNode(nodeId)
-            .findProcess()
-            .orElseThrow(() -> new CommandException("node " + nodeId + " exited by itself"));
+  ProcessHandle getProcess(int nodeId) {
+    return cluster
+        .getNode(nodeId)
+        .findProcess()
+        .orElseThrow(() -> new CommandException("node " + nodeId + " exited by itself"));
+  }
+
+  void sendSignal(String signal, int nodeId) throws IOException, InterruptedException {
     // The shell's builtin, because minimal systems have no kill executable.
-    String command = "kill -%s %d".formatted(signal, process.pid());
-    int exitCode = new ProcessBuilder("sh", "-c", command).start().waitFor();
+    runProgram("sh", "-c", "kill -%s %d".formatted(signal, getProcess(nodeId).pid()));
+  }
+
+  static void runProgram(String... command) throws IOException, InterruptedException {
+    int exitCode =
+        new ProcessBuilder(command)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor();
     if (exitCode != 0) {
-      throw new CommandException("'%s' failed with exit code %d".formatted(command, exitCode));
+      throw new CommandException(
+          "'%s' failed with exit code %d".formatted(String.join(" ", command), exitCode));
     }
   }
 
-  private static BiPredicate<Integer, Integer> selectLinksOf(int nodeId) {
+  static BiPredicate<Integer, Integer> selectLinksOf(int nodeId) {
     return (source, target) -> source == nodeId || target == nodeId;
   }
 }

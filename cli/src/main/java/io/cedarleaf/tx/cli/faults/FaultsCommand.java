@@ -44,6 +44,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "faults",
     sortOptions = false,
+    subcommands = ScenarioCommand.class,
     description =
         "Start a temporary cluster, inject faults under load, then verify every record and check"
             + " the history.")
@@ -53,7 +54,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final int MIN_FAULT_MILLIS = 100;
 
   /** The two histories come from one process, but each reads the wall clock once. */
-  private static final Duration CLOCK_TOLERANCE = Duration.ofMillis(50);
+  static final Duration CLOCK_TOLERANCE = Duration.ofMillis(50);
 
   @Option(
       names = "--faults",
@@ -125,7 +126,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("cedartx-faults-");
     printProgress("Logs, data and histories are in " + directory + ", and stay after a failure");
     var cluster = new LocalCluster(directory, settings);
-    var killNodes = new Thread(() -> killProcesses(cluster));
+    var killNodes = new Thread(() -> FaultInjector.destroyProcesses(cluster));
     Runtime.getRuntime().addShutdownHook(killNodes);
     boolean verified;
     try (var proxies = new PeerProxies(cluster.getPeerBindAddresses())) {
@@ -213,12 +214,6 @@ public final class FaultsCommand implements Callable<Integer> {
     return injections;
   }
 
-  private void killProcesses(LocalCluster cluster) {
-    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      cluster.getNode(nodeId).findProcess().ifPresent(ProcessHandle::destroyForcibly);
-    }
-  }
-
   private void printProgress(String line) {
     output.getErr().println(line);
   }
@@ -233,7 +228,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
   }
 
-  private static <T> Future<T> startTask(Callable<T> callable) {
+  static <T> Future<T> startTask(Callable<T> callable) {
     var task = new FutureTask<>(callable);
     Thread.ofPlatform().daemon().name("faults-load").start(task);
     return task;

@@ -1,7 +1,12 @@
 package io.cedarleaf.tx.cli.faults;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -12,6 +17,8 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +35,7 @@ final class PeerProxies implements AutoCloseable {
 
   private final List<ServerSocket> listeners = new ArrayList<>();
   private BiPredicate<Integer, Integer> blockedLinks = (_, _) -> false;
+  private volatile @Nullable Predicate<TransactionMessage> dropFilter;
 
   /** Starts a proxy on a free port for each of targetAddresses, which are indexed by node ID. */
   PeerProxies(List<String> targetAddresses) throws IOException {
@@ -47,6 +55,11 @@ final class PeerProxies implements AutoCloseable {
   synchronized void blockLinks(BiPredicate<Integer, Integer> links) {
     blockedLinks = links;
     notifyAll();
+  }
+
+  /** Loses the messages that match filter on every link, or none if filter is null. */
+  void dropMessages(@Nullable Predicate<TransactionMessage> filter) {
+    dropFilter = filter;
   }
 
   void healPartition() {
@@ -87,20 +100,48 @@ final class PeerProxies implements AutoCloseable {
         var output = new DataOutputStream(target.getOutputStream());
         output.writeInt(helloBytes.length);
         output.write(helloBytes);
-        startThread(() -> relayBytes(target.getInputStream(), source, sourceId, targetId));
-        relayBytes(input, target, sourceId, targetId);
+        startThread(() -> relayMessages(target.getInputStream(), source, sourceId, targetId));
+        relayMessages(input, target, sourceId, targetId);
       }
     }
   }
 
-  private void relayBytes(InputStream input, Socket output, int sourceId, int targetId)
+  private void relayMessages(InputStream source, Socket target, int sourceId, int targetId)
       throws IOException, InterruptedException {
-    try (output) {
-      byte[] buffer = new byte[BUFFER_BYTES];
-      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+    try (target) {
+      var input = new DataInputStream(new BufferedInputStream(source, BUFFER_BYTES));
+      var output =
+          new DataOutputStream(new BufferedOutputStream(target.getOutputStream(), BUFFER_BYTES));
+      while (true) {
+        byte[] message = new byte[input.readInt()];
+        input.readFully(message);
         waitWhileBlocked(sourceId, targetId);
-        output.getOutputStream().write(buffer, 0, length);
+        byte[] filtered = filterFrame(message);
+        output.writeInt(filtered.length);
+        output.write(filtered);
+        output.flush();
       }
+    }
+  }
+
+  /** A message that is no frame has no transaction messages, and passes unchanged. */
+  private byte[] filterFrame(byte[] message) {
+    Predicate<TransactionMessage> filter = dropFilter;
+    if (filter == null) {
+      return message;
+    }
+    try {
+      Frame frame = Frame.parseFrom(message);
+      return frame.getTransactionMessagesList().stream().noneMatch(filter)
+          ? message
+          : frame.toBuilder()
+              .clearTransactionMessages()
+              .addAllTransactionMessages(
+                  frame.getTransactionMessagesList().stream().filter(filter.negate()).toList())
+              .build()
+              .toByteArray();
+    } catch (InvalidProtocolBufferException e) {
+      return message;
     }
   }
 

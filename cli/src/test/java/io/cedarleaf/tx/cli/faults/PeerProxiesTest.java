@@ -27,17 +27,17 @@ class PeerProxiesTest {
         Socket openSource = connectAs(2, proxies);
         Socket openTarget = acceptHello(node)) {
       proxies.blockLinks((source, _) -> source == 1);
-      blockedSource.getOutputStream().write(11);
-      openSource.getOutputStream().write(22);
+      blockedSource.getOutputStream().write(new byte[] {0, 0, 0, 1, 11});
+      openSource.getOutputStream().write(new byte[] {0, 0, 0, 1, 22});
 
-      assertThat(openTarget.getInputStream().read()).isEqualTo(22);
+      assertThat(openTarget.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 22);
       blockedTarget.setSoTimeout(200);
       assertThatThrownBy(() -> blockedTarget.getInputStream().read())
           .isInstanceOf(SocketTimeoutException.class);
 
       proxies.healPartition();
       blockedTarget.setSoTimeout(0);
-      assertThat(blockedTarget.getInputStream().read()).isEqualTo(11);
+      assertThat(blockedTarget.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 11);
     }
   }
 

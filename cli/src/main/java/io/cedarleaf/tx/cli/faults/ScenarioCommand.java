@@ -1,0 +1,98 @@
+package io.cedarleaf.tx.cli.faults;
+
+import static picocli.CommandLine.Help.Visibility.NEVER;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.cli.operator.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs one scripted scenario on a temporary cluster of real processes. */
+@Command(
+    name = "scenario",
+    description =
+        "Run one scripted scenario on a temporary cluster, and print each figure with its limit."
+            + " Exits with 1 if one is missed.")
+final class ScenarioCommand implements Callable<Integer> {
+  private enum Scenario {
+    STRANDED_INTENTS,
+    NO_MAJORITY,
+    OLD_DISKS,
+    WIPED_NODE,
+    CONTENTION,
+    OVERLOAD;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
+  private Scenario scenario;
+
+  @Option(
+      names = "--node-cpus",
+      paramLabel = "LIST",
+      showDefaultValue = NEVER,
+      description = "For overload: pin the nodes to these CPUs with taskset, such as 0-5.")
+  private Optional<String> nodeCpus;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      showDefaultValue = NEVER,
+      description = "The first of two ports per node. Default: free ports.")
+  private Optional<Integer> basePort;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException, ExecutionException, InterruptedException {
+    // With five nodes, some shards can lose their majority while others keep it.
+    int nodeCount = scenario == Scenario.NO_MAJORITY ? 5 : 3;
+    var settings =
+        new LocalCluster.Settings(
+            nodeCount,
+            ScenarioRun.SHARD_COUNT,
+            basePort.orElseGet(() -> Ports.findFreeRange(2 * nodeCount)),
+            scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of(),
+            List.of());
+    Path directory = Files.createTempDirectory("cedartx-scenario-");
+    output.getErr().println("Logs and data are in " + directory + ", and stay after a failure");
+    List<ScenarioRun.Finding> findings;
+    try (var run = new ScenarioRun(directory, settings, output)) {
+      // A proxy would add to the latency and the CPU time that these two measure.
+      run.startCluster(scenario != Scenario.CONTENTION && scenario != Scenario.OVERLOAD);
+      switch (scenario) {
+        case STRANDED_INTENTS -> new StrandedIntentsScenario(run).runScenario();
+        case NO_MAJORITY -> new NoMajorityScenario(run).runScenario();
+        case OLD_DISKS -> new DiskScenarios(run).runOldDisks();
+        case WIPED_NODE -> new DiskScenarios(run).runWipedNode();
+        case CONTENTION -> new LoadScenarios(run).runContention();
+        case OVERLOAD -> new LoadScenarios(run).runOverload(nodeCpus);
+      }
+      run.checkHistories();
+      findings = run.getFindings();
+    }
+    boolean passed = findings.stream().allMatch(ScenarioRun.Finding::passed);
+    output.printResult(findings, "Scenario " + scenario + (passed ? " passed" : " FAILED"));
+    if (passed) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    return passed ? 0 : 1;
+  }
+}

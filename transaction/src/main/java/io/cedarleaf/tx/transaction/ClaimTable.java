@@ -6,8 +6,6 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.Claim.KeyUse;
-import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.Fold;
 import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
 import java.time.Duration;
 import java.util.Collection;
@@ -139,10 +137,7 @@ final class ClaimTable {
     }
     Delta base = counter.foldDeltas(closedTimestamp, minDeltaCount);
     if (base != null) {
-      leadership.context.countEvent(Event.COUNTER_FOLDED);
-      Fold.Builder fold =
-          Fold.newBuilder().setKey(key.key).setTimestamp(base.timestamp()).setTotal(base.amount());
-      leadership.proposals.proposeLazily(Command.newBuilder().setFold(fold), _ -> {});
+      keys.proposeFold(key, base, counter.getDeltaCount());
     }
   }
 }

@@ -3,16 +3,18 @@ package io.cedarleaf.tx.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.Fold;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's {@link KeyState} objects: all that are in use, and the most recently used others. */
+/** A leader's {@link KeyState} objects for the keys in use, over a compact table of idle keys. */
 final class KeyCache {
-  /** Bounds the work of one insertion when most keys are in use. */
-  private static final int MAX_EVICTION_CHECKS = 4;
-
   /** Key's own hash code is slow. */
   private record CacheKey(String partition, String item) {
     CacheKey(Key key) {
@@ -21,35 +23,64 @@ final class KeyCache {
   }
 
   private final Leadership leadership;
-  private final LinkedHashMap<CacheKey, KeyState> keys = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<CacheKey, KeyState> activeKeys = new LinkedHashMap<>();
+
+  /** Holds no active key, so every write reaches the only cached state of its key. */
+  private final HeadTable idleKeys;
 
   KeyCache(Leadership leadership) {
     this.leadership = leadership;
+    this.idleKeys = new HeadTable(leadership.context.options.cachedKeyCount());
   }
 
+  /** Returns the state of a key that is in use or was until the last tick. */
   @Nullable KeyState findKey(Key key) {
-    return keys.get(new CacheKey(key));
+    return activeKeys.get(new CacheKey(key));
   }
 
-  /** The caller must mark the result as in use before it gets another key. */
+  /** The result is valid until the next tick, and for as long as it is in use. */
   KeyState getKey(Key key) {
-    KeyState state = findKey(key);
-    if (state == null) {
-      evictKeys();
-      state = new KeyState(key);
-      keys.put(new CacheKey(key), state);
+    return activeKeys.computeIfAbsent(new CacheKey(key), _ -> activateKey(key));
+  }
+
+  private KeyState activateKey(Key key) {
+    var state = new KeyState(key, leadership.context.digester.computeKeyDigest(key));
+    HeadTable.Entry entry = idleKeys.takeEntry(state.digest);
+    if (entry != null) {
+      // The key had no intent, so every further add commits above its version.
+      state.setHead(
+          new Head(entry.kind(), entry.version(), entry.version(), entry.total(), List.of()));
+      state.unfoldedCount = entry.unfoldedCount();
     }
     return state;
   }
 
-  private void evictKeys() {
-    int capacity = leadership.context.options.cachedKeyCount();
-    for (int count = 0; count < MAX_EVICTION_CHECKS && keys.size() >= capacity; count++) {
-      Map.Entry<CacheKey, KeyState> eldest = requireNonNull(keys.pollFirstEntry());
-      if (!eldest.getValue().isEvictable()) {
-        keys.put(eldest.getKey(), eldest.getValue());
-      }
+  void tick() {
+    activeKeys.values().removeIf(this::deactivateIfIdle);
+  }
+
+  private boolean deactivateIfIdle(KeyState state) {
+    if (!state.isEvictable()) {
+      return false;
     }
+    if (state.loaded) {
+      if (state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
+        proposeFold(state, new Delta(state.version, state.getTotal()), 0);
+      }
+      idleKeys.putEntry(
+          state.digest,
+          new HeadTable.Entry(state.kind, state.version, state.getTotal(), state.unfoldedCount));
+    }
+    return true;
+  }
+
+  /** No add may commit at or below base. remainingCount adds are above it. */
+  void proposeFold(KeyState state, Delta base, int remainingCount) {
+    state.unfoldedCount = remainingCount;
+    leadership.context.countEvent(Event.COUNTER_FOLDED);
+    Fold.Builder fold =
+        Fold.newBuilder().setKey(state.key).setTimestamp(base.timestamp()).setTotal(base.amount());
+    leadership.proposals.proposeLazily(Command.newBuilder().setFold(fold), _ -> {});
   }
 
   /** Starts to load the key's newest state, unless it is loaded or being loaded. */

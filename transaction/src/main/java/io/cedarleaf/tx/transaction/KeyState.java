@@ -7,11 +7,13 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.Claim.KeyUse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one key: its newest committed state, and the claims on it. */
 final class KeyState {
   final Key key;
+  final UUID digest;
 
   /** kind, version and counter are meaningful only if this is set. */
   boolean loaded;
@@ -19,6 +21,9 @@ final class KeyState {
   RecordKind kind = RecordKind.ABSENT;
   long version;
   @Nullable Counter counter;
+
+  /** The adds that the store holds one by one. */
+  int unfoldedCount;
 
   /** Waits for the load in progress, if there is one. */
   @Nullable List<Runnable> loadCallbacks;
@@ -37,8 +42,9 @@ final class KeyState {
 
   private long negativeDeltaSum;
 
-  KeyState(Key key) {
+  KeyState(Key key, UUID digest) {
     this.key = key;
+    this.digest = digest;
   }
 
   boolean isEvictable() {
@@ -90,6 +96,7 @@ final class KeyState {
     loaded = true;
     kind = head.kind();
     version = head.version();
+    unfoldedCount = head.deltas().size();
     counter =
         kind == RecordKind.COUNTER
             ? new Counter(head.baseTimestamp(), head.baseTotal(), head.deltas())
@@ -105,11 +112,14 @@ final class KeyState {
     version = Math.max(version, commitTimestamp);
     if (kind != RecordKind.COUNTER) {
       counter = null;
+      unfoldedCount = 0;
       return;
     }
     if (counter == null || mutation.getClears()) {
       counter = new Counter(0, 0, List.of());
+      unfoldedCount = 0;
     }
+    unfoldedCount++;
     counter.addDelta(commitTimestamp, mutation.getDelta());
   }
 }

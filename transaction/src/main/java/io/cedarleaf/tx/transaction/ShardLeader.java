@@ -135,6 +135,7 @@ final class ShardLeader {
       validator.settler.tick();
       validator.reruns.tick();
       reader.tick();
+      validator.keys.tick();
       sweeper.tick();
       leadership.proposals.flush();
     }

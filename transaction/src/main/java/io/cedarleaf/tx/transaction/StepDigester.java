@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.UUID;
 
 /** Computes step digests and commit fingerprints. Both are stored, so the encoding is fixed. */
 final class StepDigester {
@@ -41,6 +43,15 @@ final class StepDigester {
     sha256.update(item);
     sha256.update(step.getValue().asReadOnlyByteBuffer());
     return ByteString.copyFrom(sha256.digest(), 0, Limits.DIGEST_BYTES);
+  }
+
+  /** Returns 128 bits that identify key. They are never stored. */
+  UUID computeKeyDigest(Key key) {
+    byte[] partition = key.getPartition().getBytes(UTF_8);
+    sha256.update(header.clear().putInt(partition.length).flip());
+    sha256.update(partition);
+    ByteBuffer digest = ByteBuffer.wrap(sha256.digest(key.getItem().getBytes(UTF_8)));
+    return new UUID(digest.getLong(), digest.getLong());
   }
 
   /** Returns a digest of the digests, never 0. */

@@ -19,5 +19,5 @@ public record TransactionOptions(
     int cachedKeyCount,
     int foldDeltaCount) {
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 16_384, 32);
+      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 1 << 17, 32);
 }

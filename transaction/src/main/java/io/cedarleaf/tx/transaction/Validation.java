@@ -312,8 +312,7 @@ final class Validation implements Waiter {
     }
     rangeChecks.forEach(validator.claims.getRangeChecks()::remove);
     for (KeySteps steps : keys) {
-      // Deferred, so that the key stays cached until the listener has made it part of an intent.
-      leadership.context.defer(() -> steps.key.referenceCount--);
+      steps.key.referenceCount--;
       if (request.getIsRerun()) {
         validator.reruns.endReservation(steps.key.key, request.getPriority());
       }

@@ -34,6 +34,11 @@ public final class Limits {
   public static final int MAX_LIFETIME_SECONDS = 24 * 60 * 60;
   public static final int DIGEST_BYTES = 16;
 
+  public static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
+  public static final int MAX_PIN_SECONDS = 60 * 60;
+  public static final long MIN_RETENTION_SECONDS = 60;
+  public static final long MAX_RETENTION_SECONDS = 100L * 365 * 24 * 60 * 60;
+
   private Limits() {}
 
   /** Throws LIMIT_EXCEEDED if value, which is described by name, exceeds limit. */

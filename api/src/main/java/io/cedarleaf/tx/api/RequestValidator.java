@@ -42,6 +42,7 @@ public final class RequestValidator {
       case READ -> validateRead(request.getRead());
       case SCAN -> validateScan(request.getScan());
       case GET_CLUSTER_MAP -> checkKnownFields("get_cluster_map", request.getGetClusterMap());
+      case MAINTENANCE -> MaintenanceValidator.validateRequest(request.getMaintenance());
       case BODY_NOT_SET -> throw createInvalid("request has no body");
     }
   }
@@ -177,7 +178,7 @@ public final class RequestValidator {
   }
 
   /** Returns the key's size in bytes. */
-  private static int validateKey(Key key, String itemName) {
+  static int validateKey(Key key, String itemName) {
     checkKnownFields("key", key);
     return validateKeyText(key.getPartition(), itemName, key.getItem());
   }
@@ -205,7 +206,7 @@ public final class RequestValidator {
   }
 
   /** A field from a newer schema may be a condition, which must never be ignored. */
-  private static void checkKnownFields(String name, Message message) {
+  static void checkKnownFields(String name, Message message) {
     if (!message.getUnknownFields().isEmpty()) {
       throw createInvalid(
           "%s has the unknown field number %d; the client may be newer than the server"
@@ -231,7 +232,7 @@ public final class RequestValidator {
     }
   }
 
-  private static void checkPresent(String name, boolean present) {
+  static void checkPresent(String name, boolean present) {
     if (!present) {
       throw createInvalid(name + " is required");
     }
@@ -243,14 +244,14 @@ public final class RequestValidator {
     }
   }
 
-  private static void checkPositive(String name, long timestamp) {
+  static void checkPositive(String name, long timestamp) {
     if (timestamp <= 0) {
       throw createInvalid(
           "%s is %d; expected a positive timestamp returned by a read".formatted(name, timestamp));
     }
   }
 
-  private static void checkNotNegative(String name, long value) {
+  static void checkNotNegative(String name, long value) {
     if (value < 0) {
       throw createInvalid("%s is %d; it must not be negative".formatted(name, value));
     }

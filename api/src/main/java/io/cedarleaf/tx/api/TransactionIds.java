@@ -49,6 +49,13 @@ public final class TransactionIds {
     return createId((hash.getLong() & ~0xF000L) | 0x8000, hash.getLong());
   }
 
+  /** Returns whether id is a version 7 UUID whose creation time is before epochMillis. */
+  public static boolean isCreatedBefore(TransactionId id, long epochMillis) {
+    return id.getHigh() >>> 16 < epochMillis
+        && (id.getHigh() & 0xF000) == 0x7000
+        && id.getLow() >>> 62 == 2;
+  }
+
   public static String formatId(TransactionId id) {
     return new UUID(id.getHigh(), id.getLow()).toString();
   }

@@ -36,6 +36,7 @@ final class Responses {
       case UNAVAILABLE -> new UnavailableException(refusal.getMessage());
       case SNAPSHOT_EXPIRED -> new SnapshotExpiredException(refusal.getMessage());
       case UNAUTHENTICATED, PERMISSION_DENIED -> new AccessDeniedException(refusal.getMessage());
+      case EXPIRED -> new IdExpiredException(refusal.getMessage());
       default -> new InvalidRequestException(refusal.getCode(), refusal.getMessage());
     };
   }
@@ -71,7 +72,9 @@ final class Responses {
   /** Applies the rule on doubt to the response of a commit that an earlier send may yet apply. */
   static Response applyDoubt(Response response) {
     Refusal refusal = response.getRefusal();
-    return response.hasRefusal() && refusal.getCode() != RefusalCode.ID_REUSED
+    return response.hasRefusal()
+            && refusal.getCode() != RefusalCode.ID_REUSED
+            && refusal.getCode() != RefusalCode.EXPIRED
         ? createUnknown(
             "an earlier send may take effect; the last error was "
                 + refusal.getCode()

@@ -119,6 +119,7 @@ final class Router {
               ? -1
               : Sharding.getSlot(request.getRead().getKeys(0).getPartition());
       case SCAN -> Sharding.getSlot(request.getScan().getPartition());
+      case MAINTENANCE -> request.getMaintenance().getShard();
       case GET_CLUSTER_MAP, BODY_NOT_SET -> -1;
     };
   }

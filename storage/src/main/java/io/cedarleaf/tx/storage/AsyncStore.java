@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -109,6 +112,19 @@ final class AsyncStore {
   void submitBarrier(Consumer<KeyValueStore> barrier) {
     openBatch.barriers.add(barrier);
     submitBatch();
+  }
+
+  /** Like loadRange, with cursors that cross key prefixes and end at endKey. */
+  <T> void loadOrdered(byte[] endKey, Query<T> query, Consumer<T> callback) {
+    var snapshot = new AtomicReference<View>();
+    openBatch.barriers.add(_ -> snapshot.set(store.openSnapshot(endKey)));
+    loadRange(
+        _ -> {
+          try (View view = requireNonNull(snapshot.get())) {
+            return query.run(view);
+          }
+        },
+        callback);
   }
 
   void flush(Runnable callback) {

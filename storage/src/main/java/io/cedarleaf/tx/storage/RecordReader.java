@@ -159,7 +159,7 @@ final class RecordReader {
   }
 
   /** Reads the record whose newest row is at the cursor, except for a log's entries. */
-  private KeyRecord.Builder readContent(Key key, RecordKey recordKey, byte[] row) {
+  KeyRecord.Builder readContent(Key key, RecordKey recordKey, byte[] row) {
     KeyRecord.Builder record = describeRow(key, recordKey, row);
     if (record.getKind() == RecordKind.VALUE) {
       record.setValue(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
@@ -225,16 +225,19 @@ final class RecordReader {
         break;
       }
       remainingBytes -= value.length + LOG_ENTRY_OVERHEAD_BYTES;
-      entries.add(
-          LogEntry.newBuilder()
-              .setValue(UnsafeByteOperations.unsafeWrap(value))
-              .setCommitTimestamp(recordKey.getTimestamp(row))
-              .setTransactionId(recordKey.getTransactionId(row))
-              .setStepIndex(recordKey.getStepIndex(row))
-              .build());
+      entries.add(createLogEntry(recordKey, row, value));
       row = filterRow(recordKey, cursor.next());
     }
     record.addAllEntries(entries.reversed());
+  }
+
+  static LogEntry createLogEntry(RecordKey recordKey, byte[] row, byte[] value) {
+    return LogEntry.newBuilder()
+        .setValue(UnsafeByteOperations.unsafeWrap(value))
+        .setCommitTimestamp(recordKey.getTimestamp(row))
+        .setTransactionId(recordKey.getTransactionId(row))
+        .setStepIndex(recordKey.getStepIndex(row))
+        .build();
   }
 
   private static byte @Nullable [] filterRow(RecordKey recordKey, byte @Nullable [] row) {

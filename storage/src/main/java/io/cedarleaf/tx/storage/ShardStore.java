@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -71,6 +72,15 @@ public interface ShardStore {
   void putFinalRecord(TransactionId id, FinalRecord finalRecord);
 
   void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback);
+
+  void deleteFinalRecord(TransactionId id);
+
+  /** Reads the next records of the whole shard at snapshot. Any bytes are a safe cursor. */
+  void readRecordPage(
+      long snapshot, ByteString cursor, int sizeBytes, Consumer<BackupPage> callback);
+
+  /** Reads the next final records, in the unsigned order of their IDs. */
+  void readOutcomePage(ByteString cursor, int sizeBytes, Consumer<BackupPage> callback);
 
   void putStagedStep(TransactionId id, int stepIndex, ByteString digest, Step step);
 

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -19,6 +20,8 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
+import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -124,6 +127,28 @@ final class VersionedStore implements ReplicaStore {
         view ->
             readMessage(view, Table.FINAL_RECORDS, keys.createFinalKey(id), FinalRecord.parser()),
         callback);
+  }
+
+  @Override
+  public void deleteFinalRecord(TransactionId id) {
+    store.write(new Write.Delete(Table.FINAL_RECORDS, keys.createFinalKey(id)));
+  }
+
+  @Override
+  public void readRecordPage(
+      long snapshot, ByteString cursor, int sizeBytes, Consumer<BackupPage> callback) {
+    store.loadOrdered(
+        keys.createEnd(),
+        view -> new PageReader(keys, view, sizeBytes).readRecords(snapshot, cursor),
+        trackLoad(callback));
+  }
+
+  @Override
+  public void readOutcomePage(ByteString cursor, int sizeBytes, Consumer<BackupPage> callback) {
+    store.loadOrdered(
+        keys.createEnd(),
+        view -> new PageReader(keys, view, sizeBytes).readOutcomes(cursor),
+        trackLoad(callback));
   }
 
   @Override

@@ -209,7 +209,8 @@ final class Commit implements Validation.Listener {
           leadership.context.countEvent(Event.COMMITTED);
           claims.commitIntent(flip, commitTimestamp);
           coordinator.records.resolveParticipants(status.id, finish.getParticipants());
-        });
+        },
+        () -> claims.releaseClaim(flip));
   }
 
   @Override

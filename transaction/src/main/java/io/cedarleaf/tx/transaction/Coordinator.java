@@ -43,6 +43,8 @@ final class Coordinator {
     this.validator = validator;
     this.leadership = validator.leadership;
     this.records = records;
+    // The start of a restore replaces this object within a term.
+    this.sequenceNumber = leadership.state.maintenance.getState().getBeginCount() << 40;
   }
 
   Attempt allocateAttempt() {
@@ -95,6 +97,10 @@ final class Coordinator {
   private void deduplicate(StatusRecord status, CommitCall call) {
     if (status.finalRecord != null) {
       sendFinalRecord(status.finalRecord, call);
+      return;
+    }
+    if (leadership.state.isExpired(status.id)) {
+      call.responder.sendResponse(Messages.EXPIRED);
       return;
     }
     if (!status.isBusy() && status.proposedSteps.isEmpty() && !startCommit(status, call)) {
@@ -222,6 +228,10 @@ final class Coordinator {
       StatusRecord status, AbortReason reason, long deadlineNanos, Consumer<Response> callback) {
     if (status.finalRecord != null) {
       callback.accept(Messages.createResponse(status.finalRecord));
+      return;
+    }
+    if (leadership.state.isExpired(status.id)) {
+      callback.accept(Messages.EXPIRED);
       return;
     }
     if (status.proposedFinish == null) {

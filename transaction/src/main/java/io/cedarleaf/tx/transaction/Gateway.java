@@ -37,6 +37,8 @@ final class Gateway {
     var immediate = Response.newBuilder().setRequestId(request.getRequestId());
     try {
       RequestValidator.validateRequest(request);
+      Limits.checkLimit(
+          "shard", request.getMaintenance().getShard(), context.map.getShardsCount() - 1);
     } catch (InvalidRequestException exception) {
       callback.accept(immediate.setRefusal(exception.toRefusal()).build());
       return;
@@ -67,10 +69,11 @@ final class Gateway {
   }
 
   private void finishForwarded(ClientRequest client, Response response, boolean inDoubt) {
-    // A refusal speaks for one send only. ID_REUSED reports a final record, so it speaks for all.
+    // A refusal speaks for one send only. ID_REUSED and EXPIRED are final, so they speak for all.
     if (inDoubt
         && response.hasRefusal()
         && response.getRefusal().getCode() != RefusalCode.ID_REUSED
+        && response.getRefusal().getCode() != RefusalCode.EXPIRED
         && client.request.hasCommit()) {
       finishRequest(
           client,

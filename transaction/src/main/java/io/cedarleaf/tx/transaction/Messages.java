@@ -19,6 +19,12 @@ final class Messages {
   static final Comparator<Attempt> ATTEMPT_ORDER =
       Comparator.comparingLong(Attempt::getTerm).thenComparingLong(Attempt::getSequenceNumber);
 
+  static final Response EXPIRED =
+      createRefusal(
+          RefusalCode.EXPIRED,
+          "the transaction ID is older than the outcome retention period: it will not be applied,"
+              + " and whether it was applied earlier is no longer recorded");
+
   private Messages() {}
 
   /** Returns the form of id that serves as a map key, since its hash code is cheap and stable. */

@@ -99,6 +99,7 @@ final class Oracle implements GroupReplica {
             .setLeaderId(log.getLeaderId())
             .setRecovering(!restored || log.isRecovering());
     if (leading) {
+      clockMicros = Math.max(clockMicros, call.getRestoredTimestamp() / Timestamps.TICK_SPACING);
       long tick = getNextTick();
       if (tick <= ceiling) {
         lastTick = tick;

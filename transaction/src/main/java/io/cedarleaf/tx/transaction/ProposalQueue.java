@@ -14,12 +14,13 @@ final class ProposalQueue {
   /** An entry takes commands until it has reached this size. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
-  /** onApplied receives the log index. */
-  record Proposal(Command command, LongConsumer onApplied) {}
+  /** onApplied receives the log index. onExpired runs instead if the command's ID has expired. */
+  record Proposal(Command command, LongConsumer onApplied, Runnable onExpired) {}
 
   private final ReplicatedLog log;
   private final ArrayDeque<Proposal> waiting = new ArrayDeque<>();
   private final ArrayDeque<List<Proposal>> appended = new ArrayDeque<>();
+  private boolean sealed;
 
   ProposalQueue(ReplicatedLog log) {
     this.log = log;
@@ -32,7 +33,29 @@ final class ProposalQueue {
 
   /** The command goes with the next entry, or at the next {@link #flush}. */
   void proposeLazily(Command.Builder command, LongConsumer onApplied) {
-    waiting.add(new Proposal(command.build(), onApplied));
+    addProposal(new Proposal(command.build(), onApplied, () -> {}));
+  }
+
+  /** Proposes a command that may create a status record. */
+  void proposeRecord(Command.Builder command, LongConsumer onApplied, Runnable onExpired) {
+    addProposal(new Proposal(command.build(), onApplied, onExpired));
+    flush();
+  }
+
+  private void addProposal(Proposal proposal) {
+    if (!sealed) {
+      waiting.add(proposal);
+    }
+  }
+
+  /** Drops all later proposals, as the log does with those of a deposed leader. */
+  void seal() {
+    sealed = true;
+  }
+
+  /** Returns whether the queue is sealed and its last entry has been taken for application. */
+  boolean isFinished() {
+    return sealed && waiting.isEmpty() && appended.isEmpty();
   }
 
   void flush() {

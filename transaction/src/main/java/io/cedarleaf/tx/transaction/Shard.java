@@ -50,6 +50,11 @@ final class Shard implements GroupReplica {
     if (leader != null) {
       leader.applyEntry(index);
       context.runDeferredTasks();
+      if (leader.isFinished()) {
+        long term = leader.getTerm();
+        stopLeading();
+        startLeading(term);
+      }
       return;
     }
     for (Command command : Protos.parse(CommandBatch.parser(), data).getCommandsList()) {

@@ -19,6 +19,8 @@ final class ShardLeader {
   private final Participant participant;
   private final Reader reader;
   private final Sweeper sweeper;
+  private final Maintainer maintainer;
+  private final OutcomePurger purger;
   private boolean serving;
 
   /** 0 until this leader has applied one of its own proposals. */
@@ -33,6 +35,8 @@ final class ShardLeader {
     this.participant = new Participant(validator);
     this.reader = new Reader(validator);
     this.sweeper = new Sweeper(coordinator, participant);
+    this.maintainer = new Maintainer(leadership);
+    this.purger = new OutcomePurger(leadership);
   }
 
   /** Every entry of earlier terms must have been applied. */
@@ -64,8 +68,17 @@ final class ShardLeader {
     leadership.stop();
   }
 
+  long getTerm() {
+    return leadership.term;
+  }
+
   boolean isServing() {
     return serving;
+  }
+
+  /** Returns whether this object has applied its last proposal and must be replaced. */
+  boolean isFinished() {
+    return leadership.proposals.isFinished();
   }
 
   @Nullable ByteString takeProposal() {
@@ -75,12 +88,18 @@ final class ShardLeader {
   void applyEntry(long index) {
     appliedIndex = index;
     for (ProposalQueue.Proposal proposal : leadership.proposals.takeCommittedEntry()) {
-      leadership.state.applyCommand(index, proposal.command());
-      proposal.onApplied().accept(index);
+      if (leadership.state.applyCommand(index, proposal.command())) {
+        proposal.onApplied().accept(index);
+      } else {
+        proposal.onExpired().run();
+      }
     }
   }
 
   void handleCall(Call call, Responder responder) {
+    if (maintainer.refuseIfRestoring(call, responder)) {
+      return;
+    }
     switch (call.getBodyCase()) {
       case REQUEST -> {
         leadership.ticks.learnTick(call.getKnownTick());
@@ -124,6 +143,8 @@ final class ShardLeader {
               responder::sendResponse);
       case INSPECT -> stager.inspect(request.getInspect(), timeoutMillis, responder);
       case READ, SCAN -> new SnapshotRead(reader, request, responder).start();
+      case MAINTENANCE ->
+          maintainer.handleRequest(request.getMaintenance(), timeoutMillis, responder);
       case GET_CLUSTER_MAP, BODY_NOT_SET ->
           throw new VerifyException("a shard got a request of type " + request.getBodyCase());
     }
@@ -137,6 +158,7 @@ final class ShardLeader {
       reader.tick();
       validator.keys.tick();
       sweeper.tick();
+      purger.tick();
       leadership.proposals.flush();
     }
   }

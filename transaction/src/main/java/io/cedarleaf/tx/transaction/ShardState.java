@@ -35,21 +35,44 @@ final class ShardState {
   final CheckpointTable<Participants> unresolvedCommits =
       new CheckpointTable<>(4, Participants.parser());
 
+  final MaintenanceTable maintenance;
+
   private final List<CheckpointTable<?>> tables =
       List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
   private final ShardStore store;
   private long horizon;
+  private long finishCount;
 
   ShardState(ShardStore store) {
     this.store = store;
+    this.maintenance = new MaintenanceTable(store);
   }
 
   /** Returns the timestamp below which versions may have been removed. */
   long getHorizon() {
-    return horizon;
+    return maintenance.isRestoring() ? Long.MAX_VALUE : horizon;
   }
 
-  void applyCommand(long index, Command command) {
+  /** Returns the number of final records that this object has applied. It is not replicated. */
+  long getFinishCount() {
+    return finishCount;
+  }
+
+  /** Returns whether id can never get a final record. It may have one already. */
+  boolean isExpired(TransactionId id) {
+    return maintenance.isBelowOutcomeHorizon(id) && openRecords.get(Messages.toUuid(id)) == null;
+  }
+
+  /** Returns false, and changes nothing, if command would create the record of an expired ID. */
+  boolean applyCommand(long index, Command command) {
+    // The horizon may have risen since the leader checked it, and a client may have seen EXPIRED.
+    if ((command.hasFinish() && isExpired(command.getFinish().getId()))
+        || (command.hasOpen() && isExpired(command.getOpen().getId()))) {
+      return false;
+    }
+    if (command.hasValidate() || command.hasFinish() || command.hasOpen() || command.hasStage()) {
+      maintenance.markWritten();
+    }
     switch (command.getBodyCase()) {
       case VALIDATE ->
           validatedIntents.put(
@@ -69,11 +92,24 @@ final class ShardState {
         store.foldCounter(fold.getKey(), fold.getTimestamp(), fold.getTotal());
       }
       case ADVANCE_HORIZON -> {
-        horizon = Math.max(horizon, command.getAdvanceHorizon());
+        horizon = Math.max(horizon, maintenance.limitHorizon(command.getAdvanceHorizon()));
         store.collectGarbage(horizon);
       }
+      case PIN -> maintenance.applyPin(command.getPin(), horizon);
+      case RESTORE -> horizon = Math.max(horizon, maintenance.applyRestore(command.getRestore()));
+      case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
+      case ADVANCE_OUTCOME_HORIZON_MILLIS ->
+          maintenance.advanceOutcomeHorizon(command.getAdvanceOutcomeHorizonMillis());
+      case PURGE -> command.getPurge().getIdsList().forEach(this::purgeFinalRecord);
       case BODY_NOT_SET ->
           throw new VerifyException("unknown command in the entry at index=" + index);
+    }
+    return true;
+  }
+
+  private void purgeFinalRecord(TransactionId id) {
+    if (unresolvedCommits.get(Messages.toUuid(id)) == null) {
+      store.deleteFinalRecord(id);
     }
   }
 
@@ -102,6 +138,7 @@ final class ShardState {
   private void applyFinish(Finish finish) {
     UUID id = Messages.toUuid(finish.getId());
     verify(unresolvedCommits.get(id) == null, "transaction %s already has a final record", id);
+    finishCount++;
     store.putFinalRecord(finish.getId(), finish.getFinalRecord());
     applyEffects(finish.getEffects(), finish.getFinalRecord().getCommitTimestamp(), finish.getId());
     if (finish.hasParticipants()) {
@@ -157,12 +194,14 @@ final class ShardState {
 
   void writeCheckpoint() {
     tables.forEach(table -> table.writeCheckpoint(store));
+    maintenance.writeCheckpoint();
     store.putStateRow(
         new StateRow(HORIZON_TABLE, ByteString.EMPTY, Int64Value.of(horizon).toByteString()));
   }
 
   void restore(List<StateRow> rows) {
     tables.forEach(table -> table.restore(rows));
+    maintenance.restore(rows);
     horizon = 0;
     for (StateRow row : rows) {
       if (row.table() == HORIZON_TABLE) {

@@ -66,6 +66,10 @@ final class Stager {
       call.responder.sendResponse(Messages.createResponse(status.finalRecord));
       return;
     }
+    if (leadership.state.isExpired(status.id)) {
+      call.responder.sendResponse(Messages.EXPIRED);
+      return;
+    }
     int stepIndex = call.step.getStepIndex();
     if (status.isBusy()
         || status.proposedSteps.stream()
@@ -128,13 +132,18 @@ final class Stager {
             .setSizeBytes(sizeBytes)
             .build();
     status.proposedSteps.add(addition);
-    leadership.proposals.propose(
+    leadership.proposals.proposeRecord(
         Command.newBuilder().setOpen(addition),
         _ -> {
           leadership.context.countEvent(Event.STEP_STAGED);
           status.proposedSteps.removeFirst();
           writeIntent(
               requireNonNull(leadership.state.openRecords.get(status.uuid)).getDeadline(), call);
+          records.resumeRequests(status);
+        },
+        () -> {
+          status.proposedSteps.removeFirst();
+          call.responder.sendResponse(Messages.EXPIRED);
           records.resumeRequests(status);
         });
   }
@@ -164,6 +173,8 @@ final class Stager {
                 status -> {
                   if (status.finalRecord != null) {
                     responder.sendResponse(Messages.createResponse(status.finalRecord));
+                  } else if (leadership.state.isExpired(status.id)) {
+                    responder.sendResponse(Messages.EXPIRED);
                   } else {
                     describeRecord(status, request.getIncludeSteps(), deadlineNanos, responder);
                   }

@@ -90,7 +90,8 @@ final class StatusTable {
   }
 
   /** Proposes the final record, and ends the running commit's part in deciding it. */
-  void proposeFinish(StatusRecord status, Finish.Builder builder, Runnable onApplied) {
+  void proposeFinish(
+      StatusRecord status, Finish.Builder builder, Runnable onApplied, Runnable onExpired) {
     verify(
         status.loaded && status.finalRecord == null && status.proposedFinish == null,
         "transaction %s already has a final record",
@@ -98,12 +99,17 @@ final class StatusTable {
     Finish finish = builder.setId(status.id).build();
     status.commit = null;
     status.proposedFinish = finish;
-    leadership.proposals.propose(
+    leadership.proposals.proposeRecord(
         Command.newBuilder().setFinish(finish),
         _ -> {
           status.proposedFinish = null;
           status.finalRecord = finish.getFinalRecord();
           onApplied.run();
+          resumeRequests(status);
+        },
+        () -> {
+          status.proposedFinish = null;
+          onExpired.run();
           resumeRequests(status);
         });
   }
@@ -139,7 +145,8 @@ final class StatusTable {
             leadership.router.call(
                 shard, call, () -> leadership.isActiveBefore(deadlineNanos), _ -> {});
           }
-        });
+        },
+        () -> {});
   }
 
   /**

@@ -23,6 +23,10 @@ final class Timestamps {
     return Math.clamp(epochMicros - ORIGIN_EPOCH_MICROS, 1, MAX_WALL_MICROS);
   }
 
+  static long toEpochMicros(long tick) {
+    return tick / TICK_SPACING + ORIGIN_EPOCH_MICROS;
+  }
+
   /** Returns the difference between two timestamps that are duration apart. */
   static long toInterval(Duration duration) {
     return MICROSECONDS.convert(duration) * TICK_SPACING;

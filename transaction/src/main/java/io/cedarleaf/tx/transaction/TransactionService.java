@@ -50,6 +50,7 @@ public final class TransactionService {
               ? 0
               : Sharding.getShard(request.getRead().getKeys(0).getPartition(), shardCount);
       case SCAN -> Sharding.getShard(request.getScan().getPartition(), shardCount);
+      case MAINTENANCE -> Math.floorMod(request.getMaintenance().getShard(), shardCount);
       case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
     };
   }

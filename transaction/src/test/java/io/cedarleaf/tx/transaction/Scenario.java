@@ -15,6 +15,8 @@ import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
@@ -150,6 +152,16 @@ abstract class Scenario {
     return submit(
         Request.newBuilder()
             .setInspect(InspectRequest.newBuilder().setId(id).setIncludeSteps(true)));
+  }
+
+  PendingResponse startMaintenance(int shard, MaintenanceRequest.Builder request) {
+    return submit(Request.newBuilder().setMaintenance(request.setShard(shard)));
+  }
+
+  MaintenanceState runMaintenance(int shard, MaintenanceRequest.Builder request) {
+    Response response = startMaintenance(shard, request).awaitResponse();
+    assertThat(response.hasMaintenanceState()).as("%s", response).isTrue();
+    return response.getMaintenanceState();
   }
 
   /** Keeps attempts with a step on shard live, with their intents validated. */

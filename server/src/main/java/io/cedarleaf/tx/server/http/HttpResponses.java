@@ -52,7 +52,7 @@ final class HttpResponses {
       case ID_REUSED, STEP_MISSING -> HttpStatus.UNPROCESSABLE_ENTITY;
       case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
-      case SNAPSHOT_EXPIRED -> HttpStatus.GONE;
+      case SNAPSHOT_EXPIRED, EXPIRED -> HttpStatus.GONE;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
       case REFUSAL_CODE_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.INTERNAL_SERVER_ERROR;

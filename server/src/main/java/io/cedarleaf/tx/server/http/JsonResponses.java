@@ -75,7 +75,8 @@ public final class JsonResponses {
       case DIGEST -> json.writeStringProperty("digest", formatDigest(response.getDigest()));
       case READ_RESULT -> writeReadResult(response.getReadResult());
       case CLUSTER_MAP -> writeClusterMap(response.getClusterMap());
-      case BODY_NOT_SET -> throw new IllegalArgumentException("response has no body");
+      case MAINTENANCE_STATE, BACKUP_PAGE, BODY_NOT_SET ->
+          throw new IllegalArgumentException(response.getBodyCase() + " has no JSON form");
     }
   }
 

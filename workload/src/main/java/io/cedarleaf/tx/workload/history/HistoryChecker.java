@@ -104,7 +104,7 @@ public final class HistoryChecker {
           order.addAcknowledgment(historyIndex, call.endNanos(), snapshot, "a read");
         }
       }
-      case GET_CLUSTER_MAP, BODY_NOT_SET -> {}
+      case GET_CLUSTER_MAP, MAINTENANCE, BODY_NOT_SET -> {}
     }
   }
 
@@ -152,6 +152,7 @@ public final class HistoryChecker {
       case DIGEST -> request.hasStage();
       case READ_RESULT -> isRead;
       case CLUSTER_MAP -> request.hasGetClusterMap();
+      case MAINTENANCE_STATE, BACKUP_PAGE -> request.hasMaintenance();
     };
   }
 }

@@ -1,0 +1,125 @@
+package io.cedarleaf.tx.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of all records or all final records of a group, on a background thread. A page's
+ * cursor is the key of the next row without the group, so it is valid on every replica.
+ */
+final class PageReader {
+  /** Charged for each row visited, so that a page of skipped rows is bounded too. */
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
+  private final GroupKeys keys;
+  private final View view;
+  private final BackupPage.Builder page = BackupPage.newBuilder();
+  private long remainingBytes;
+
+  PageReader(GroupKeys keys, View view, int sizeBytes) {
+    this.keys = keys;
+    this.view = view;
+    this.remainingBytes = sizeBytes;
+  }
+
+  BackupPage readRecords(long snapshot, ByteString pageCursor) {
+    var reader = new RecordReader(keys.group(), view);
+    Cursor cursor = view.getCursor(Table.DATA);
+    byte[] row = cursor.seek(decodeCursor(pageCursor));
+    while (row != null && remainingBytes > 0) {
+      var recordKey = RecordKey.extractFromRow(row);
+      byte type = recordKey.getType(row);
+      remainingBytes -= ROW_OVERHEAD_BYTES + row.length;
+      if (recordKey.getTimestamp(row) > snapshot) {
+        row = cursor.seek(recordKey.createBound(snapshot));
+      } else if (type == RecordKey.TOMBSTONE) {
+        row = cursor.seek(recordKey.createEnd());
+      } else {
+        KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);
+        remainingBytes -= record.getValue().size();
+        row =
+            switch (type) {
+              case RecordKey.VALUE -> skipOlderRows(cursor, recordKey, cursor.next());
+              case RecordKey.LOG_ENTRY -> readLog(record, cursor, recordKey, row);
+              default -> cursor.seek(recordKey.createEnd());
+            };
+        page.addRecords(record);
+      }
+    }
+    return finishPage(row);
+  }
+
+  BackupPage readOutcomes(ByteString pageCursor) throws IOException {
+    Cursor cursor = view.getCursor(Table.FINAL_RECORDS);
+    byte[] row = cursor.seek(decodeCursor(pageCursor));
+    for (; row != null && remainingBytes > 0; row = cursor.next()) {
+      FinalRecord finalRecord = FinalRecord.parseFrom(cursor.getValue());
+      ByteBuffer id = ByteBuffer.wrap(row).position(Integer.BYTES);
+      StoredOutcome.Builder outcome =
+          StoredOutcome.newBuilder()
+              .setId(TransactionIds.createId(id.getLong(), id.getLong()))
+              .setFingerprint(finalRecord.getFingerprint())
+              .setCommitTimestamp(finalRecord.getCommitTimestamp());
+      if (finalRecord.hasAbort()) {
+        outcome.setAbort(finalRecord.getAbort());
+      }
+      page.addOutcomes(outcome);
+      remainingBytes -= ROW_OVERHEAD_BYTES + finalRecord.getSerializedSize();
+    }
+    return finishPage(row);
+  }
+
+  /** Adds the entries that fit, and returns the row at which the page continues. */
+  private byte @Nullable [] readLog(
+      KeyRecord.Builder record, Cursor cursor, RecordKey recordKey, byte[] newestRow) {
+    var entries = new ArrayList<LogEntry>();
+    byte[] row = newestRow;
+    boolean hasOlderEntry;
+    do {
+      LogEntry entry = RecordReader.createLogEntry(recordKey, row, cursor.getValue());
+      entries.add(entry);
+      remainingBytes -= ROW_OVERHEAD_BYTES + entry.getValue().size();
+      row = cursor.next();
+      hasOlderEntry =
+          row != null
+              && recordKey.containsRow(row)
+              && recordKey.getType(row) == RecordKey.LOG_ENTRY;
+    } while (row != null && hasOlderEntry && remainingBytes > 0);
+    record.addAllEntries(entries.reversed());
+    if (row != null && hasOlderEntry) {
+      record.setCursor(encodeCursor(row));
+      return row;
+    }
+    return skipOlderRows(cursor, recordKey, row);
+  }
+
+  private static byte @Nullable [] skipOlderRows(
+      Cursor cursor, RecordKey recordKey, byte @Nullable [] row) {
+    return row != null && recordKey.containsRow(row) ? cursor.seek(recordKey.createEnd()) : row;
+  }
+
+  private BackupPage finishPage(byte @Nullable [] nextRow) {
+    return page.setCursor(nextRow == null ? ByteString.EMPTY : encodeCursor(nextRow)).build();
+  }
+
+  private static ByteString encodeCursor(byte[] row) {
+    return ByteString.copyFrom(row, Integer.BYTES, row.length - Integer.BYTES);
+  }
+
+  private byte[] decodeCursor(ByteString pageCursor) {
+    return UnsafeByteOperations.unsafeWrap(keys.createStart()).concat(pageCursor).toByteArray();
+  }
+}

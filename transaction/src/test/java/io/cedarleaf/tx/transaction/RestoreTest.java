@@ -1,0 +1,148 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.proto.RefusalCode.INVALID_ARGUMENT;
+import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
+import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RestoreFinish;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.proto.Call;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The restore of one shard, from a backup whose clock was a year ahead. */
+class RestoreTest extends Scenario {
+  private final long backupSnapshot = takeSnapshot() + Timestamps.toInterval(Duration.ofDays(365));
+  private final KeyRecord counter =
+      KeyRecord.newBuilder()
+          .setKey(HOME_KEY)
+          .setKind(RecordKind.COUNTER)
+          .setVersion(Versions.ofTimestamp(backupSnapshot - 1))
+          .setCounter(7)
+          .build();
+  private final BackupPage page =
+      BackupPage.newBuilder()
+          .addRecords(counter)
+          .addOutcomes(StoredOutcome.newBuilder().setId(id).setCommitTimestamp(backupSnapshot - 1))
+          .build();
+
+  @Test
+  void servesOnlyAfterFinishAndAboveBackupSnapshot() {
+    long earlierSnapshot = takeSnapshot();
+    beginRestore();
+    loadPage();
+    home.replaceLeader();
+    startRead(HOME_KEY).awaitRefusal(UNAVAILABLE);
+    startGetStatus().awaitRefusal(UNAVAILABLE);
+    beginRestore();
+    loadPage();
+    finishRestore();
+    oracle.replaceLeader();
+
+    assertThat(read(HOME_KEY)).isEqualTo(counter);
+    submit(createRead(earlierSnapshot, HOME_KEY)).awaitRefusal(SNAPSHOT_EXPIRED);
+    assertThat(commit(OTHER, add(KEY, 1))).isGreaterThan(backupSnapshot);
+  }
+
+  @Test
+  void commitThatBeganBeforeRestoreDoesNotApplyAgain() {
+    Filter validations = network.hold(isCall(Call.BodyCase.VALIDATE, PARTICIPANT));
+    PendingResponse write = startCommit(id, add(HOME_KEY, 7), add(KEY, 1));
+    beginRestore();
+    loadPage();
+    finishRestore();
+    validations.release();
+
+    assertThat(write.awaitCommit()).isEqualTo(backupSnapshot - 1);
+    commit(HOME, add(HOME_KEY, 1));
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(8);
+    assertThat(read(KEY).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  void delayedRequestsChangeNothingAfterFinish() {
+    beginRestore();
+    loadPage();
+    finishRestore();
+    commit(HOME, delete(HOME_KEY, Versions.ANY));
+    cluster.advanceMillis(25_000);
+
+    assertThat(beginRestore().getRestoring()).isFalse();
+    loadPage();
+    assertThat(read(HOME_KEY).getKind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  void commitProposedBeforeBeginPreventsRestore() {
+    home.holdCommits();
+    PendingResponse write = startCommit(id, add(HOME_KEY, 1));
+    PendingResponse begin =
+        startMaintenance(
+            HOME, createRequest(RestoreRequest.newBuilder().setBeginSnapshot(backupSnapshot)));
+    PendingResponse laterWrite = startCommit(HOME, add(HOME_KEY, 1));
+    home.releaseCommits();
+
+    assertThat(begin.awaitResponse().getMaintenanceState().getRestoring()).isFalse();
+    write.awaitCommit();
+    laterWrite.awaitCommit();
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(2);
+  }
+
+  @Test
+  void cancelWorksOnlyBeforeLoad() {
+    MaintenanceRequest.Builder cancel = createRequest(RestoreRequest.newBuilder().setCancel(true));
+    beginRestore();
+    assertThat(runMaintenance(HOME, cancel).getRestoring()).isFalse();
+    assertThat(read(HOME_KEY).getKind()).isEqualTo(RecordKind.ABSENT);
+
+    beginRestore();
+    loadPage();
+    assertThat(runMaintenance(HOME, cancel).getRestoring()).isTrue();
+  }
+
+  @Test
+  void refusesPageOfAnotherShard() {
+    beginRestore();
+    BackupPage foreign =
+        BackupPage.newBuilder().addRecords(counter.toBuilder().setKey(KEY)).build();
+
+    startMaintenance(HOME, createRequest(RestoreRequest.newBuilder().setLoad(foreign)))
+        .awaitRefusal(INVALID_ARGUMENT);
+  }
+
+  private static MaintenanceRequest.Builder createRequest(RestoreRequest.Builder restore) {
+    return MaintenanceRequest.newBuilder().setRestore(restore.setBackupId("backup"));
+  }
+
+  private MaintenanceState beginRestore() {
+    return runMaintenance(
+        HOME, createRequest(RestoreRequest.newBuilder().setBeginSnapshot(backupSnapshot)));
+  }
+
+  private void loadPage() {
+    runMaintenance(HOME, createRequest(RestoreRequest.newBuilder().setLoad(page)));
+  }
+
+  private void finishRestore() {
+    MaintenanceRequest.Builder describe = MaintenanceRequest.newBuilder().setDescribe(true);
+    startMaintenance(HOME, describe).awaitRefusal(UNAVAILABLE);
+    cluster.advanceMillis(50);
+    long tick = runMaintenance(HOME, describe).getTick();
+    runMaintenance(
+        HOME,
+        createRequest(
+            RestoreRequest.newBuilder().setFinish(RestoreFinish.newBuilder().setHorizon(tick))));
+  }
+}

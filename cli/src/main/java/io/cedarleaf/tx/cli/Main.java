@@ -10,6 +10,7 @@ import io.cedarleaf.tx.cli.operator.ClusterCommand;
 import io.cedarleaf.tx.cli.operator.DemoCommand;
 import io.cedarleaf.tx.cli.operator.NodeCommand;
 import io.cedarleaf.tx.cli.operator.StatusCommand;
+import io.cedarleaf.tx.cli.security.SecurityCommand;
 import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -41,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      SecurityCommand.class,
       SimulateCommand.class,
       FaultsCommand.class,
       GetCommand.class,

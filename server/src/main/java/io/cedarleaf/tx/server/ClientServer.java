@@ -16,13 +16,16 @@ import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.cedarleaf.tx.server.http.HttpApi;
+import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The client port: gRPC, HTTP/JSON, health checks and metrics. */
 final class ClientServer implements AutoCloseable {
@@ -33,6 +36,7 @@ final class ClientServer implements AutoCloseable {
 
   ClientServer(
       InetSocketAddress address,
+      @Nullable NodeSecurity security,
       int threadCount,
       RequestDispatcher dispatcher,
       AdminService admin,
@@ -46,7 +50,6 @@ final class ClientServer implements AutoCloseable {
             .build();
     ServerBuilder builder =
         Server.builder()
-            .http(address)
             .workerGroup(threadCount)
             .disableServerHeader()
             .idleTimeout(Duration.ofMinutes(5))
@@ -78,6 +81,11 @@ final class ClientServer implements AutoCloseable {
                     .maxRequestLength(0)
                     .requestTimeoutMillis(0)
                     .build(grpc));
+    if (security == null) {
+      builder.http(address);
+    } else {
+      security.secureClientPort(builder, address);
+    }
     HttpApi.registerRoutes(builder, dispatcher);
     server = builder.build();
   }
@@ -120,20 +128,21 @@ final class ClientServer implements AutoCloseable {
       // With a cancel handler, answering a cancelled call does not throw.
       ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> {});
       Executor callThread = getCallThread();
-      dispatcher.execute(
-          request,
-          response ->
-              callThread.execute(
-                  () -> {
-                    observer.onNext(response);
-                    observer.onCompleted();
-                  }));
+      AuthorizingDispatcher.createForCall(dispatcher)
+          .accept(
+              List.of(request),
+              (_, response, _) ->
+                  callThread.execute(
+                      () -> {
+                        observer.onNext(response);
+                        observer.onCompleted();
+                      }));
     }
 
     @Override
     public StreamObserver<RequestBatch> executeStream(StreamObserver<ResponseBatch> observer) {
       return new RequestStream(
-          dispatcher::executeBatch,
+          AuthorizingDispatcher.createForCall(dispatcher),
           (ServerCallStreamObserver<ResponseBatch>) observer,
           getCallThread());
     }

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
+import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.Closeable;
@@ -31,6 +32,7 @@ final class LoopGroup implements Closeable {
   private final NodeMetadata metadata;
   private final DataDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
+  private final PeerSecurity security;
   private final RocksResources resources;
   private final long incarnation = new SecureRandom().nextLong();
   private final List<LoopThread> threads = new CopyOnWriteArrayList<>();
@@ -39,9 +41,11 @@ final class LoopGroup implements Closeable {
       NodeMetadata metadata,
       DataDirectory directory,
       long storeMemoryBytes,
+      PeerSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.metadata = metadata;
     this.directory = directory;
+    this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
     resources = new RocksResources(storeMemoryBytes);
   }
@@ -114,7 +118,8 @@ final class LoopGroup implements Closeable {
   private LoopThread createThread(int loopIndex) {
     var identity =
         new LoopIdentity(metadata.getNodeId(), loopIndex, metadata.getLoopCount(), incarnation);
-    return new LoopThread(identity, metadata.getClusterMap(), threads::get, fatalErrorHandler);
+    return new LoopThread(
+        identity, metadata.getClusterMap(), threads::get, security, fatalErrorHandler);
   }
 
   private CompletableFuture<Void> startThread(int loopIndex) throws IOException {

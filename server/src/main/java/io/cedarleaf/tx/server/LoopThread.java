@@ -12,6 +12,7 @@ import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.PeerLink;
+import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
 import io.cedarleaf.tx.storage.StorageEnvironment;
@@ -46,6 +47,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final LoopIdentity identity;
   private final ClusterMap map;
   private final IntFunction<LoopThread> siblings;
+  private final PeerSecurity security;
   private final Consumer<Throwable> fatalErrorHandler;
   private final EventLoop eventLoop;
   private final ExecutorService diskThreads;
@@ -60,10 +62,12 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       LoopIdentity identity,
       ClusterMap map,
       IntFunction<LoopThread> siblings,
+      PeerSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.identity = identity;
     this.map = map;
     this.siblings = siblings;
+    this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
     eventLoop = Sockets.createEventLoop("loop-" + identity.loopIndex()).next();
     diskThreads =
@@ -239,7 +243,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
             .setSourceLoopIndex(identity.loopIndex())
             .setTargetNodeId(nodeId)
             .build();
-    return new PeerLink(eventLoop, map.getNodes(nodeId).getPeerAddress(), hello);
+    return new PeerLink(eventLoop, map.getNodes(nodeId).getPeerAddress(), security, hello);
   }
 
   /** Netty would log an exception and continue, with the replicas in an undefined state. */

@@ -10,9 +10,12 @@ import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.server.security.NodeSecurity;
+import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,10 @@ public final class Node implements Closeable {
   }
 
   private void startComponents() throws IOException, InterruptedException {
+    Path securityDirectory = config.securityDirectory();
+    NodeSecurity security =
+        securityDirectory == null ? null : resources.register(new NodeSecurity(securityDirectory));
+    PeerSecurity peerSecurity = security == null ? PeerSecurity.NONE : security;
     DataDirectory directory = resources.register(new DataDirectory(config.dataDirectory()));
     Optional<NodeMetadata> stored = directory.readMetadata();
     stored.ifPresent(this::checkMetadata);
@@ -80,11 +87,11 @@ public final class Node implements Closeable {
             .addAllPeerAddresses(config.peers());
     // A node that has a map must never answer that it has none.
     stored.ifPresent(metadata -> description.setClusterMap(metadata.getClusterMap()));
-    var peerServer = new PeerServer(description.build());
+    var peerServer = new PeerServer(description.build(), peerSecurity);
     resources.register(peerServer::close);
     var clientServer =
         new ClientServer(
-            config.client().resolveBindAddress(), loopCount, dispatcher, admin, metrics);
+            config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, metrics);
     resources.register(clientServer::close);
     listen(config.client(), clientServer::start);
     listen(config.peer(), () -> peerServer.bind(config.peer().resolveBindAddress()));
@@ -96,7 +103,8 @@ public final class Node implements Closeable {
         .loadLibrary(config.dataDirectory().toAbsolutePath().toString());
     var loopGroup =
         resources.register(
-            new LoopGroup(metadata, directory, config.storeMemoryBytes(), fatalErrorHandler));
+            new LoopGroup(
+                metadata, directory, config.storeMemoryBytes(), peerSecurity, fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;
     // Resources close in reverse order. No connection may move to a loop that has stopped.

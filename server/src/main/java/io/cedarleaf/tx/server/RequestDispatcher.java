@@ -108,8 +108,7 @@ final class RequestDispatcher implements RequestExecutor {
         });
   }
 
-  private void refuseRequests(
-      List<Request> requests, ResponseSink sink, RefusalCode code, String message) {
+  void refuseRequests(List<Request> requests, ResponseSink sink, RefusalCode code, String message) {
     for (Request request : requests) {
       Response response = createRefusal(request, code, message);
       metrics.recordRequest(request, response, 0);

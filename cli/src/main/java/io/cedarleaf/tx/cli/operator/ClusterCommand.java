@@ -35,7 +35,11 @@ public final class ClusterCommand {
     private static final Settings DEFAULTS =
         new Settings(3, NodeConfig.DEFAULT_SHARD_COUNT, 7400, List.of(), List.of());
 
-    private record Result(List<String> endpoints, int shardCount, List<Integer> startedNodes) {}
+    private record Result(
+        List<String> endpoints,
+        int shardCount,
+        List<Integer> startedNodes,
+        @Nullable String credentials) {}
 
     @Option(
         names = "--data-directory",
@@ -70,6 +74,12 @@ public final class ClusterCommand {
     private @Nullable List<String> nodeOptions;
 
     @Option(
+        names = "--secure",
+        description =
+            "Require TLS and tokens, with certificates created in DIRECTORY/security. Permanent.")
+    private boolean secure;
+
+    @Option(
         names = "--timeout-seconds",
         paramLabel = "SECONDS",
         description = "How long to wait for the shards.")
@@ -81,15 +91,20 @@ public final class ClusterCommand {
     public Integer call() throws IOException, InterruptedException {
       Settings settings = resolveSettings();
       var cluster = new LocalCluster(dataDirectory, settings);
+      if (secure) {
+        cluster.enableSecurity();
+      }
       List<Integer> startedNodes = cluster.start(Duration.ofSeconds(timeoutSeconds));
+      String credentials = cluster.findCredentialsDirectory().map(Path::toString).orElse(null);
       output.printResult(
-          new Result(cluster.getEndpoints(), settings.shardCount(), startedNodes),
-          "Started %d of %d nodes. %d shards are serving at %s"
+          new Result(cluster.getEndpoints(), settings.shardCount(), startedNodes, credentials),
+          "Started %d of %d nodes. %d shards are serving at %s%s"
               .formatted(
                   startedNodes.size(),
                   settings.nodeCount(),
                   settings.shardCount(),
-                  String.join(",", cluster.getEndpoints())));
+                  String.join(",", cluster.getEndpoints()),
+                  credentials == null ? "" : "\nConnect with --credentials " + credentials));
       return 0;
     }
 

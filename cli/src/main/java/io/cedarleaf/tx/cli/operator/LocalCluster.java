@@ -4,7 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.security.SecurityStore;
 import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -30,6 +32,7 @@ public final class LocalCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String SETTINGS_FILE = "cluster.json";
   private static final int MAX_NODE_COUNT = 1_000;
+  private static final String CERTIFICATE_NAME = "local";
   private static final long MIB = 1 << 20;
 
   /** jvmOptions and nodeOptions go to every node, and take precedence over the defaults. */
@@ -54,12 +57,14 @@ public final class LocalCluster {
 
   private final Path directory;
   private final Settings settings;
+  private final SecurityStore security;
   private final List<NodeProcess> nodes;
   private List<String> peerAddresses;
 
   public LocalCluster(Path dataDirectory, Settings settings) throws IOException {
     directory = Files.createDirectories(dataDirectory).toRealPath();
     this.settings = settings;
+    security = new SecurityStore(directory.resolve("security"));
     nodes = mapNodes(nodeId -> new NodeProcess(directory, nodeId));
     peerAddresses = getPeerBindAddresses();
   }
@@ -80,8 +85,30 @@ public final class LocalCluster {
     return mapNodes(nodeId -> formatAddress(settings.basePort() + nodeId));
   }
 
+  /** Makes the nodes require TLS and tokens from now on. They share one certificate. */
+  public void enableSecurity() throws IOException {
+    if (!security.exists()) {
+      if (nodes.stream().anyMatch(NodeProcess::isRunning)) {
+        throw new CommandException("nodes are running without TLS; run 'cluster stop' first");
+      }
+      security.initialize();
+    }
+    security.issueCertificate(
+        new SecurityStore.NodeHosts(CERTIFICATE_NAME, List.of(Ports.HOST, "localhost")),
+        Duration.ofDays(SecurityStore.DEFAULT_VALIDITY_DAYS));
+  }
+
+  /** Returns the directory with the admin token, if the cluster requires one. */
+  public Optional<Path> findCredentialsDirectory() {
+    return security.exists()
+        ? Optional.of(security.getClientDirectory(SecurityStore.ADMIN_TOKEN_NAME))
+        : Optional.empty();
+  }
+
   public ClientOptions createClientOptions() {
-    return ClientOptions.create(getEndpoints());
+    return ClientOptions.create(getEndpoints())
+        .withCredentials(
+            findCredentialsDirectory().map(Credentials::load).orElse(Credentials.NONE));
   }
 
   public ClusterStatus fetchStatus() {
@@ -147,6 +174,9 @@ public final class LocalCluster {
     options.add("--shards=" + settings.shardCount());
     if (settings.nodeOptions().stream().noneMatch(o -> o.startsWith("--store-memory-mib"))) {
       options.add("--store-memory-mib=" + Math.clamp(memoryBytes / 8 / MIB, 64, 2048));
+    }
+    if (security.exists()) {
+      options.add("--security-directory=" + security.getNodeDirectory(CERTIFICATE_NAME));
     }
     options.addAll(settings.nodeOptions());
     getNode(nodeId).start(jvmOptions, options);

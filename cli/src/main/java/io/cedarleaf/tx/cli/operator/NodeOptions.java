@@ -95,6 +95,12 @@ final class NodeOptions {
   private @Nullable Integer storeMemoryMib;
 
   @Option(
+      names = "--security-directory",
+      paramLabel = "DIRECTORY",
+      description = "Require TLS and tokens, with this node's files from 'security init'.")
+  private @Nullable Path securityDirectory;
+
+  @Option(
       names = "--insecure",
       description = "Permit addresses other than loopback, without encryption or authentication.")
   private boolean insecure;
@@ -145,6 +151,7 @@ final class NodeOptions {
         shardCount,
         loopCount,
         storeMemoryMib == null ? getMachineMemoryBytes() / 4 : (long) storeMemoryMib << 20,
+        securityDirectory,
         insecure);
   }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param shardCount null accepts the cluster's count, or the default for a new cluster
  * @param loopCount null accepts the data directory's count, or the default for a new directory
  * @param storeMemoryBytes the size of RocksDB's cache and write buffers, outside the heap
- * @param insecure permits binding addresses other than loopback
+ * @param securityDirectory holds the certificates and tokens; null selects plaintext
+ * @param insecure permits plaintext on addresses other than loopback
  */
 public record NodeConfig(
     Path dataDirectory,
@@ -28,6 +29,7 @@ public record NodeConfig(
     @Nullable Integer shardCount,
     @Nullable Integer loopCount,
     long storeMemoryBytes,
+    @Nullable Path securityDirectory,
     boolean insecure) {
   public static final int DEFAULT_SHARD_COUNT = 60;
   public static final int MAX_SHARD_COUNT = 16_384;
@@ -45,8 +47,13 @@ public record NodeConfig(
 
   public NodeConfig {
     peers = List.copyOf(peers);
-    validateEndpoint("client", client, insecure);
-    validateEndpoint("peer", peer, insecure);
+    if (insecure && securityDirectory != null) {
+      throw new ConfigurationException(
+          "--insecure contradicts --security-directory; pass only one of them");
+    }
+    boolean loopbackOnly = !insecure && securityDirectory == null;
+    validateEndpoint("client", client, loopbackOnly);
+    validateEndpoint("peer", peer, loopbackOnly);
     peers.forEach(address -> parseAddress("--peers", address));
     if (Set.copyOf(peers).size() != peers.size()) {
       throw new ConfigurationException("--peers lists an address twice: " + peers);
@@ -127,7 +134,7 @@ public record NodeConfig(
     }
   }
 
-  private static void validateEndpoint(String kind, Endpoint endpoint, boolean insecure) {
+  private static void validateEndpoint(String kind, Endpoint endpoint, boolean loopbackOnly) {
     String option = "--" + kind + "-address";
     String bindOption = "--" + kind + "-bind-address";
     String host = parseAddress(option, endpoint.advertisedAddress()).getHost();
@@ -142,10 +149,10 @@ public record NodeConfig(
       throw new ConfigurationException(
           "cannot resolve the %s address %s".formatted(kind, endpoint.bindAddress()));
     }
-    if (!insecure && !address.getAddress().isLoopbackAddress()) {
+    if (loopbackOnly && !address.getAddress().isLoopbackAddress()) {
       throw new ConfigurationException(
-          ("the %s address %s is not loopback, and connections are neither encrypted nor"
-                  + " authenticated; pass --insecure if the network is trusted")
+          ("the %s address %s is not loopback, so it needs TLS: pass --security-directory"
+                  + " (see 'cedartx security init'), or pass --insecure if the network is trusted")
               .formatted(kind, endpoint.bindAddress()));
     }
   }

@@ -48,7 +48,9 @@ final class CrossSiteGuard implements DecoratingHttpServiceFunction {
     }
     // After DNS rebinding, a site's own name resolves to loopback and its requests are same-origin.
     // No browser speaks cleartext HTTP/2, so a gRPC client may use any name.
+    // With TLS, the certificate does not match the site's name.
     if (context.sessionProtocol() != SessionProtocol.H2C
+        && !context.sessionProtocol().isTls()
         && context.localAddress().getAddress().isLoopbackAddress()
         && !isLocalhostOrAddress(authority)) {
       return "Host is \"%s\"; on loopback it must be localhost or an IP address"

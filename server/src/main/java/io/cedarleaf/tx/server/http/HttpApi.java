@@ -10,8 +10,10 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.RequestExecutor;
+import io.cedarleaf.tx.server.security.Grant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,6 +42,11 @@ public final class HttpApi {
    */
   public static void registerRoutes(ServerBuilder builder, RequestExecutor executor) {
     new HttpApi(executor, MAX_BUFFERED_BYTES).registerRoutes(builder);
+  }
+
+  public static HttpResponse createRefusal(RefusalCode code, String message) {
+    return HttpResponses.createError(HttpResponses.getStatus(code), code.name(), message)
+        .toHttpResponse();
   }
 
   void registerRoutes(ServerBuilder builder) {
@@ -100,11 +107,14 @@ public final class HttpApi {
     context.clearRequestTimeout();
     var result = new CompletableFuture<Response>();
     Runnable submission =
-        () ->
-            executor.execute(
-                target.parseRequest(body),
-                response ->
-                    context.eventLoop().withoutContext().execute(() -> result.complete(response)));
+        () -> {
+          Request request = target.parseRequest(body);
+          Grant.checkRequest(context, request);
+          executor.execute(
+              request,
+              response ->
+                  context.eventLoop().withoutContext().execute(() -> result.complete(response)));
+        };
     if (body.length > SMALL_BODY_BYTES) {
       return CompletableFuture.runAsync(submission, context.blockingTaskExecutor())
           .thenCompose(_ -> result);

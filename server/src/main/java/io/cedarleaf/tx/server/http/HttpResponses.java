@@ -45,7 +45,7 @@ final class HttpResponses {
             .formatted(JsonReader.abbreviateText(path), Route.describeRoutes()));
   }
 
-  private static HttpStatus getStatus(RefusalCode code) {
+  static HttpStatus getStatus(RefusalCode code) {
     return switch (code) {
       case INVALID_ARGUMENT, LIMIT_EXCEEDED -> HttpStatus.BAD_REQUEST;
       // Not 409, after which a client reruns the transaction under a new ID.

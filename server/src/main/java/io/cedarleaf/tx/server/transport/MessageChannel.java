@@ -76,7 +76,7 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected final void channelRead0(ChannelHandlerContext context, ByteBuf input)
       throws IOException {
-    while (input.isReadable() && context.channel().isOpen()) {
+    while (input.isReadable() && failure == null && context.channel().isOpen()) {
       if (body == null) {
         if (!fillBuffer(prefix, input)) {
           return;

@@ -34,13 +34,15 @@ public final class PeerLink {
 
   private final EventLoop eventLoop;
   private final String address;
+  private final PeerSecurity security;
   private final Hello hello;
   private @Nullable Connection connection;
   private long nextConnectNanos = System.nanoTime();
   private boolean failureLogged;
 
   /** hello identifies both ends; the link sets its wire version. */
-  public PeerLink(EventLoop eventLoop, String address, Hello hello) {
+  public PeerLink(EventLoop eventLoop, String address, PeerSecurity security, Hello hello) {
+    this.security = security;
     this.eventLoop = eventLoop;
     this.address = address;
     this.hello = hello.toBuilder().setWireVersion(MessageChannel.WIRE_VERSION).build();
@@ -60,7 +62,7 @@ public final class PeerLink {
         return false;
       }
       connection = new Connection();
-      Sockets.connect(eventLoop, address, connection, connection::onClosed);
+      Sockets.connect(eventLoop, address, security, connection, connection::onClosed);
     }
     return connection.sendFrame(frame);
   }

@@ -47,10 +47,12 @@ public final class PeerServer implements AutoCloseable {
 
   private final EventLoopGroup acceptor = Sockets.createEventLoop("peer-acceptor");
   private final ConcurrentHashMap<Source, Channel> channels = new ConcurrentHashMap<>();
+  private final PeerSecurity security;
   private volatile PeerDescription description;
   private volatile List<? extends FrameReceiver> receivers = List.of();
 
-  public PeerServer(PeerDescription description) {
+  public PeerServer(PeerDescription description, PeerSecurity security) {
+    this.security = security;
     this.description = description;
   }
 
@@ -64,6 +66,7 @@ public final class PeerServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    security.secureAccepted(channel);
                     channel.pipeline().addLast(new AcceptedConnection());
                   }
                 })
@@ -89,7 +92,11 @@ public final class PeerServer implements AutoCloseable {
   public CompletableFuture<PeerDescription> describePeer(String address) {
     var result = new CompletableFuture<PeerDescription>();
     Sockets.connect(
-        acceptor.next(), address, new DescriptionRequest(result), result::completeExceptionally);
+        acceptor.next(),
+        address,
+        security,
+        new DescriptionRequest(result),
+        result::completeExceptionally);
     return result;
   }
 

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -41,7 +42,11 @@ public final class Sockets {
 
   /** Connects to HOST:PORT with handler as the pipeline, or calls onFailure on eventLoop. */
   static void connect(
-      EventLoop eventLoop, String address, ChannelHandler handler, Consumer<Throwable> onFailure) {
+      EventLoop eventLoop,
+      String address,
+      PeerSecurity security,
+      ChannelHandler handler,
+      Consumer<Throwable> onFailure) {
     HostAndPort target = HostAndPort.fromString(address);
     Class<? extends Channel> channelType =
         Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
@@ -60,7 +65,14 @@ public final class Sockets {
               .group(eventLoop)
               .channel(channelType)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-              .handler(handler)
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      security.secureOutgoing(channel, target);
+                      channel.pipeline().addLast(handler);
+                    }
+                  })
               .connect(resolved)
               .addListener(
                   future -> {

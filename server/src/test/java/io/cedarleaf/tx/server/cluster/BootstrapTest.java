@@ -108,6 +108,7 @@ class BootstrapTest {
         8,
         null,
         64 << 20,
-        false);
+        /* securityDirectory= */ null,
+        /* insecure= */ false);
   }
 }

@@ -73,7 +73,7 @@ class TransportTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server = new PeerServer(PeerDescription.getDefaultInstance());
+    server = new PeerServer(PeerDescription.getDefaultInstance(), PeerSecurity.NONE);
     port = server.bind(new InetSocketAddress(LOOPBACK, port)).getPort();
     server.publishMap(MAP);
     server.acceptFrames(receivers);
@@ -165,7 +165,7 @@ class TransportTest {
   }
 
   private PeerLink createLink(int targetPort) {
-    return new PeerLink(sender, "127.0.0.1:" + targetPort, HELLO);
+    return new PeerLink(sender, "127.0.0.1:" + targetPort, PeerSecurity.NONE, HELLO);
   }
 
   private boolean sendFrame(PeerLink link, Frame frame) throws Exception {

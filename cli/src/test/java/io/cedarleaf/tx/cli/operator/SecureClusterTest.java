@@ -1,0 +1,338 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static io.cedarleaf.tx.cli.operator.TestCluster.runCommand;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.api.proto.InspectRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import io.cedarleaf.tx.client.AccessDeniedException;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.client.Credentials;
+import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.server.security.NodeSecurity;
+import io.cedarleaf.tx.server.transport.PeerSecurity;
+import io.cedarleaf.tx.server.transport.PeerServer;
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three node processes that require TLS and tokens. */
+@Timeout(120)
+class SecureClusterTest {
+  private static final Key COUNTER = Steps.key("citation/1", "");
+  private static final List<Step> STEPS = List.of(Steps.add(COUNTER, 1));
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static Path store;
+  private static Path foreignStore;
+  private static SSLContext tlsContext;
+  private static HttpClient http;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new TestCluster(directory, 3, 4);
+    cluster.processes.enableSecurity();
+    store = directory.resolve("security");
+    editStore("add-token", "read", "--right=read");
+    editStore("add-token", "write", "--right=write");
+    foreignStore = directory.resolve("foreign");
+    runCommand("security", "init", "--directory=" + foreignStore, "local=127.0.0.1");
+    tlsContext = createTlsContext();
+    http = HttpClient.newBuilder().sslContext(tlsContext).build();
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.processes.kill();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /livez, , 200",
+    "GET, /readyz, , 200",
+    "GET, /metrics, , 401",
+    "GET, /metrics, read, 200",
+    "GET, /v1/cluster, , 401",
+    "GET, /v1/cluster, read, 200",
+    "GET, /v1/transactions/a, read, 200",
+    "POST, /v1/transactions/b/status, read, 403",
+    "POST, /v1/transactions/b/abort, read, 403",
+    "POST, /v1/transactions/b/abort, write, 200",
+    "POST, /v1/transactions/c/status, admin, 200",
+    "POST, /cedartx.v1.CedartxAdmin/TrustDisk, write, 403",
+    "GET, /unknown, write, 403",
+    "GET, /unknown, admin, 404",
+    "GET, /livez/x, , 401",
+  })
+  void authorizesHttpRequests(String method, String path, String tokenName, int expectedStatus)
+      throws Exception {
+    String token = tokenName == null ? null : readToken(tokenName);
+    assertThat(sendHttps(0, method, path, token).status()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void answersOnlyHealthChecksInPlaintext() throws Exception {
+    assertThat(cluster.send(0, "GET", "/livez", "").status()).isEqualTo(200);
+    Reply commit = cluster.commit(0, "plaintext", TestCluster.formatPut("a", "b", "any"));
+    assertThat(commit.status()).isEqualTo(401);
+    assertThat(commit.text()).contains("requires TLS");
+  }
+
+  @Test
+  void authorizesEachRequestOfAStream() {
+    try (CedartxClient writer = connectClient(loadCredentials("write"));
+        CedartxClient reader = connectClient(loadCredentials("read"))) {
+      TransactionId id = writer.generateId(STEPS);
+      assertThatThrownBy(() -> reader.commit(id, STEPS).join())
+          .hasCauseInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("needs write");
+      Request statusQuery = Request.newBuilder().setGetStatus(id).build();
+      assertThat(reader.execute(statusQuery).join().getRefusal().getCode())
+          .isEqualTo(RefusalCode.PERMISSION_DENIED);
+
+      // Neither refused request has aborted the transaction.
+      writer.commit(id, STEPS).join();
+      Request inspect =
+          Request.newBuilder().setInspect(InspectRequest.newBuilder().setId(id)).build();
+      assertThat(reader.execute(inspect).join().getOutcome().getCommitTimestamp()).isPositive();
+      assertThatThrownBy(() -> writer.trustDisk(cluster.getEndpoint(0)).join())
+          .hasCauseInstanceOf(AccessDeniedException.class);
+    }
+  }
+
+  @Test
+  void authorizesUnaryCallsAndRequiresAdminForUnknownRequestTypes() {
+    ManagedChannel channel =
+        loadCredentials("write").createChannelBuilder(cluster.getEndpoint(0)).build();
+    try {
+      var response = CedartxGrpc.newBlockingStub(channel).execute(Request.getDefaultInstance());
+      assertThat(response.getRefusal().getMessage()).contains("needs admin");
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  void commandsNameTheCauseOfARefusal() throws IOException {
+    String endpoints = "--endpoints=" + cluster.getEndpoint(0);
+    String reader = "--credentials=" + store.resolve("clients/read");
+    assertThat(runCommand("status", endpoints, reader).status()).isZero();
+    assertThat(runCommand("get", "a", endpoints, reader).status()).isZero();
+    assertThat(runCommand("add", "a", "--delta=1", endpoints, reader).text())
+        .contains("needs write");
+    assertThat(runCommand("status", endpoints).text()).contains("pass --credentials");
+    assertThat(runCommand("get", "a", endpoints).text()).contains("pass --credentials");
+
+    String foreign = "--credentials=" + foreignStore.resolve("clients/admin");
+    assertThat(runCommand("get", "a", endpoints, foreign).text())
+        .contains("UNAUTHENTICATED", "certification path");
+    String authority = Files.readString(store.resolve("ca.crt"));
+    try (CedartxClient client = connectClient(Credentials.create(() -> authority, () -> "wrong"))) {
+      assertThatThrownBy(() -> client.commit(client.generateId(STEPS), STEPS).join())
+          .hasCauseInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("unknown or revoked");
+    }
+  }
+
+  @Test
+  void revocationEndsOpenStreamsAndClientsAdoptANewToken() throws Exception {
+    editStore("add-token", "old", "--right=write");
+    editStore("add-token", "new", "--right=write");
+    waitForStatus(readToken("new"), 200);
+    String oldToken = readToken("old");
+    Path tokenFile = store.resolve("clients/old/token");
+    Path copy = Files.createDirectory(directory.resolve("application"));
+    Files.copy(store.resolve("ca.crt"), copy.resolve("ca.crt"));
+    Files.copy(tokenFile, copy.resolve("token"));
+    try (CedartxClient client = connectClient(Credentials.load(copy))) {
+      client.commit(client.generateId(STEPS), STEPS).join();
+
+      editStore("revoke-token", "old");
+      waitForStatus(oldToken, 401);
+      Request abort = Request.newBuilder().setAbort(client.generateId("a")).build();
+      assertThat(client.execute(abort).join().getRefusal().getCode())
+          .isEqualTo(RefusalCode.UNAUTHENTICATED);
+
+      Files.writeString(copy.resolve("token"), readToken("new"));
+      assertThat(client.commit(client.generateId(STEPS), STEPS).join().getCommitTimestamp())
+          .isPositive();
+    }
+  }
+
+  @Test
+  void reloadsTheCertificateAndKeepsItWhenTheFileBecomesInvalid() throws Exception {
+    Certificate first = fetchCertificate(cluster.getEndpoint(0));
+    editStore("add-node", "local=127.0.0.1");
+    waitUntil(() -> !fetchCertificate(cluster.getEndpoint(0)).equals(first));
+    Certificate renewed = fetchCertificate(cluster.getEndpoint(0));
+    assertThat(fetchCertificate(getPeerAddress())).isEqualTo(renewed);
+
+    Path nodeFile = store.resolve("nodes/local/node.pem");
+    Path saved = Files.copy(nodeFile, directory.resolve("saved.pem"));
+    Path foreignFile = foreignStore.resolve("nodes/local/node.pem");
+    Files.move(Files.copy(foreignFile, directory.resolve("foreign.pem")), nodeFile, ATOMIC_MOVE);
+    try {
+      waitUntil(() -> readLog(0).contains("Keeping the previous content"));
+      assertThat(fetchCertificate(cluster.getEndpoint(0))).isEqualTo(renewed);
+    } finally {
+      Files.move(saved, nodeFile, ATOMIC_MOVE);
+    }
+  }
+
+  @Test
+  void peerPortAcceptsOnlyNodesOfTheSameAuthority() throws Exception {
+    try (var member = new NodeSecurity(store.resolve("nodes/local"))) {
+      assertThat(describePeer(member).hasClusterMap()).isTrue();
+    }
+    assertThatThrownBy(() -> describePeer(PeerSecurity.NONE)).hasCauseInstanceOf(IOException.class);
+
+    // The stranger trusts this cluster, so only the node's own check can refuse it.
+    Path stranger = foreignStore.resolve("nodes/local");
+    Files.writeString(
+        stranger.resolve("ca.crt"),
+        Files.readString(foreignStore.resolve("ca.crt"))
+            + Files.readString(store.resolve("ca.crt")));
+    try (var security = new NodeSecurity(stranger)) {
+      assertThatThrownBy(() -> describePeer(security)).hasMessageContaining("ALERT");
+    }
+    try (SSLSocket withoutCertificate = connectSocket(getPeerAddress())) {
+      assertThatThrownBy(() -> withoutCertificate.getInputStream().read())
+          .isInstanceOf(SSLException.class)
+          .hasMessageContaining("certificate_required");
+    }
+  }
+
+  @Test
+  void keepsTokensOutOfLogsCommandLinesAndNodeFiles() throws Exception {
+    String token = readToken("admin");
+    assertThat(sendHttps(0, "GET", "/metrics", token).text()).doesNotContain(token);
+    assertThat(sendHttps(0, "GET", "/metrics", token + "x").text()).doesNotContain(token);
+    assertThat(readLog(0)).contains("Loaded").doesNotContain(token);
+    assertThat(cluster.processes.getNode(0).findProcess().orElseThrow().info().commandLine())
+        .hasValueSatisfying(line -> assertThat(line).doesNotContain(token));
+    assertThat(store.resolve("nodes/local/tokens")).content().doesNotContain(token);
+  }
+
+  private static void editStore(String... arguments) {
+    Reply reply =
+        runCommand(
+            Stream.of(List.of("security"), List.of(arguments), List.of("--directory=" + store))
+                .flatMap(List::stream)
+                .toArray(String[]::new));
+    assertThat(reply.status()).as(reply.text()).isZero();
+    assertThat(reply.text()).doesNotContain("cedartx_");
+  }
+
+  private static String readToken(String name) throws IOException {
+    return Files.readString(store.resolve("clients/" + name + "/token")).strip();
+  }
+
+  private static String readLog(int nodeId) throws IOException {
+    return Files.readString(cluster.processes.getNode(nodeId).getLogFile());
+  }
+
+  private static Credentials loadCredentials(String name) {
+    return Credentials.load(store.resolve("clients/" + name));
+  }
+
+  private static CedartxClient connectClient(Credentials credentials) {
+    return CedartxClient.connect(
+        ClientOptions.create(cluster.processes.getEndpoints()).withCredentials(credentials));
+  }
+
+  private static String getPeerAddress() {
+    return cluster.processes.getPeerBindAddresses().getFirst();
+  }
+
+  private static PeerDescription describePeer(PeerSecurity security) {
+    try (var server = new PeerServer(PeerDescription.getDefaultInstance(), security)) {
+      return server.describePeer(getPeerAddress()).join();
+    }
+  }
+
+  private static Reply sendHttps(int nodeId, String method, String path, String token)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create("https://" + cluster.getEndpoint(nodeId) + path))
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    HttpResponse<String> response =
+        http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return new Reply(response.statusCode(), response.body());
+  }
+
+  private static void waitForStatus(String token, int expectedStatus) throws Exception {
+    for (int nodeId : List.of(0, 1, 2)) {
+      waitUntil(() -> sendHttps(nodeId, "GET", "/v1/cluster", token).status() == expectedStatus);
+    }
+  }
+
+  /** The test's timeout bounds the wait. */
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(Duration.ofMillis(50));
+    }
+  }
+
+  private static SSLSocket connectSocket(String address) throws IOException {
+    int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+    return (SSLSocket) tlsContext.getSocketFactory().createSocket(Ports.HOST, port);
+  }
+
+  private static Certificate fetchCertificate(String address) throws IOException {
+    try (SSLSocket socket = connectSocket(address)) {
+      return socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  private static SSLContext createTlsContext() throws Exception {
+    var keyStore = KeyStore.getInstance(KeyStore.getDefaultType());
+    keyStore.load(null, null);
+    try (var input = Files.newInputStream(store.resolve("ca.crt"))) {
+      keyStore.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(input));
+    }
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(keyStore);
+    var context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context;
+  }
+}

@@ -1,0 +1,75 @@
+package io.cedarleaf.tx.server.security;
+
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.netty.util.AttributeKey;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** An accepted token, and the calls in progress that presented it. Thread-safe. */
+public final class Grant {
+  private static final AttributeKey<Grant> ATTRIBUTE = AttributeKey.valueOf(Grant.class, "grant");
+
+  private final TokenEntry entry;
+  private final Set<ServiceRequestContext> calls = ConcurrentHashMap.newKeySet();
+  private volatile boolean revoked;
+
+  Grant(TokenEntry entry) {
+    this.entry = entry;
+  }
+
+  /** Returns the grant of a call, or null if the node does not authenticate its clients. */
+  public static @Nullable Grant findGrant(ServiceRequestContext context) {
+    return context.attr(ATTRIBUTE);
+  }
+
+  /** Throws PERMISSION_DENIED unless the call of context may execute request. */
+  public static void checkRequest(ServiceRequestContext context, Request request) {
+    Grant grant = findGrant(context);
+    if (grant != null && !grant.permitsRequest(request)) {
+      throw new InvalidRequestException(
+          RefusalCode.PERMISSION_DENIED, grant.describeDenial(request));
+    }
+  }
+
+  public boolean permitsRequest(Request request) {
+    return hasRight(Right.getRequiredRight(request));
+  }
+
+  public String describeDenial(Request request) {
+    return describeDenial(Right.getRequiredRight(request));
+  }
+
+  String describeDenial(Right required) {
+    return "the token \"%s\" has the right %s, but the request needs %s"
+        .formatted(entry.name(), entry.right(), required);
+  }
+
+  boolean hasRight(Right required) {
+    return entry.right().includes(required);
+  }
+
+  TokenEntry getEntry() {
+    return entry;
+  }
+
+  /** Authorizes the call of context until it ends or the token is revoked. */
+  void attachCall(ServiceRequestContext context) {
+    context.setAttr(ATTRIBUTE, this);
+    calls.add(context);
+    var _ = context.log().whenComplete().thenRun(() -> calls.remove(context));
+    // A concurrent revocation may have missed this call.
+    if (revoked) {
+      context.cancel();
+    }
+  }
+
+  /** Cancels the calls in progress. Their clients reconnect, possibly with a new token. */
+  void revoke() {
+    revoked = true;
+    calls.forEach(ServiceRequestContext::cancel);
+  }
+}

@@ -1,0 +1,30 @@
+package io.cedarleaf.tx.server.security;
+
+import io.cedarleaf.tx.api.proto.Request;
+import java.util.Locale;
+
+/** What a token permits. Each right includes those before it. */
+public enum Right {
+  READ,
+  WRITE,
+  ADMIN;
+
+  /** A request type that is not listed needs ADMIN, so that a new one is never open by mistake. */
+  static Right getRequiredRight(Request request) {
+    return switch (request.getBodyCase()) {
+      case READ, SCAN, INSPECT, GET_CLUSTER_MAP -> READ;
+      // A status query aborts a transaction that has no outcome yet.
+      case COMMIT, STAGE, GET_STATUS, ABORT -> WRITE;
+      default -> ADMIN;
+    };
+  }
+
+  boolean includes(Right other) {
+    return compareTo(other) >= 0;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

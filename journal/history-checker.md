@@ -45,3 +45,4 @@ Single runs on a 32-core machine that other builds and clusters kept at a load a
 
 - During `cut-link`, about half of the saves waited until the link returned, because nodes do not relay for each other.
 - Leaders do not recognize a resent read, so a stalled shard holds several copies of each.
+- With the adaptive admission limit, `faults --seed 5 --rate 4000 --faults kill,pause` passed every check, but clients got `OVERLOADED` during each of its five faults. The machine was saturated, so this needs a run on an idle one.

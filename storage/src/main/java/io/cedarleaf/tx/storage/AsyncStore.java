@@ -70,6 +70,8 @@ final class AsyncStore {
   private Batch openBatch = new Batch();
   private boolean submitRequested;
   private boolean timerStarted;
+  private int pendingPointLoadCount;
+  private boolean pointLoadFinished;
 
   AsyncStore(KeyValueStore store, StorageEnvironment environment) {
     this.store = store;
@@ -98,7 +100,15 @@ final class AsyncStore {
 
   /** Runs a query that reads a few rows. */
   <T> void loadPoint(Query<T> query, Consumer<T> callback) {
-    openBatch.pointLoads.add(new Load<>(query, callback));
+    pendingPointLoadCount++;
+    openBatch.pointLoads.add(
+        new Load<>(
+            query,
+            result -> {
+              pendingPointLoadCount--;
+              pointLoadFinished = true;
+              callback.accept(result);
+            }));
     requestSubmit();
   }
 
@@ -140,6 +150,12 @@ final class AsyncStore {
 
   long getBacklogBytes() {
     return openBatch.sizeBytes + submittedBytes.get();
+  }
+
+  boolean pollLoadProgress() {
+    boolean progressed = pointLoadFinished || pendingPointLoadCount == 0;
+    pointLoadFinished = false;
+    return progressed;
   }
 
   void close() {

@@ -28,6 +28,11 @@ public final class LoopStore implements AutoCloseable {
     return store.getBacklogBytes();
   }
 
+  /** Returns false if point loads are pending and none has finished since the previous call. */
+  public boolean pollLoadProgress() {
+    return store.pollLoadProgress();
+  }
+
   /** Waits for running background tasks and closes the key-value store. Does not flush. */
   @Override
   public void close() {

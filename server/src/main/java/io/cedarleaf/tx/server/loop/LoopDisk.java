@@ -22,6 +22,9 @@ final class LoopDisk implements AutoCloseable {
   /** A sync or a full store backlog that lasts this long is a stall. */
   private static final long STALL_NANOS = Duration.ofMillis(750).toNanos();
 
+  /** So are this many 10 ms ticks in which no pending load ends. A pause adds no ticks. */
+  private static final int LOAD_STALL_TICKS = 75;
+
   /** How long after a stall the disk counts as healthy again. */
   private static final long QUARANTINE_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -33,6 +36,7 @@ final class LoopDisk implements AutoCloseable {
   private long appendedBytes;
   private long storeAvailableNanos;
   private long healthyFromNanos;
+  private long loadWaitTicks;
 
   /**
    * Blocks while the log is recovered. A corrupt log is deleted. That leaves the equivalent of an
@@ -103,6 +107,7 @@ final class LoopDisk implements AutoCloseable {
     if (!isStoreBacklogFull()) {
       storeAvailableNanos = nowNanos;
     }
+    loadWaitTicks = store.pollLoadProgress() ? 0 : loadWaitTicks + 1;
     Long oldestSyncNanos = syncStartNanos.peek();
     if (isStoreStalled() || (oldestSyncNanos != null && nowNanos - oldestSyncNanos > STALL_NANOS)) {
       healthyFromNanos = nowNanos + QUARANTINE_NANOS;
@@ -110,7 +115,9 @@ final class LoopDisk implements AutoCloseable {
   }
 
   boolean isStoreStalled() {
-    return isStoreBacklogFull() && context.getNowNanos() - storeAvailableNanos > STALL_NANOS;
+    // A commit that waits for a load proposes nothing, so no log sync would reveal this stall.
+    return loadWaitTicks > LOAD_STALL_TICKS
+        || (isStoreBacklogFull() && context.getNowNanos() - storeAvailableNanos > STALL_NANOS);
   }
 
   /** Returns whether neither the log nor the store has stalled recently. */

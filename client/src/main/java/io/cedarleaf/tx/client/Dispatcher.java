@@ -336,7 +336,7 @@ final class Dispatcher implements Transport.Listener {
     RefusalCode code = call.lastRefusal.getRefusal().getCode();
     boolean retryable = code == RefusalCode.UNAVAILABLE;
     if (code == RefusalCode.OVERLOADED) {
-      limiter.recordOverload(calls.size(), nowNanos);
+      limiter.recordOverload(calls.size(), call.sentNanos, nowNanos);
       retryable = call.hasUnknownOutcome() || call.overloadCount++ < MAX_OVERLOAD_RETRY_COUNT;
     }
     call.retryNanos =

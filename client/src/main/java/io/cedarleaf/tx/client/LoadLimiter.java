@@ -19,6 +19,7 @@ final class LoadLimiter {
   private final AtomicLong sizeBytes = new AtomicLong();
   private int window;
   private long lastDecreaseNanos = -RECOVERY_NANOS;
+  private long limitEndNanos;
   private int resendCredit = MAX_RESEND_CREDIT;
 
   LoadLimiter(ClientOptions options) {
@@ -43,14 +44,21 @@ final class LoadLimiter {
   }
 
   boolean shouldShed(int activeCount, long nowNanos) {
-    return isLimiting(nowNanos) && activeCount >= window;
+    if (!isLimiting(nowNanos) || activeCount < window) {
+      return false;
+    }
+    // Lifting a window that is in use would send the whole excess to the nodes again.
+    limitEndNanos = nowNanos + RECOVERY_NANOS;
+    return true;
   }
 
-  void recordOverload(int activeCount, long nowNanos) {
-    if (nowNanos - lastDecreaseNanos >= DECREASE_INTERVAL_NANOS) {
+  /** The refusal of a send from before the last decrease says nothing about the current window. */
+  void recordOverload(int activeCount, long sentNanos, long nowNanos) {
+    if (sentNanos >= lastDecreaseNanos && nowNanos - lastDecreaseNanos >= DECREASE_INTERVAL_NANOS) {
       int current = isLimiting(nowNanos) ? Math.min(window, activeCount) : activeCount;
       window = Math.max(MIN_WINDOW, current - current / 5);
       lastDecreaseNanos = nowNanos;
+      limitEndNanos = nowNanos + RECOVERY_NANOS;
     }
   }
 
@@ -73,6 +81,6 @@ final class LoadLimiter {
   }
 
   private boolean isLimiting(long nowNanos) {
-    return nowNanos - lastDecreaseNanos < RECOVERY_NANOS;
+    return nowNanos < limitEndNanos;
   }
 }

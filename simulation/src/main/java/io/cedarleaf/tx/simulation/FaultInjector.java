@@ -30,6 +30,8 @@ import java.util.random.RandomGenerator;
  * lost durable data at a time: a node counts as such until all its replicas have recovered.
  */
 final class FaultInjector {
+  private static final long STALE_LEADER_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
@@ -102,6 +104,7 @@ final class FaultInjector {
           cluster.getNodes().forEach(each -> restartLater(each, SimulatedNode::cutPower));
       case GRACEFUL_RESTART -> node.stopGracefully();
       case PAUSE -> toggleFault(node::setPaused);
+      case STALE_LEADER -> createStaleLeader(random.nextInt(cluster.getConfig().shardCount() + 1));
       case ISOLATION -> blockLinks(id -> id == node.getId(), true);
       case PARTITION -> blockLinks(drawSide(), true);
       case ONE_WAY_PARTITION -> blockLinks(drawSide(), false);
@@ -151,6 +154,25 @@ final class FaultInjector {
             latentDamageNodeIds.remove(node.getId());
           });
     }
+  }
+
+  /**
+   * Pauses the leader of group until it is replaced, and then keeps that fact from it, while every
+   * other message reaches it. A partition alone makes a leader step down before it is replaced.
+   */
+  private void createStaleLeader(int group) {
+    int leaderId = cluster.findLeader(group).orElse(0);
+    MessageRule rule =
+        network.dropMessages(
+            Envelope.matching(
+                RaftMessage.class,
+                raft ->
+                    raft.getGroup() == group
+                        && (raft.getTargetId() == leaderId || raft.getSourceId() == leaderId)));
+    SimulatedNode leader = cluster.getNode(leaderId);
+    leader.setPaused(true);
+    repairAfter(STALE_LEADER_PAUSE_NANOS, () -> leader.setPaused(false));
+    repairAfter(2 * STALE_LEADER_PAUSE_NANOS, rule::stop);
   }
 
   private void changeLeaders(int remainingCount) {
@@ -255,9 +277,13 @@ final class FaultInjector {
   }
 
   private void repairLater(Runnable action) {
+    repairAfter(drawDurationNanos(), action);
+  }
+
+  private void repairAfter(long delayNanos, Runnable action) {
     var repair = new Repair(action);
     pendingRepairs.add(repair);
-    cluster.getEvents().schedule(drawDurationNanos(), repair::run);
+    cluster.getEvents().schedule(delayNanos, repair::run);
   }
 
   /** Returns a duration that is often shorter than an election timeout, and often longer. */

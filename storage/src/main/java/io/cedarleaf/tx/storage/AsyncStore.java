@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.cedarleaf.tx.storage.kv.BufferedStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Write;
@@ -68,15 +69,16 @@ final class AsyncStore {
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
 
   private Batch openBatch = new Batch();
+  private List<Runnable> readyCallbacks = new ArrayList<>();
   private boolean submitRequested;
   private boolean timerStarted;
   private int pendingPointLoadCount;
   private boolean pointLoadFinished;
 
-  AsyncStore(KeyValueStore store, StorageEnvironment environment) {
-    this.store = store;
+  AsyncStore(KeyValueStore base, StorageEnvironment environment) {
     this.environment = environment;
     backgroundTasks = new BackgroundTasks(environment);
+    store = new BufferedStore(base, drain -> backgroundTasks.submitTask(drain::run));
     pointWorkers = new WorkerGroup(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
     flushWorker = new WorkerGroup(backgroundTasks, 1);
@@ -116,6 +118,19 @@ final class AsyncStore {
   <T> void loadRange(Query<T> query, Consumer<T> callback) {
     openBatch.rangeLoads.add(new Load<>(query, callback));
     requestSubmit();
+  }
+
+  /** Runs the callback of a load that needs no read, in one later task with others like it. */
+  void completeLoad(Runnable callback) {
+    readyCallbacks.add(callback);
+    if (readyCallbacks.size() == 1) {
+      environment.execute(
+          () -> {
+            List<Runnable> callbacks = readyCallbacks;
+            readyCallbacks = new ArrayList<>();
+            callbacks.forEach(Runnable::run);
+          });
+    }
   }
 
   /** Runs barrier on the writer thread, after all earlier writes and before all later ones. */

@@ -15,6 +15,7 @@ record GroupKeys(int group) {
   private static final int STATE_ROW = 2 << 24;
   private static final int GARBAGE_LIST = 3 << 24;
   private static final int STAGED_STEP = 4 << 24;
+  private static final int FINAL_RECORD_FILTER = 5 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
   /** Returns the lower bound of the group's rows in every table. */
@@ -28,6 +29,10 @@ record GroupKeys(int group) {
 
   byte[] createCheckpointKey() {
     return allocateKey(CHECKPOINT, 0).array();
+  }
+
+  byte[] createFilterKey() {
+    return allocateKey(FINAL_RECORD_FILTER, 0).array();
   }
 
   byte[] createStateKey(int table, ByteString key) {

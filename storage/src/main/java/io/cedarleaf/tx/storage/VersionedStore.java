@@ -33,6 +33,7 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -48,6 +49,12 @@ final class VersionedStore implements ReplicaStore {
 
   /** Stopped and replaced when the rows are deleted. */
   private GarbageCollector collector;
+
+  /** Stored with each checkpoint. Replay adds the IDs of later final records again. */
+  private FinalRecordFilter filter = new FinalRecordFilter();
+
+  private boolean filterLoaded;
+  private boolean filterChanged;
 
   VersionedStore(int group, AsyncStore store, StorageEnvironment environment) {
     checkArgument(group >= 0, "group=%s must not be negative", group);
@@ -119,10 +126,17 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void putFinalRecord(TransactionId id, FinalRecord finalRecord) {
     putRow(Table.FINAL_RECORDS, keys.createFinalKey(id), finalRecord.toByteString());
+    filter.addId(id);
+    filterChanged = true;
   }
 
   @Override
   public void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback) {
+    if (filterLoaded && !filter.mayContain(id)) {
+      Consumer<Optional<FinalRecord>> tracked = trackLoad(callback);
+      store.completeLoad(() -> tracked.accept(Optional.empty()));
+      return;
+    }
     loadPoint(
         view ->
             readMessage(view, Table.FINAL_RECORDS, keys.createFinalKey(id), FinalRecord.parser()),
@@ -188,20 +202,30 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void loadCheckpoint(Consumer<Optional<SnapshotMetadata>> callback) {
+    record Stored(Optional<SnapshotMetadata> checkpoint, Optional<byte[]> filterSlots) {}
     byte[] key = keys.createCheckpointKey();
     loadPoint(
-        view -> readMessage(view, Table.METADATA, key, SnapshotMetadata.parser()),
-        checkpoint -> {
-          if (checkpoint.isEmpty()) {
+        view ->
+            new Stored(
+                readMessage(view, Table.METADATA, key, SnapshotMetadata.parser()),
+                Optional.ofNullable(view.getValue(Table.METADATA, keys.createFilterKey()))),
+        stored -> {
+          stored.filterSlots().ifPresent(slots -> filter.mergeSlots(unsafeWrap(slots)));
+          filterLoaded = true;
+          if (stored.checkpoint().isEmpty()) {
             deleteAllRows();
           }
-          callback.accept(checkpoint);
+          callback.accept(stored.checkpoint());
         });
   }
 
   @Override
   public void writeCheckpoint(SnapshotMetadata checkpoint) {
     collector.writeLists(checkpoint.getIndex());
+    if (filterChanged) {
+      filterChanged = false;
+      putRow(Table.METADATA, keys.createFilterKey(), filter.encodeSlots());
+    }
     putRow(Table.METADATA, keys.createCheckpointKey(), checkpoint.toByteString());
   }
 
@@ -214,6 +238,8 @@ final class VersionedStore implements ReplicaStore {
   public void deleteAllRows() {
     collector.stop();
     collector = new GarbageCollector(keys, store, environment);
+    filter = new FinalRecordFilter();
+    filterLoaded = true;
     // Every iterator pays for range tombstones, so a table without rows of the group gets none.
     store.submitBarrier(
         keyValueStore -> {
@@ -246,10 +272,14 @@ final class VersionedStore implements ReplicaStore {
         rows.getFormatVersion(),
         KeyValueStore.FORMAT_VERSION);
     Table[] tables = Table.values();
+    byte[] filterKey = keys.createFilterKey();
     for (RowChunk.Row row : rows.getRowsList()) {
       byte[] key = row.getKey().toByteArray();
       checkArgument(Ints.fromByteArray(key) == group, "chunk has a row outside group=%s", group);
       putRow(tables[row.getTable()], key, row.getValue());
+      if (row.getTable() == Table.METADATA.getId() && Arrays.equals(key, filterKey)) {
+        filter.mergeSlots(row.getValue());
+      }
     }
   }
 

@@ -25,9 +25,11 @@ class MemoryStoreTest extends StoreContractTest {
     var results = new ArrayList<Object>();
     disk.setFull(true);
     store.foldCounter(Steps.key("p", ""), 1, 1);
-    store.loadHead(Steps.key("p", ""), results::add);
+    loopStore.flush(() -> results.add("flushed"));
     environment.runUntilIdle();
     disk.setFull(false);
+    store.foldCounter(Steps.key("p", ""), 2, 2);
+    store.loadHead(Steps.key("p", ""), results::add);
     loopStore.flush(() -> results.add("flushed"));
     environment.runUntilIdle();
     assertThat(results).isEmpty();

@@ -370,6 +370,7 @@ abstract class StoreContractTest {
   }
 
   private long countRows(Table table) {
+    flushStore();
     var keys = new GroupKeys(GROUP);
     try (var view = keyValueStore.openSnapshot(keys.createEnd())) {
       var cursor = view.getCursor(table);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The version of the row layout, on disk and in exports. */
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   /** Reads for one thread at a time. Sees at least the batches written before it was opened. */
   interface View extends AutoCloseable {
@@ -33,10 +33,13 @@ public interface KeyValueStore extends AutoCloseable {
     byte[] getValue();
   }
 
-  /** Applies batch atomically. One call at a time. */
+  /** Applies batch atomically. One call at a time. The caller may then reuse the values. */
   void write(List<Write> batch);
 
   void flush();
+
+  /** Returns the amount of writes that a {@link BufferedStore} should collect for one flush. */
+  long getWriteBufferBytes();
 
   /** Opens a cheap view whose cursors end with the {@link Table#PREFIX_BYTES} of the seek key. */
   View openPrefixView();

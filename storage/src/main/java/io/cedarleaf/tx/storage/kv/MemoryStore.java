@@ -51,8 +51,9 @@ public final class MemoryStore implements KeyValueStore {
   @Override
   public void write(List<Write> batch) {
     checkSpace();
-    current.applyBatch(batch);
-    unflushedBatches.add(List.copyOf(batch));
+    List<Write> copy = batch.stream().map(MemoryStore::copyValue).toList();
+    current.applyBatch(copy);
+    unflushedBatches.add(copy);
   }
 
   @Override
@@ -60,6 +61,12 @@ public final class MemoryStore implements KeyValueStore {
     checkSpace();
     unflushedBatches.forEach(durable::applyBatch);
     unflushedBatches.clear();
+  }
+
+  /** Small, so that simulations drain often. */
+  @Override
+  public long getWriteBufferBytes() {
+    return 32 << 10;
   }
 
   @Override
@@ -76,6 +83,12 @@ public final class MemoryStore implements KeyValueStore {
 
   @Override
   public void close() {}
+
+  private static Write copyValue(Write write) {
+    return write instanceof Write.Put put
+        ? new Write.Put(put.table(), put.key(), ByteString.copyFrom(put.value().toByteArray()))
+        : write;
+  }
 
   private void checkSpace() {
     if (full) {

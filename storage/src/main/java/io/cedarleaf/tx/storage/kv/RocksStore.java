@@ -49,6 +49,7 @@ public final class RocksStore implements KeyValueStore {
 
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final Set<SnapshotView> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final RocksResources resources;
   private final RocksDB database;
   private final int[] columnFamilyIds;
   private final WriteOptions writeOptions;
@@ -58,6 +59,7 @@ public final class RocksStore implements KeyValueStore {
   private RocksStore(
       Path directory, RocksResources resources, List<AbstractNativeReference> nativeObjects)
       throws RocksDBException {
+    this.resources = resources;
     this.nativeObjects = nativeObjects;
     writeOptions = register(new WriteOptions()).setDisableWAL(true);
     flushOptions = register(new FlushOptions()).setWaitForFlush(true);
@@ -70,7 +72,6 @@ public final class RocksStore implements KeyValueStore {
             .setAvoidFlushDuringShutdown(true)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowConcurrentMemtableWrite(false)
-            .setWriteBufferManager(resources.writeBufferManager)
             .setMaxBackgroundJobs(8)
             // Spreads writeback, so that a flush does not delay the write-ahead log's syncs.
             .setBytesPerSync(1 << 20)
@@ -86,6 +87,7 @@ public final class RocksStore implements KeyValueStore {
     nativeObjects.addAll(columnFamilies);
     columnFamilyIds = columnFamilies.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     checkFormatVersion();
+    resources.stores.add(this);
   }
 
   /** Opens or creates the database in directory. */
@@ -119,6 +121,11 @@ public final class RocksStore implements KeyValueStore {
   }
 
   @Override
+  public long getWriteBufferBytes() {
+    return resources.getWriteBufferBytes();
+  }
+
+  @Override
   public View openPrefixView() {
     return new RocksView(prefixOptions);
   }
@@ -132,6 +139,7 @@ public final class RocksStore implements KeyValueStore {
 
   @Override
   public void close() {
+    resources.stores.remove(this);
     openSnapshots.forEach(SnapshotView::close);
     nativeObjects.reversed().forEach(AbstractNativeReference::close);
   }
@@ -154,11 +162,10 @@ public final class RocksStore implements KeyValueStore {
         register(new ColumnFamilyOptions())
             .setTableFormatConfig(tableConfig)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setWriteBufferSize(table == Table.DATA ? 128 << 20 : 32 << 20)
-            .setMaxWriteBufferNumber(4)
-            .setMemtablePrefixBloomSizeRatio(0.01);
+            // Above the size of a drain, which ends with a flush of its own.
+            .setWriteBufferSize(256 << 20);
     return pointLookups
-        ? options.setMemtableWholeKeyFiltering(true)
+        ? options
         : options
             .useFixedLengthPrefixExtractor(Table.PREFIX_BYTES)
             .setEnableBlobFiles(true)

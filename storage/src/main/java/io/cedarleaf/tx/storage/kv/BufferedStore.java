@@ -1,0 +1,240 @@
+package io.cedarleaf.tx.storage.kv;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects writes in a {@link WriteBuffer}, and drains each full buffer to a base store in key
+ * order, which spares RocksDB its skip-list search. Reads merge the buffers with the base store.
+ *
+ * <p>A drain ends with a flush. If a crash keeps only a part of it, then the metadata table is at
+ * the point before the drain, and the rows of each key prefix of the other tables are all at the
+ * point before it or all at the point after it. Replay from the checkpoints completes them.
+ */
+public final class BufferedStore implements KeyValueStore {
+  /** Small enough that the copies on the way to the base store stay in the processor's cache. */
+  private static final int DRAIN_BATCH_BYTES = 64 << 10;
+
+  /** The writes of buffer below limit. */
+  private record Layer(WriteBuffer buffer, int limit) {}
+
+  private final KeyValueStore base;
+  private final Executor backgroundExecutor;
+
+  /** Held while the base store is written. Acquired before this, which guards the fields below. */
+  private final Object drainLock = new Object();
+
+  private WriteBuffer active = new WriteBuffer();
+  private @Nullable WriteBuffer frozen;
+  private @Nullable WriteBuffer drained;
+
+  /** Takes ownership of base. */
+  public BufferedStore(KeyValueStore base, Executor backgroundExecutor) {
+    this.base = base;
+    this.backgroundExecutor = backgroundExecutor;
+  }
+
+  /** Blocks while both buffers are full. A batch with a range deletion costs a flush. */
+  @Override
+  public void write(List<Write> batch) {
+    if (hasRangeDeletion(batch)) {
+      flush();
+      synchronized (drainLock) {
+        base.write(batch);
+        base.flush();
+      }
+    } else if (addWrites(batch) >= getWriteBufferBytes()) {
+      freezeActiveBuffer();
+      backgroundExecutor.execute(this::drainFrozenBuffer);
+    }
+  }
+
+  @Override
+  public void flush() {
+    freezeActiveBuffer();
+    drainFrozenBuffer();
+  }
+
+  @Override
+  public long getWriteBufferBytes() {
+    return base.getWriteBufferBytes();
+  }
+
+  @Override
+  public View openPrefixView() {
+    return new MergedView(base.openPrefixView(), null);
+  }
+
+  @Override
+  public synchronized View openSnapshot(byte[] endKey) {
+    var view = new MergedView(base.openSnapshot(endKey), endKey);
+    view.retainLayers();
+    return view;
+  }
+
+  @Override
+  public void close() {
+    base.close();
+  }
+
+  private static boolean hasRangeDeletion(List<Write> batch) {
+    for (Write write : batch) {
+      if (write instanceof Write.DeleteRange) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private synchronized long addWrites(List<Write> batch) {
+    active.addWrites(batch);
+    return active.getSizeBytes();
+  }
+
+  private void freezeActiveBuffer() {
+    while (!tryFreezeActiveBuffer()) {
+      drainFrozenBuffer();
+    }
+  }
+
+  private synchronized boolean tryFreezeActiveBuffer() {
+    if (frozen != null) {
+      return false;
+    }
+    if (!active.isEmpty()) {
+      frozen = active;
+      active = drained != null && drained.readerCount == 0 ? drained : new WriteBuffer();
+      active.clear(getWriteBufferBytes());
+      drained = null;
+    }
+    return true;
+  }
+
+  /** Any thread that needs the drain runs it, so none waits for a task that has not started. */
+  private void drainFrozenBuffer() {
+    synchronized (drainLock) {
+      WriteBuffer buffer;
+      synchronized (this) {
+        buffer = frozen;
+      }
+      if (buffer == null) {
+        return;
+      }
+      for (Table table : Table.values()) {
+        if (table != Table.METADATA) {
+          drainTable(buffer, table, DRAIN_BATCH_BYTES);
+        }
+      }
+      drainTable(buffer, Table.METADATA, Long.MAX_VALUE);
+      base.flush();
+      synchronized (this) {
+        frozen = null;
+        drained = buffer;
+      }
+    }
+  }
+
+  /** Ends a batch at the first change of the prefix after batchBytes. */
+  private void drainTable(WriteBuffer buffer, Table table, long batchBytes) {
+    WriteBuffer.Cursor cursor = buffer.openOrderedCursor(table, buffer.getLimit());
+    var batch = new ArrayList<Write>();
+    long sizeBytes = 0;
+    byte[] key = cursor.seek(new byte[0]);
+    while (key != null) {
+      ByteString value = cursor.getValue();
+      Write write = value == null ? new Write.Delete(table, key) : new Write.Put(table, key, value);
+      batch.add(write);
+      sizeBytes += write.getSizeBytes();
+      key = cursor.next();
+      if (key == null
+          || (sizeBytes >= batchBytes
+              && WriteBuffer.getPrefix(key) != WriteBuffer.getPrefix(write.key()))) {
+        base.write(batch);
+        batch.clear();
+        sizeBytes = 0;
+      }
+    }
+  }
+
+  /** A snapshot if it has an endKey, and otherwise a prefix view. */
+  private final class MergedView implements View {
+    private final View baseView;
+    private final byte @Nullable [] endKey;
+    private final Map<Table, Cursor> cursors = new EnumMap<>(Table.class);
+    private final List<Layer> retainedLayers = new ArrayList<>();
+
+    /** The oldest first. */
+    private List<Layer> layers = List.of();
+
+    MergedView(View baseView, byte @Nullable [] endKey) {
+      this.baseView = baseView;
+      this.endKey = endKey;
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+      if (layers.isEmpty()) {
+        retainLayers();
+      }
+      for (Layer layer : layers.reversed()) {
+        WriteBuffer.Cursor cursor = layer.buffer().openPrefixCursor(table, layer.limit());
+        if (Arrays.equals(cursor.seek(key), key)) {
+          ByteString value = cursor.getValue();
+          return value == null ? null : value.toByteArray();
+        }
+      }
+      return baseView.getValue(table, key);
+    }
+
+    @Override
+    public Cursor getCursor(Table table) {
+      return cursors.computeIfAbsent(table, this::openCursor);
+    }
+
+    @Override
+    public void close() {
+      baseView.close();
+      synchronized (BufferedStore.this) {
+        retainedLayers.forEach(layer -> layer.buffer().readerCount--);
+      }
+      retainedLayers.clear();
+    }
+
+    void retainLayers() {
+      synchronized (BufferedStore.this) {
+        var newest = new Layer(active, active.getLimit());
+        layers =
+            frozen == null
+                ? List.of(newest)
+                : List.of(new Layer(frozen, frozen.getLimit()), newest);
+        layers.forEach(layer -> layer.buffer().readerCount++);
+      }
+      retainedLayers.addAll(layers);
+    }
+
+    private Cursor openCursor(Table table) {
+      Cursor cursor;
+      // The base cursor must not see a drain of writes that are newer than the layers.
+      synchronized (BufferedStore.this) {
+        cursor = baseView.getCursor(table);
+        if (endKey == null) {
+          retainLayers();
+        }
+      }
+      for (Layer layer : layers) {
+        WriteBuffer.Cursor newer =
+            endKey == null
+                ? layer.buffer().openPrefixCursor(table, layer.limit())
+                : layer.buffer().openOrderedCursor(table, layer.limit());
+        cursor = new MergedCursor(newer, cursor, endKey);
+      }
+      return cursor;
+    }
+  }
+}

@@ -5,17 +5,19 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 /** The stores of all replicas of one event loop. Call all methods but close on that loop. */
 public final class LoopStore implements AutoCloseable {
   private final AsyncStore store;
+  private final HeadCache heads;
   private final StorageEnvironment environment;
 
   /** Takes ownership of store: a RocksStore, or a MemoryStore in a simulation. */
   public LoopStore(KeyValueStore store, StorageEnvironment environment) {
     this.store = new AsyncStore(store, environment);
+    this.heads = new HeadCache(store::getWriteBufferBytes);
     this.environment = environment;
   }
 
   /** Returns the store of group. Use one instance per group at a time. */
   public ReplicaStore openReplica(int group) {
-    return new VersionedStore(group, store, environment);
+    return new VersionedStore(group, store, heads, environment);
   }
 
   /** Runs callback once all earlier writes of all groups are durable. Costly: call it rarely. */

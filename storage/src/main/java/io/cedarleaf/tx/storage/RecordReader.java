@@ -43,17 +43,16 @@ final class RecordReader {
       Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + LOG_ENTRY_OVERHEAD_BYTES;
 
   private final int group;
-  private final Cursor cursor;
+  private final View view;
   private long remainingBytes = Limits.MAX_RESULT_BYTES;
 
   RecordReader(int group, View view) {
     this.group = group;
-    this.cursor = view.getCursor(Table.DATA);
+    this.view = view;
   }
 
-  Head readHead(Key key) {
-    var recordKey = RecordKey.encodeKey(group, key);
-    byte[] row = filterRow(recordKey, cursor.seek(recordKey.getStart()));
+  Head readHead(RecordKey recordKey) {
+    byte[] row = filterRow(recordKey, getCursor().seek(recordKey.getStart()));
     if (row == null) {
       return ABSENT_HEAD;
     }
@@ -65,15 +64,28 @@ final class RecordReader {
 
   Optional<KeyRecord> findWriteSince(Key range, long snapshot) {
     var prefix = RecordKey.encodeKey(group, range);
-    byte[] row = cursor.seek(prefix.getStart());
+    byte[] row = getCursor().seek(prefix.getStart());
     while (row != null && prefix.isPrefixOfRow(row)) {
       var recordKey = RecordKey.extractFromRow(row);
       if (recordKey.getTimestamp(row) > snapshot) {
         return Optional.of(describeRow(recordKey.decodeKey(), recordKey, row).build());
       }
-      row = cursor.seek(recordKey.createEnd());
+      row = getCursor().seek(recordKey.createEnd());
     }
     return Optional.empty();
+  }
+
+  /** Reads one key that has a value of version at the snapshot. A get is cheaper than a seek. */
+  Response readValue(ReadRequest request, RecordKey recordKey, long version) {
+    byte[] row = recordKey.createRow(version, RecordKey.VALUE);
+    byte[] value = view.getValue(Table.DATA, row);
+    if (value == null) {
+      return readRecords(request);
+    }
+    KeyRecord.Builder record = describeRow(request.getKeys(0), recordKey, row);
+    record.setValue(UnsafeByteOperations.unsafeWrap(value));
+    var result = ReadResult.newBuilder().setSnapshot(request.getSnapshot()).addRecords(record);
+    return Response.newBuilder().setReadResult(result).build();
   }
 
   Response readRecords(ReadRequest request) {
@@ -125,11 +137,11 @@ final class RecordReader {
     var result = ReadResult.newBuilder().setSnapshot(snapshot);
     var prefix = RecordKey.encodeKey(group, Steps.key(request.getPartition(), request.getPrefix()));
     var firstKey = RecordKey.encodeKey(group, Steps.key(request.getPartition(), firstItem));
-    byte[] row = cursor.seek(firstKey.getStart());
+    byte[] row = getCursor().seek(firstKey.getStart());
     while (row != null && prefix.isPrefixOfRow(row)) {
       var recordKey = RecordKey.extractFromRow(row);
       if (recordKey.getTimestamp(row) > snapshot) {
-        row = cursor.seek(recordKey.createBound(snapshot));
+        row = getCursor().seek(recordKey.createBound(snapshot));
         continue;
       }
       if (recordKey.getType(row) != RecordKey.TOMBSTONE) {
@@ -147,14 +159,14 @@ final class RecordReader {
         }
         result.addRecords(record);
       }
-      row = cursor.seek(recordKey.createEnd());
+      row = getCursor().seek(recordKey.createEnd());
     }
     return Response.newBuilder().setReadResult(result).build();
   }
 
   /** Moves to the newest row at or below snapshot. Returns null if the key is absent there. */
   private byte @Nullable [] seekSnapshot(RecordKey recordKey, long snapshot) {
-    byte[] row = filterRow(recordKey, cursor.seek(recordKey.createBound(snapshot)));
+    byte[] row = filterRow(recordKey, getCursor().seek(recordKey.createBound(snapshot)));
     return row == null || recordKey.getType(row) == RecordKey.TOMBSTONE ? null : row;
   }
 
@@ -162,7 +174,7 @@ final class RecordReader {
   KeyRecord.Builder readContent(Key key, RecordKey recordKey, byte[] row) {
     KeyRecord.Builder record = describeRow(key, recordKey, row);
     if (record.getKind() == RecordKind.VALUE) {
-      record.setValue(UnsafeByteOperations.unsafeWrap(cursor.getValue()));
+      record.setValue(UnsafeByteOperations.unsafeWrap(getCursor().getValue()));
       remainingBytes -= record.getValue().size();
     } else if (record.getKind() == RecordKind.COUNTER) {
       Head head = readCounter(recordKey, row);
@@ -175,12 +187,13 @@ final class RecordReader {
     var deltas = new ArrayList<Delta>();
     byte[] row = newestRow;
     while (row != null && recordKey.getType(row) == RecordKey.DELTA) {
-      deltas.add(new Delta(recordKey.getTimestamp(row), Longs.fromByteArray(cursor.getValue())));
-      row = filterRow(recordKey, cursor.next());
+      deltas.add(
+          new Delta(recordKey.getTimestamp(row), Longs.fromByteArray(getCursor().getValue())));
+      row = filterRow(recordKey, getCursor().next());
     }
     long baseTimestamp = row == null ? 0 : recordKey.getTimestamp(row);
     boolean folded = row != null && recordKey.getType(row) == RecordKey.COUNTER_BASE;
-    long baseTotal = folded ? Longs.fromByteArray(cursor.getValue()) : 0;
+    long baseTotal = folded ? Longs.fromByteArray(getCursor().getValue()) : 0;
     // The add of a clearing transaction has the tombstone's timestamp, so it is part of the base.
     while (!deltas.isEmpty() && deltas.getLast().timestamp() == baseTimestamp) {
       baseTotal += deltas.removeLast().amount();
@@ -203,7 +216,7 @@ final class RecordReader {
         return null;
       }
       boolean coveredByCursor = recordKey.getTimestamp(row) <= cursorSnapshot;
-      row = filterRow(recordKey, coveredByCursor ? cursor.seek(nextRow) : cursor.next());
+      row = filterRow(recordKey, coveredByCursor ? getCursor().seek(nextRow) : getCursor().next());
     }
     return row;
   }
@@ -217,7 +230,7 @@ final class RecordReader {
     var entries = new ArrayList<LogEntry>();
     byte[] row = newestRow;
     while (row != null && recordKey.getType(row) == RecordKey.LOG_ENTRY) {
-      byte[] value = entries.size() < entryLimit ? cursor.getValue() : null;
+      byte[] value = entries.size() < entryLimit ? getCursor().getValue() : null;
       if (value == null || value.length + LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
         var logCursor = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
         logCursor.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
@@ -226,7 +239,7 @@ final class RecordReader {
       }
       remainingBytes -= value.length + LOG_ENTRY_OVERHEAD_BYTES;
       entries.add(createLogEntry(recordKey, row, value));
-      row = filterRow(recordKey, cursor.next());
+      row = filterRow(recordKey, getCursor().next());
     }
     record.addAllEntries(entries.reversed());
   }
@@ -238,6 +251,10 @@ final class RecordReader {
         .setTransactionId(recordKey.getTransactionId(row))
         .setStepIndex(recordKey.getStepIndex(row))
         .build();
+  }
+
+  private Cursor getCursor() {
+    return view.getCursor(Table.DATA);
   }
 
   private static byte @Nullable [] filterRow(RecordKey recordKey, byte @Nullable [] row) {

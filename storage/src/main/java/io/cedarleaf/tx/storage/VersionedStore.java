@@ -45,6 +45,7 @@ final class VersionedStore implements ReplicaStore {
   private final int group;
   private final GroupKeys keys;
   private final AsyncStore store;
+  private final HeadCache heads;
   private final StorageEnvironment environment;
 
   /** Stopped and replaced when the rows are deleted. */
@@ -56,11 +57,12 @@ final class VersionedStore implements ReplicaStore {
   private boolean filterLoaded;
   private boolean filterChanged;
 
-  VersionedStore(int group, AsyncStore store, StorageEnvironment environment) {
+  VersionedStore(int group, AsyncStore store, HeadCache heads, StorageEnvironment environment) {
     checkArgument(group >= 0, "group=%s must not be negative", group);
     this.group = group;
     this.keys = new GroupKeys(group);
     this.store = store;
+    this.heads = heads;
     this.environment = environment;
     this.collector = new GarbageCollector(keys, store, environment);
   }
@@ -69,6 +71,7 @@ final class VersionedStore implements ReplicaStore {
   public void applyMutation(Mutation mutation, long commitTimestamp, TransactionId id) {
     var recordKey = RecordKey.encodeKey(group, mutation.getKey());
     RecordKind kind = mutation.getKind();
+    heads.applyWrite(recordKey, kind, commitTimestamp);
     if (kind == RecordKind.VALUE) {
       putValue(recordKey, mutation, commitTimestamp);
       return;
@@ -100,7 +103,15 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void loadHead(Key key, Consumer<Head> callback) {
-    loadPoint(view -> new RecordReader(group, view).readHead(key), callback);
+    var recordKey = RecordKey.encodeKey(group, key);
+    Head cached = heads.findHead(recordKey);
+    if (cached != null) {
+      completeLoad(cached, callback);
+    } else {
+      loadPoint(
+          view -> new RecordReader(group, view).readHead(recordKey),
+          heads.startLoad(recordKey).andThen(callback));
+    }
   }
 
   @Override
@@ -111,6 +122,15 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void readRecords(ReadRequest request, Consumer<Response> callback) {
     Query<Response> query = view -> new RecordReader(group, view).readRecords(request);
+    if (request.getKeysCount() == 1 && request.getCursor().isEmpty()) {
+      var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
+      Head head = heads.findHead(recordKey);
+      if (head != null
+          && head.kind() == RecordKind.VALUE
+          && head.version() <= request.getSnapshot()) {
+        query = view -> new RecordReader(group, view).readValue(request, recordKey, head.version());
+      }
+    }
     if (request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT) {
       loadPoint(query, callback);
     } else {
@@ -133,8 +153,7 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback) {
     if (filterLoaded && !filter.mayContain(id)) {
-      Consumer<Optional<FinalRecord>> tracked = trackLoad(callback);
-      store.completeLoad(() -> tracked.accept(Optional.empty()));
+      completeLoad(Optional.empty(), callback);
       return;
     }
     loadPoint(
@@ -238,6 +257,7 @@ final class VersionedStore implements ReplicaStore {
   public void deleteAllRows() {
     collector.stop();
     collector = new GarbageCollector(keys, store, environment);
+    heads.clear();
     filter = new FinalRecordFilter();
     filterLoaded = true;
     // Every iterator pays for range tombstones, so a table without rows of the group gets none.
@@ -303,6 +323,11 @@ final class VersionedStore implements ReplicaStore {
 
   private void putRow(Table table, byte[] key, ByteString value) {
     store.write(new Write.Put(table, key, value));
+  }
+
+  private <T> void completeLoad(T result, Consumer<T> callback) {
+    Consumer<T> tracked = trackLoad(callback);
+    store.completeLoad(() -> tracked.accept(result));
   }
 
   private <T> void loadPoint(Query<T> query, Consumer<T> callback) {

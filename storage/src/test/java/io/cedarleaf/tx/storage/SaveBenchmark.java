@@ -39,7 +39,7 @@ import java.util.stream.LongStream;
 /**
  * Replays the storage work of one loop, a quarter of a node at 40,000 saves/s, through real threads
  * at three times that speed. The loop leads a third of its groups. Prints the CPU time per save,
- * multiplied by three replicas, over the last third of the run. Needs Linux.
+ * multiplied by three replicas, over the second half of the run. Needs Linux.
  */
 public final class SaveBenchmark {
   private static final int GROUP_COUNT = 15;
@@ -103,6 +103,7 @@ public final class SaveBenchmark {
   private final byte[] randomBytes = new byte[8 << 20];
   private final ReplicaStore[] stores = new ReplicaStore[GROUP_COUNT];
   private final long[] logIndexes = new long[GROUP_COUNT];
+  private final int[] upcomingUsers = new int[1000];
   private final long[] counterTotals = new long[COUNTER_COUNT];
   private final LongStream.Builder loadNanos = LongStream.builder();
   private final CountDownLatch finished = new CountDownLatch(1);
@@ -178,7 +179,8 @@ public final class SaveBenchmark {
 
   private void applySave() {
     long timestamp = getTimestamp(++saveCount);
-    int user = random.nextInt(profile.userCount());
+    int user = upcomingUsers[saveCount % upcomingUsers.length];
+    upcomingUsers[saveCount % upcomingUsers.length] = startSave();
     int group = user % GROUP_COUNT;
     ReplicaStore store = stores[group];
     Key noteKey = Steps.key("note/" + user, "");
@@ -188,13 +190,9 @@ public final class SaveBenchmark {
     long previousVersion = noteVersions[user];
     if (group % REPLICA_COUNT == 0) {
       store.loadFinalRecord(id, measureLoad(_ -> {}));
-      if (random.nextDouble() < profile.missRatio()) {
-        store.loadHead(noteKey, measureLoad(head -> verify(head.version() >= previousVersion)));
-        store.loadHead(logKey, measureLoad(head -> verify(head.version() >= previousVersion)));
-      }
     }
     if (random.nextDouble() < profile.readRatio() / REPLICA_COUNT) {
-      readNote(random.nextInt(profile.userCount()), timestamp - 1);
+      readNote(random.nextInt(profile.userCount() / REPLICA_COUNT) * REPLICA_COUNT, timestamp - 1);
     }
     int noteBytes =
         profile.logNormalNotes()
@@ -215,6 +213,19 @@ public final class SaveBenchmark {
     append.addAppends(Append.newBuilder().setValue(generateValue(100)));
     store.applyMutation(append.build(), timestamp, id);
     addCitation(timestamp, id);
+  }
+
+  /** Returns the user of a later save, whose validation loads heads now. */
+  private int startSave() {
+    int user = random.nextInt(profile.userCount());
+    long version = noteVersions[user];
+    if (user % REPLICA_COUNT == 0 && random.nextDouble() < profile.missRatio()) {
+      for (String prefix : List.of("note/", "progress/")) {
+        stores[user % GROUP_COUNT].loadHead(
+            Steps.key(prefix + user, ""), measureLoad(head -> verify(head.version() >= version)));
+      }
+    }
+    return user;
   }
 
   private void addCitation(long timestamp, TransactionId id) {
@@ -262,7 +273,7 @@ public final class SaveBenchmark {
             }
           });
     }
-    if (startCpuNanos.isEmpty() && saveCount >= totalSaveCount / 3 * 2) {
+    if (startCpuNanos.isEmpty() && saveCount >= totalSaveCount / 2) {
       startCpuNanos = readCpuNanos();
     }
   }
@@ -283,7 +294,7 @@ public final class SaveBenchmark {
     cpuNanos.forEach(
         (name, nanos) -> {
           double micros = (nanos - startCpuNanos.getOrDefault(name, 0L)) / 1e3;
-          line.append(" %s=%.1f".formatted(name, micros * REPLICA_COUNT / (totalSaveCount / 3.0)));
+          line.append(" %s=%.1f".formatted(name, micros * REPLICA_COUNT / (totalSaveCount / 2.0)));
         });
     long[] latencies = loadNanos.build().sorted().toArray();
     try (var files = Files.list(directory)) {

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.cedarleaf.tx.api.TransactionIds.createId;
+import static io.cedarleaf.tx.api.TransactionIds.generateId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -159,6 +160,44 @@ abstract class StoreContractTest {
   }
 
   @Test
+  void findsTimeOrderedFinalRecordsAfterRestartAndInstall() throws IOException {
+    var finalRecord = FinalRecord.newBuilder().setCommitTimestamp(9).build();
+    List<TransactionId> ids =
+        Stream.generate(() -> generateId("p", random.nextLong(1000), random)).limit(3000).toList();
+    restartStore();
+    ids.subList(0, 2000).forEach(id -> store.putFinalRecord(id, finalRecord));
+    Runnable checkRecords =
+        () -> {
+          for (int index = 0; index < ids.size(); index++) {
+            assertThat(loadFinalRecord(store, ids.get(index)).isPresent()).isEqualTo(index < 2000);
+          }
+        };
+    checkRecords.run();
+    writeCheckpoint(1);
+    flushStore();
+    restartStore();
+    checkRecords.run();
+
+    ReplicaStore.Export export = store.openExport();
+    ByteString chunk = environment.awaitResult(callback -> export.readChunk(1 << 20, callback));
+    export.close();
+    store.deleteAllRows();
+    assertThat(loadFinalRecord(store, ids.getFirst())).isEmpty();
+    store.installChunk(chunk);
+    checkRecords.run();
+  }
+
+  @Test
+  void forgetsCachedHeadsWithTheRows() {
+    store.applyMutation(createAppend(ByteString.EMPTY), 5, ID);
+    assertThat(loadHead(KEY).version()).isEqualTo(5);
+    store.applyMutation(createAppend(ByteString.EMPTY), 4, ID);
+    assertThat(loadHead(KEY).version()).isEqualTo(5);
+    store.deleteAllRows();
+    assertThat(loadHead(KEY).kind()).isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
   void keepsStagedStepsPerTransactionInIndexOrder() {
     ByteString digest = copyFromUtf8("digest");
     for (int stepIndex : List.of(300, 0, 2)) {
@@ -270,6 +309,9 @@ abstract class StoreContractTest {
         TransactionId id = createId(random.nextLong(), random.nextLong());
         Mutation mutation = model.generateMutation(key, timestamp, id, random);
         log.add(replica -> replica.applyMutation(mutation, timestamp, id));
+      }
+      if (random.nextInt(4) == 0) {
+        store.loadHead(key, _ -> {});
       }
       log.getLast().accept(store);
       environment.runTasks(random.nextInt(3));

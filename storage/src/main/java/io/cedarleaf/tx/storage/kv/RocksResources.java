@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.Cache;
-import org.rocksdb.LRUCache;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.RocksDB;
 
 /** The memory that all RocksDB instances of a node share. Close it after them. */
@@ -13,8 +13,8 @@ public final class RocksResources implements AutoCloseable {
   private static final long MIN_MEMORY_BYTES = 16 << 20;
   private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
 
-  /** A store has an active buffer, a frozen one, and the memtables that the latter drains to. */
-  private static final int BUFFERS_PER_STORE = 3;
+  /** Two write buffers and a head cache of that size on the heap, and the memtables of a drain. */
+  private static final int BUFFERS_PER_STORE = 4;
 
   final Cache cache;
   final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
@@ -28,14 +28,14 @@ public final class RocksResources implements AutoCloseable {
         memoryBytes,
         MIN_MEMORY_BYTES);
     RocksDB.loadLibrary();
-    cache = new LRUCache(memoryBytes / 2, 4, false, 0.5);
+    cache = new HyperClockCache(memoryBytes / 2, /* estimatedEntryCharge= */ 0, -1, false);
     this.memoryBytes = memoryBytes;
   }
 
   long getWriteBufferBytes() {
     long bufferCount = (long) BUFFERS_PER_STORE * Math.max(1, stores.size());
-    // Two of the three are on the heap, of which they take up to a quarter.
-    long totalBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 8 * 3);
+    // Those on the heap take up to a quarter of it.
+    long totalBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 3);
     return Math.min(MAX_WRITE_BUFFER_BYTES, totalBytes / bufferCount);
   }
 

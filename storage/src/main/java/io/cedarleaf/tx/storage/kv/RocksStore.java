@@ -21,6 +21,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
@@ -161,11 +162,16 @@ public final class RocksStore implements KeyValueStore {
     ColumnFamilyOptions options =
         register(new ColumnFamilyOptions())
             .setTableFormatConfig(tableConfig)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+            // Flushes write small tables, since most bytes go to blob files.
+            .setLevel0FileNumCompactionTrigger(8)
+            .setMaxBytesForLevelBase(128 << 20)
+            .setMaxBytesForLevelMultiplier(5)
             // Above the size of a drain, which ends with a flush of its own.
             .setWriteBufferSize(256 << 20);
     return pointLookups
-        ? options
+        ? options.setCompactionStyle(CompactionStyle.UNIVERSAL)
         : options
             .useFixedLengthPrefixExtractor(Table.PREFIX_BYTES)
             .setEnableBlobFiles(true)

@@ -135,7 +135,7 @@ final class Dispatcher implements Transport.Listener {
       }
       Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
       if (call != null) {
-        handleResponse(call, response);
+        handleResponse(call, response, node);
       }
     }
     if (node.available && !wasAvailable) {
@@ -316,10 +316,13 @@ final class Dispatcher implements Transport.Listener {
             .build());
   }
 
-  private void handleResponse(Call call, Response response) {
+  private void handleResponse(Call call, Response response, Node node) {
     boolean unknown =
         response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN;
     if (!unknown && !response.hasRefusal()) {
+      if (call.sendCount > 1 && !response.hasLeaderHint()) {
+        router.recordServedResend(call.request, node);
+      }
       limiter.recordCompletion();
       completeCall(call, response);
       return;

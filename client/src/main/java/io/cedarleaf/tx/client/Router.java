@@ -74,10 +74,27 @@ final class Router {
   void applyHint(LeaderHint hint) {
     Node leader = nodesById.get(hint.getNodeId());
     if (leader != null && hint.getShard() >= 0 && hint.getShard() < replicas.size()) {
-      List<Node> nodes = replicas.get(hint.getShard());
-      nodes.remove(leader);
-      nodes.add(0, leader);
+      moveToFront(replicas.get(hint.getShard()), leader);
     }
+  }
+
+  /**
+   * Takes note that node served a resend of request without forwarding it. The presumed leader may
+   * be cut off from its peers; it would still answer probes, and so delay every later request.
+   */
+  void recordServedResend(Request request, Node node) {
+    int slot = getSlot(request);
+    if (slot >= 0 && !replicas.isEmpty()) {
+      List<Node> nodes = replicas.get(slot % replicas.size());
+      if (nodes.contains(node) && nodes.get(0).available) {
+        moveToFront(nodes, node);
+      }
+    }
+  }
+
+  private static void moveToFront(List<Node> nodes, Node leader) {
+    nodes.remove(leader);
+    nodes.add(0, leader);
   }
 
   /** Returns the best available node other than excluded, or null if there is none. */

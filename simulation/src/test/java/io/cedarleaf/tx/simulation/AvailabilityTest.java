@@ -57,6 +57,20 @@ class AvailabilityTest extends ScriptedTest {
     assertThat(readRecord(2, "counter").getCounter()).isEqualTo(3);
   }
 
+  /** The old leader still answers the client's probes, so only a slow resend gets past it. */
+  @Test
+  void clientLearnsTheSuccessorOfAnIsolatedLeader() {
+    startCluster(3, 3);
+    cluster.getNetwork().partition(List.of(NODE_A), List.of(NODE_B, NODE_C));
+    cluster.runFor(SECOND.multipliedBy(2));
+    cluster.moveLeader(0, NODE_B);
+    commitAdd(0);
+
+    long startNanos = getNowNanos();
+    commitAdd(0);
+    assertThat(Duration.ofNanos(getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(100));
+  }
+
   /** Node A leads both the shard and the oracle, and wakes cut off from its peers. */
   @Test
   void wokenLeaderServesNothingStale() {

@@ -76,9 +76,14 @@ final class NoMajorityScenario {
     long committedCount = majorityResponses.stream().filter(ScenarioRun::isCommitted).count();
     run.addFinding(
         committedCount > 0 && committedCount == majorityResponses.size(),
-        "on the other shards, %d of %d commits succeeded",
+        "on the other shards, %d of %d commits succeeded%s",
         committedCount,
-        majorityResponses.size());
+        majorityResponses.size(),
+        majorityResponses.stream()
+            .filter(response -> !ScenarioRun.isCommitted(response))
+            .map(response -> "; one got " + response)
+            .findFirst()
+            .orElse(""));
     run.proxies.healPartition();
     run.injector.waitUntilHealthy();
   }

@@ -178,7 +178,7 @@ public final class RequestValidator {
   }
 
   /** Returns the key's size in bytes. */
-  static int validateKey(Key key, String itemName) {
+  public static int validateKey(Key key, String itemName) {
     checkKnownFields("key", key);
     return validateKeyText(key.getPartition(), itemName, key.getItem());
   }

@@ -1,6 +1,11 @@
 package io.cedarleaf.tx.cli;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.cli.backup.BackupCommand;
+import io.cedarleaf.tx.cli.backup.ExportCommand;
+import io.cedarleaf.tx.cli.backup.ImportCommand;
+import io.cedarleaf.tx.cli.backup.RestoreCommand;
+import io.cedarleaf.tx.cli.backup.RetentionCommand;
 import io.cedarleaf.tx.cli.data.GetCommand;
 import io.cedarleaf.tx.cli.data.ScanCommand;
 import io.cedarleaf.tx.cli.data.TransactionCommand;
@@ -52,6 +57,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WriteCommand.Append.class,
       ScanCommand.class,
       TransactionCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ExportCommand.class,
+      ImportCommand.class,
+      RetentionCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -32,6 +32,9 @@ import picocli.CommandLine.Spec;
 abstract class DataCommand implements Callable<Integer> {
   static final int EXIT_CODE_UNKNOWN = 3;
 
+  /** Unlike a failure, this does not mean that the transaction never applied. */
+  static final int EXIT_CODE_EXPIRED = 4;
+
   @Spec CommandSpec command;
   @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
@@ -162,6 +165,9 @@ abstract class DataCommand implements Callable<Integer> {
   }
 
   private static int getExitCode(Request request, Response response) {
+    if (response.getRefusal().getCode() == RefusalCode.EXPIRED) {
+      return EXIT_CODE_EXPIRED;
+    }
     if (!response.hasOutcome()) {
       return response.hasRefusal() ? ExitCode.SOFTWARE : ExitCode.OK;
     }

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Version;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,8 +34,12 @@ final class JsonReader {
 
   private final JsonParser parser;
 
-  private JsonReader(JsonParser parser) {
+  /** What messages call the outermost value. */
+  private final String rootName;
+
+  JsonReader(JsonParser parser, String rootName) {
     this.parser = parser;
+    this.rootName = rootName;
   }
 
   static <T> T readDocument(byte[] body, Function<JsonReader, T> valueReader) {
@@ -47,7 +52,7 @@ final class JsonReader {
       if (parser.nextToken() == null) {
         throw createInvalid("body is empty; expected a JSON object");
       }
-      T value = valueReader.apply(new JsonReader(parser));
+      T value = valueReader.apply(new JsonReader(parser, "body"));
       if (parser.nextToken() != null) {
         throw createInvalid(
             "body has content after the JSON object"
@@ -55,15 +60,9 @@ final class JsonReader {
       }
       return value;
     } catch (JacksonException exception) {
-      // The parenthesized remarks are about Jackson's own settings.
-      String cause =
-          exception
-              .getOriginalMessage()
-              .replaceFirst(
-                  "(?s) \\((start marker|for \\w+ starting|not recognized as|consider enabling).*|: enable `.*",
-                  "");
       throw createInvalid(
-          "body is not valid JSON%s: %s".formatted(formatLocation(exception.getLocation()), cause));
+          "body is not valid JSON%s: %s"
+              .formatted(formatLocation(exception.getLocation()), describeCause(exception)));
     }
   }
 
@@ -135,6 +134,10 @@ final class JsonReader {
     }
   }
 
+  ByteString readBase64() {
+    return readBytes("standard base64, without line breaks", Base64.getDecoder()::decode);
+  }
+
   boolean readBoolean() {
     if (!parser.currentToken().isBoolean()) {
       throw createValueError("true or false");
@@ -191,6 +194,15 @@ final class JsonReader {
     return createInvalid((path.isEmpty() ? "" : path + ".") + name + " " + problem);
   }
 
+  static String describeCause(JacksonException exception) {
+    // The parenthesized remarks are about Jackson's own settings.
+    return exception
+        .getOriginalMessage()
+        .replaceFirst(
+            "(?s) \\((start marker|for \\w+ starting|not recognized as|consider enabling).*|: enable `.*",
+            "");
+  }
+
   /** Shortens client input for use in a message. */
   static String abbreviateText(String text) {
     int maxCodePointCount = 64;
@@ -215,7 +227,7 @@ final class JsonReader {
 
   private String getPath() {
     String path = formatPath(parser.streamReadContext());
-    return path.isEmpty() ? "body" : path;
+    return path.isEmpty() ? rootName : path;
   }
 
   private static String formatPath(TokenStreamContext context) {

@@ -103,10 +103,7 @@ public final class JsonRequests {
                 case "partition" -> key.setPartition(reader.readString());
                 case "item", "prefix" -> key.setItem(reader.readString());
                 case "value" -> step.setValue(reader.readUtf8());
-                case "value_base64" ->
-                    step.setValue(
-                        reader.readBytes(
-                            "standard base64, without line breaks", Base64.getDecoder()::decode));
+                case "value_base64" -> step.setValue(reader.readBase64());
                 case "expected_version" -> step.setExpectedVersion(reader.readVersion());
                 case "delta" -> step.setDelta(reader.readLong());
                 case "snapshot" -> step.setSnapshot(reader.readLong());

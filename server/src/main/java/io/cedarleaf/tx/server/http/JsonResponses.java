@@ -41,6 +41,10 @@ public final class JsonResponses {
     return formatObject(writer -> writer.writeResponse(response));
   }
 
+  public static byte[] formatRecord(KeyRecord record) {
+    return formatObject(writer -> writer.writeRecord(record));
+  }
+
   public static String formatCursor(ByteString cursor) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
   }

@@ -1,0 +1,151 @@
+package io.cedarleaf.tx.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.ClientOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Blocking requests that are resent through leader changes and overload. Thread-safe. */
+final class ClusterConnection implements AutoCloseable {
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final int CONTROL_PARALLELISM = 64;
+
+  /** The work on one shard or file. */
+  interface Task<T> {
+    T run(int index) throws IOException, InterruptedException;
+  }
+
+  final CedartxClient client;
+  final ClusterMap map;
+  final int parallelism;
+  final Duration retryTimeout;
+
+  ClusterConnection(ClientOptions options, Duration retryTimeout, int parallelism) {
+    this.client = CedartxClient.connect(options);
+    this.retryTimeout = retryTimeout;
+    this.parallelism = parallelism;
+    try {
+      this.map = client.getClusterMap().join();
+    } catch (RuntimeException exception) {
+      client.close();
+      throw exception;
+    }
+  }
+
+  int getShardCount() {
+    return map.getShardsCount();
+  }
+
+  /** Returns the first response that a resend cannot change, or the last one at the timeout. */
+  Response execute(Request request) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      Response response = client.execute(request).join();
+      if (!isTransient(response) || hasTimedOut(startNanos)) {
+        return response;
+      }
+      Thread.sleep(RETRY_DELAY_MILLIS);
+    }
+  }
+
+  boolean hasTimedOut(long startNanos) {
+    return Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryTimeout) >= 0;
+  }
+
+  Response executeMaintenance(int shard, MaintenanceRequest.Builder request)
+      throws InterruptedException {
+    return requireAccepted("shard " + shard, execute(createRequest(shard, request.build())));
+  }
+
+  /** Sends request to every shard, and returns their states in shard order. */
+  List<MaintenanceState> broadcast(MaintenanceRequest.Builder request)
+      throws IOException, InterruptedException {
+    MaintenanceRequest built = request.build();
+    return runTasks(
+        getShardCount(),
+        CONTROL_PARALLELISM,
+        shard -> executeMaintenance(shard, built.toBuilder()).getMaintenanceState());
+  }
+
+  List<MaintenanceState> describeShards() throws IOException, InterruptedException {
+    return broadcast(MaintenanceRequest.newBuilder().setDescribe(true));
+  }
+
+  static Request createRequest(int shard, MaintenanceRequest request) {
+    return Request.newBuilder().setMaintenance(request.toBuilder().setShard(shard)).build();
+  }
+
+  static Response requireAccepted(String subject, Response response) {
+    if (response.hasRefusal()) {
+      Refusal refusal = response.getRefusal();
+      throw new CommandException(
+          "%s: %s: %s".formatted(subject, refusal.getCode(), refusal.getMessage()));
+    }
+    return response;
+  }
+
+  /** Runs task for each index below taskCount. The first failure interrupts the other tasks. */
+  static <T> List<T> runTasks(int taskCount, int threadCount, Task<T> task)
+      throws IOException, InterruptedException {
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      try {
+        var completions = new ExecutorCompletionService<T>(executor);
+        var futures = new ArrayList<Future<T>>();
+        for (int index = 0; index < taskCount; index++) {
+          int taskIndex = index;
+          futures.add(completions.submit(() -> task.run(taskIndex)));
+        }
+        for (int count = 0; count < taskCount; count++) {
+          waitForResult(completions.take());
+        }
+        return futures.stream().map(Future::resultNow).toList();
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  /** Waits for future, and throws what its task threw. */
+  static void waitForResult(Future<?> future) throws IOException, InterruptedException {
+    try {
+      future.get();
+    } catch (ExecutionException exception) {
+      Throwable cause = requireNonNull(exception.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  private static boolean isTransient(Response response) {
+    RefusalCode code = response.getRefusal().getCode();
+    return code == RefusalCode.UNAVAILABLE
+        || code == RefusalCode.OVERLOADED
+        || (response.hasOutcome()
+            && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

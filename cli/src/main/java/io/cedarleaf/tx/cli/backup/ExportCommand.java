@@ -1,0 +1,141 @@
+package io.cedarleaf.tx.cli.backup;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.server.http.JsonRecords;
+import io.cedarleaf.tx.server.http.JsonResponses;
+import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Writes all records as JSON Lines. */
+@Command(name = "export", description = "Write all records at one snapshot as JSON Lines.")
+public final class ExportCommand implements Callable<Integer> {
+  @Mixin private ConnectionOptions connectionOptions;
+  @Mixin private PacingOptions pacing;
+  @Mixin private OutputOptions output;
+
+  @Parameters(paramLabel = "FILE", description = "A new file, or - for standard output.")
+  private Path file;
+
+  private record Report(String snapshot, long recordCount, double seconds) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    RateLimiter limiter = pacing.createLimiter();
+    boolean writesStandardOutput = file.toString().equals("-");
+    if (!writesStandardOutput && Files.exists(file)) {
+      throw new CommandException(file + " already exists; export does not overwrite it");
+    }
+    try (ClusterConnection connection = connectionOptions.connect();
+        PinnedSnapshot snapshot = PinnedSnapshot.open(connection, limiter);
+        var progress = new Progress(output.getErr(), "export", connection.getShardCount())) {
+      if (writesStandardOutput) {
+        // Unlike System.out, this stream reports a closed pipe or a full disk.
+        writeShards(connection, snapshot, new FileOutputStream(FileDescriptor.out), progress);
+      } else {
+        writeFile(connection, snapshot, progress);
+      }
+      String text =
+          "Exported %s at snapshot %d".formatted(progress.formatTotals(), snapshot.getTimestamp());
+      if (writesStandardOutput) {
+        output.getErr().println(text);
+      } else {
+        output.printResult(
+            new Report(
+                Long.toString(snapshot.getTimestamp()),
+                progress.getRecordCount(),
+                progress.getElapsedSeconds()),
+            text);
+      }
+    }
+    return 0;
+  }
+
+  /** The file gets its name only when it is complete. */
+  private void writeFile(ClusterConnection connection, PinnedSnapshot snapshot, Progress progress)
+      throws IOException, InterruptedException {
+    Path temporaryFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    OutputStream stream = Files.newOutputStream(temporaryFile, StandardOpenOption.CREATE_NEW);
+    temporaryFile.toFile().deleteOnExit();
+    try (stream) {
+      writeShards(connection, snapshot, stream, progress);
+    }
+    DurableFiles.publishFile(temporaryFile, file);
+  }
+
+  private static void writeShards(
+      ClusterConnection connection, PinnedSnapshot snapshot, OutputStream stream, Progress progress)
+      throws IOException, InterruptedException {
+    ClusterConnection.runTasks(
+        connection.getShardCount(),
+        connection.parallelism,
+        shard -> {
+          snapshot.readRecords(shard, new LineWriter(stream, progress));
+          progress.finishShard();
+          return snapshot.releaseShard(shard).join();
+        });
+  }
+
+  /** Formats one shard's pages. Holds the parts of a log until its oldest has arrived. */
+  private static final class LineWriter implements PinnedSnapshot.PageConsumer {
+    private final OutputStream stream;
+    private final Progress progress;
+    private final List<KeyRecord> parts = new ArrayList<>();
+    private long partBytes;
+
+    LineWriter(OutputStream stream, Progress progress) {
+      this.stream = stream;
+      this.progress = progress;
+    }
+
+    @Override
+    public void acceptPage(BackupPage page) throws IOException {
+      var lines = new ByteArrayOutputStream(2 * page.getSerializedSize());
+      for (KeyRecord part : page.getRecordsList()) {
+        parts.add(part);
+        partBytes +=
+            part.getEntriesList().stream()
+                .mapToLong(entry -> JsonRecords.getEntryBytes(entry.getValue()))
+                .sum();
+        if (partBytes > JsonRecords.MAX_LOG_BYTES) {
+          throw new CommandException(
+              "the log at partition \"%s\", item \"%s\" exceeds the limit of %d bytes for one line; use backup"
+                  .formatted(
+                      part.getKey().getPartition(),
+                      part.getKey().getItem(),
+                      JsonRecords.MAX_LOG_BYTES));
+        }
+        if (part.getCursor().isEmpty()) {
+          lines.writeBytes(JsonResponses.formatRecord(joinParts()));
+        }
+      }
+      synchronized (stream) {
+        lines.writeTo(stream);
+      }
+      progress.addRecords(Progress.countRecords(page), lines.size());
+    }
+
+    private KeyRecord joinParts() {
+      KeyRecord.Builder joined = parts.getFirst().toBuilder().clearCursor().clearEntries();
+      parts.reversed().forEach(part -> joined.addAllEntries(part.getEntriesList()));
+      parts.clear();
+      partBytes = 0;
+      return joined.build();
+    }
+  }
+}

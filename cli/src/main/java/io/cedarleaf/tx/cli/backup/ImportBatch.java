@@ -1,0 +1,267 @@
+package io.cedarleaf.tx.cli.backup;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.server.http.JsonRecords;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lines of one shard, committed as one transaction on the condition that their keys are absent.
+ * After a conflict, each key's content decides what remains to be written. So a rerun needs no
+ * memory of the first run, and the file may have been edited in between.
+ */
+final class ImportBatch {
+  private static final int MAX_STEP_COUNT = 1_000;
+
+  /** A longer log takes several transactions. */
+  private static final int MAX_APPEND_COUNT = 5_000;
+
+  private static final int MAX_APPEND_BYTES = 4 << 20;
+
+  /** What to do with a key that holds other content. */
+  enum Action {
+    FAIL,
+    SKIP,
+    OVERWRITE
+  }
+
+  /** The lines of all batches, by result. */
+  static final class Counts {
+    final LongAdder written = new LongAdder();
+    final LongAdder unchanged = new LongAdder();
+    final LongAdder skipped = new LongAdder();
+  }
+
+  /** The rest of one line. With a firstEntryIndex of 0, it replaces what the key holds. */
+  private record Write(JsonRecords.Line line, Version expectedVersion, int firstEntryIndex) {
+    Key getKey() {
+      return line.content().getKey();
+    }
+
+    /** Returns the index after the last log entry that the next transaction appends. */
+    int findEndIndex() {
+      List<LogEntry> entries = line.content().getEntriesList();
+      int index = firstEntryIndex;
+      for (long sizeBytes = 0;
+          index < entries.size()
+              && index - firstEntryIndex < MAX_APPEND_COUNT
+              && sizeBytes < MAX_APPEND_BYTES;
+          index++) {
+        sizeBytes += Steps.getSizeBytes(getKey()) + entries.get(index).getValue().size();
+      }
+      return index;
+    }
+
+    void addSteps(CommitRequest.Builder commit) {
+      KeyRecord content = line.content();
+      if (firstEntryIndex == 0 && expectedVersion.hasTimestamp()) {
+        commit.addSteps(Steps.delete(getKey(), expectedVersion));
+      } else if (content.getKind() != RecordKind.VALUE) {
+        commit.addSteps(Steps.check(getKey(), expectedVersion));
+      }
+      switch (content.getKind()) {
+        case VALUE -> commit.addSteps(Steps.put(getKey(), content.getValue(), expectedVersion));
+        case COUNTER -> commit.addSteps(Steps.add(getKey(), content.getCounter()));
+        default ->
+            content
+                .getEntriesList()
+                .subList(firstEntryIndex, findEndIndex())
+                .forEach(entry -> commit.addSteps(Steps.append(getKey(), entry.getValue())));
+      }
+    }
+  }
+
+  private final ClusterConnection connection;
+  private final Action action;
+  private final Counts counts;
+  private final int maxSizeBytes;
+  private final Set<List<String>> keys = new HashSet<>();
+  private List<Write> writes = new ArrayList<>();
+  private long sizeBytes;
+  private long stepCount;
+
+  ImportBatch(ClusterConnection connection, Action action, Counts counts, int maxSizeBytes) {
+    this.connection = connection;
+    this.action = action;
+    this.counts = counts;
+    this.maxSizeBytes = maxSizeBytes;
+  }
+
+  /** Returns false if the batch is full or has the key, whose second line must see the first. */
+  boolean tryAddLine(JsonRecords.Line line) {
+    KeyRecord content = line.content();
+    long newSizeBytes = sizeBytes + content.getSerializedSize();
+    long newStepCount = stepCount + 1 + content.getEntriesCount();
+    if ((!writes.isEmpty() && (newSizeBytes > maxSizeBytes || newStepCount > MAX_STEP_COUNT))
+        || !keys.add(List.of(content.getKey().getPartition(), content.getKey().getItem()))) {
+      return false;
+    }
+    writes.add(new Write(line, Versions.ABSENT, 0));
+    sizeBytes = newSizeBytes;
+    stepCount = newStepCount;
+    return true;
+  }
+
+  void commitLines(Progress progress) throws InterruptedException {
+    long progressNanos = System.nanoTime();
+    while (!writes.isEmpty()) {
+      Outcome outcome = commitWrites();
+      if (outcome.getStatus() == TransactionStatus.COMMITTED) {
+        advanceWrites(Versions.ofTimestamp(outcome.getCommitTimestamp()));
+        progressNanos = System.nanoTime();
+        continue;
+      }
+      if (outcome.getReason() == AbortReason.ABORT_REASON_CONFLICT) {
+        writes = compareWrites(writes);
+      }
+      if (!writes.isEmpty()
+          && (outcome.getStatus() == TransactionStatus.UNKNOWN
+              || connection.hasTimedOut(progressNanos))) {
+        throw new CommandException(
+            "%s: the commit ended as %s: %s"
+                .formatted(
+                    describeWrites(writes),
+                    outcome.getStatus(),
+                    outcome.getMessage().isEmpty() ? outcome.getReason() : outcome.getMessage()));
+      }
+    }
+    progress.addRecords(keys.size(), sizeBytes);
+  }
+
+  private Outcome commitWrites() throws InterruptedException {
+    var commit =
+        CommitRequest.newBuilder()
+            .setId(connection.client.generateId(writes.getFirst().getKey().getPartition()));
+    writes.forEach(write -> write.addSteps(commit));
+    Response response = connection.execute(Request.newBuilder().setCommit(commit).build());
+    return ClusterConnection.requireAccepted(describeWrites(writes), response).getOutcome();
+  }
+
+  private void advanceWrites(Version version) {
+    var remaining = new ArrayList<Write>();
+    for (Write write : writes) {
+      int endIndex = write.findEndIndex();
+      if (endIndex < write.line.content().getEntriesCount()) {
+        remaining.add(new Write(write.line, version, endIndex));
+      } else {
+        counts.written.increment();
+      }
+    }
+    writes = remaining;
+  }
+
+  /** Reads the keys, and returns what remains to be written. */
+  private List<Write> compareWrites(List<Write> candidates) throws InterruptedException {
+    var read =
+        ReadRequest.newBuilder()
+            .addAllKeys(Lists.transform(candidates, Write::getKey))
+            .setEntryLimit(MAX_STEP_COUNT);
+    Response response = connection.execute(Request.newBuilder().setRead(read).build());
+    var remaining = new ArrayList<Write>();
+    if (response.getRefusal().getCode() == RefusalCode.LIMIT_EXCEEDED && candidates.size() > 1) {
+      for (List<Write> half : Lists.partition(candidates, Math.ceilDiv(candidates.size(), 2))) {
+        remaining.addAll(compareWrites(half));
+      }
+      return remaining;
+    }
+    ReadResult result =
+        ClusterConnection.requireAccepted(describeWrites(candidates), response).getReadResult();
+    for (int index = 0; index < candidates.size(); index++) {
+      Write write =
+          compareLine(candidates.get(index).line, result.getRecords(index), result.getSnapshot());
+      if (write != null) {
+        remaining.add(write);
+      }
+    }
+    return remaining;
+  }
+
+  private @Nullable Write compareLine(JsonRecords.Line line, KeyRecord existing, long snapshot)
+      throws InterruptedException {
+    var whole = new Write(line, Versions.ABSENT, 0);
+    if (existing.getKind() == RecordKind.ABSENT) {
+      return whole;
+    }
+    KeyRecord content = line.content();
+    List<ByteString> expectedEntries =
+        Lists.transform(content.getEntriesList(), LogEntry::getValue);
+    List<ByteString> entries = readEntries(whole, existing, snapshot, expectedEntries.size());
+    if (existing.getKind() == content.getKind()
+        && existing.getValue().equals(content.getValue())
+        && existing.getCounter() == content.getCounter()
+        && entries.size() <= expectedEntries.size()
+        && entries.equals(expectedEntries.subList(0, entries.size()))) {
+      if (entries.size() == expectedEntries.size()) {
+        counts.unchanged.increment();
+        return null;
+      }
+      // An interrupted import leaves the first transactions of a long log.
+      if (entries.size() >= whole.findEndIndex()) {
+        return new Write(line, existing.getVersion(), entries.size());
+      }
+    }
+    return switch (action) {
+      case OVERWRITE -> new Write(line, existing.getVersion(), 0);
+      case SKIP -> {
+        counts.skipped.increment();
+        yield null;
+      }
+      case FAIL ->
+          throw new CommandException(
+              "line %d: partition \"%s\", item \"%s\" already holds other content, from the cluster or an earlier line; pass --if-different skip or overwrite"
+                  .formatted(
+                      line.number(), content.getKey().getPartition(), content.getKey().getItem()));
+    };
+  }
+
+  /** Returns the values of a log, oldest first. Stops once there are more than maxCount. */
+  private List<ByteString> readEntries(
+      Write write, KeyRecord newestPage, long snapshot, int maxCount) throws InterruptedException {
+    var values = new ArrayList<ByteString>();
+    KeyRecord page = newestPage;
+    while (true) {
+      page.getEntriesList().reversed().forEach(entry -> values.add(entry.getValue()));
+      if (page.getCursor().isEmpty() || values.size() > maxCount) {
+        return values.reversed();
+      }
+      var read =
+          ReadRequest.newBuilder()
+              .addKeys(write.getKey())
+              .setSnapshot(snapshot)
+              .setCursor(page.getCursor())
+              .setEntryLimit(Limits.MAX_PAGE_SIZE);
+      Response response = connection.execute(Request.newBuilder().setRead(read).build());
+      page =
+          ClusterConnection.requireAccepted(describeWrites(List.of(write)), response)
+              .getReadResult()
+              .getRecords(0);
+    }
+  }
+
+  private static String describeWrites(List<Write> writes) {
+    return "the batch that starts at line " + writes.getFirst().line.number();
+  }
+}

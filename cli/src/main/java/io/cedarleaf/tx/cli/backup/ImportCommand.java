@@ -1,0 +1,102 @@
+package io.cedarleaf.tx.cli.backup;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.server.http.JsonRecords;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Reads JSON Lines, and commits the records in batches by shard. */
+@Command(
+    name = "import",
+    description =
+        "Write the records of a JSON Lines file. It is safe to run again: records that are already there are left as they are.")
+public final class ImportCommand implements Callable<Integer> {
+  @Mixin private ConnectionOptions connectionOptions;
+  @Mixin private OutputOptions output;
+
+  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  private Path file;
+
+  @Option(
+      names = "--if-different",
+      paramLabel = "ACTION",
+      defaultValue = "fail",
+      description = "If a key already holds other content: fail, skip or overwrite.")
+  private ImportBatch.Action action;
+
+  @Option(names = "--dry-run", description = "Only check the form of the file. Needs no cluster.")
+  private boolean dryRun;
+
+  private record Report(
+      long recordCount,
+      long writtenCount,
+      long unchangedCount,
+      long skippedCount,
+      double seconds) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (Files.isDirectory(file)) {
+      throw new CommandException(
+          file + " is a directory; import reads an export, and restore reads a backup");
+    }
+    var counts = new ImportBatch.Counts();
+    try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+        var records = new JsonRecords(input);
+        var progress = new Progress(output.getErr(), "import", 0)) {
+      if (dryRun) {
+        for (JsonRecords.Line line = records.readLine(); line != null; line = records.readLine()) {
+          progress.addRecords(1, line.content().getSerializedSize());
+        }
+      } else {
+        importRecords(records, counts, progress);
+      }
+      output.printResult(
+          new Report(
+              progress.getRecordCount(),
+              counts.written.sum(),
+              counts.unchanged.sum(),
+              counts.skipped.sum(),
+              progress.getElapsedSeconds()),
+          dryRun
+              ? "Checked " + progress.formatTotals()
+              : String.format(
+                  Locale.ROOT,
+                  "Imported %s: %,d written, %,d already there, %,d skipped",
+                  progress.formatTotals(),
+                  counts.written.sum(),
+                  counts.unchanged.sum(),
+                  counts.skipped.sum()));
+    }
+    return 0;
+  }
+
+  private void importRecords(JsonRecords records, ImportBatch.Counts counts, Progress progress)
+      throws IOException, InterruptedException {
+    try (ClusterConnection connection = connectionOptions.connect();
+        var importer = new Importer(connection, action, counts, progress)) {
+      for (JsonRecords.Line line = records.readLine(); line != null; line = records.readLine()) {
+        importer.addLine(line);
+      }
+      importer.finish();
+    } catch (CommandException | InvalidRequestException exception) {
+      if (counts.written.sum() == 0) {
+        throw exception;
+      }
+      throw new CommandException(
+          "%s. %d records were written; running the import again does not apply them twice"
+              .formatted(exception.getMessage(), counts.written.sum()),
+          exception);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.cedarleaf.tx.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.hash.Hashing;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.OutputOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The description of a backup. It is written last, so a directory without one is incomplete.
+ *
+ * @param snapshot a decimal string, since many JSON tools round large numbers
+ * @param outcomeHorizonMillis outcomes of IDs created before this Unix time may have been purged
+ * @param files in shard order
+ */
+record Manifest(
+    int formatVersion,
+    String clusterId,
+    String startTime,
+    String snapshot,
+    long retentionSeconds,
+    long outcomeHorizonMillis,
+    List<PageFile.Summary> files) {
+  static final int FORMAT_VERSION = 1;
+
+  private static final String FILE_NAME = "manifest.json";
+  private static final String ID_FIELD = "backup_id";
+  private static final int MAX_FILE_BYTES = 32 << 20;
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  /** What a command reports about a backup. */
+  record Report(
+      String backupId,
+      String snapshot,
+      long recordCount,
+      long outcomeCount,
+      long sizeBytes,
+      double seconds) {}
+
+  static Manifest read(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.isRegularFile(file)) {
+      throw new CommandException(
+          "%s is not a complete backup: it has no %s".formatted(directory, FILE_NAME));
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      JsonNode tree = MAPPER.readTree(input.readNBytes(MAX_FILE_BYTES));
+      JsonNode version = tree.path("format_version");
+      if (!(tree instanceof ObjectNode object) || !version.isInt()) {
+        throw new CommandException(file + " is damaged: it has no format_version");
+      }
+      if (version.asInt() != FORMAT_VERSION) {
+        throw new CommandException(
+            "%s has format_version %s; this program reads version %d"
+                .formatted(file, version, FORMAT_VERSION));
+      }
+      String backupId = object.path(ID_FIELD).asString("");
+      object.remove(ID_FIELD);
+      Manifest manifest = MAPPER.treeToValue(object, Manifest.class);
+      if (!manifest.computeId().equals(backupId)) {
+        throw new CommandException(
+            file + " is damaged: backup_id is not the checksum of its content");
+      }
+      return manifest;
+    } catch (JacksonException exception) {
+      throw new CommandException(
+          file + " is damaged: " + exception.getOriginalMessage(), exception);
+    }
+  }
+
+  void write(Path directory) throws IOException {
+    ObjectNode tree = MAPPER.valueToTree(this);
+    Path temporaryFile = directory.resolve(FILE_NAME + ".partial");
+    Files.writeString(temporaryFile, tree.put(ID_FIELD, computeId()).toPrettyString() + "\n");
+    // The files that the manifest names must exist before it does.
+    DurableFiles.syncPath(directory);
+    DurableFiles.publishFile(temporaryFile, directory.resolve(FILE_NAME));
+    DurableFiles.syncPath(directory.resolve(".."));
+  }
+
+  /** Returns a checksum of this manifest, and so of the whole backup. */
+  String computeId() {
+    var text = new StringBuilder();
+    text.append(
+        "%s %s %s %s %s %s"
+            .formatted(
+                formatVersion,
+                clusterId,
+                startTime,
+                snapshot,
+                retentionSeconds,
+                outcomeHorizonMillis));
+    for (PageFile.Summary file : requireNonNullElse(files, List.<PageFile.Summary>of())) {
+      text.append(
+          " %s %s %s %s"
+              .formatted(file.sha256(), file.sizeBytes(), file.recordCount(), file.outcomeCount()));
+    }
+    return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32);
+  }
+
+  /** Reads every file, and throws at the first damage. */
+  void verifyFiles(Path directory, PrintWriter progressOutput)
+      throws IOException, InterruptedException {
+    try (var progress = new Progress(progressOutput, "verify", files.size())) {
+      ClusterConnection.runTasks(
+          files.size(),
+          Math.min(8, Runtime.getRuntime().availableProcessors()),
+          shard -> {
+            try (var reader = new PageFile.Reader(directory, shard, files.get(shard))) {
+              for (BackupPage page = reader.readPage(); page != null; page = reader.readPage()) {
+                progress.addPage(page);
+              }
+            }
+            progress.finishShard();
+            return shard;
+          });
+    }
+  }
+
+  void printReport(OutputOptions output, String verb, long startNanos) {
+    var report =
+        new Report(
+            computeId(),
+            snapshot,
+            files.stream().mapToLong(PageFile.Summary::recordCount).sum(),
+            files.stream().mapToLong(PageFile.Summary::outcomeCount).sum(),
+            files.stream().mapToLong(PageFile.Summary::sizeBytes).sum(),
+            (System.nanoTime() - startNanos) / 1e9);
+    output.printResult(
+        report,
+        String.format(
+            Locale.ROOT,
+            "%s backup %s in %.1f s: %,d records and %,d outcomes (%,d bytes) at snapshot %s",
+            verb,
+            report.backupId(),
+            report.seconds(),
+            report.recordCount(),
+            report.outcomeCount(),
+            report.sizeBytes(),
+            snapshot));
+  }
+}

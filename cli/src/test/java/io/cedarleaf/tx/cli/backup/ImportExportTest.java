@@ -1,0 +1,202 @@
+package io.cedarleaf.tx.cli.backup;
+
+import static io.cedarleaf.tx.cli.backup.BackupFixture.createCluster;
+import static io.cedarleaf.tx.cli.backup.BackupFixture.runCommand;
+import static io.cedarleaf.tx.cli.backup.BackupFixture.runOn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.cli.backup.BackupFixture.Result;
+import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.IdExpiredException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** import, export and retention on one real node. Each test uses its own partitions. */
+class ImportExportTest {
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = createCluster(directory.resolve("cluster"), 1, 3);
+    cluster.start(LocalCluster.START_TIMEOUT);
+  }
+
+  @AfterAll
+  static void killCluster() throws Exception {
+    cluster.kill();
+  }
+
+  @Test
+  void exportReturnsWhatWasImportedAndRerunChangesNothing() throws IOException {
+    List<String> lines =
+        List.of(
+            "{'partition':'trip','item':'a','kind':'value','value':'caf\u00e9'}",
+            "{'partition':'trip','item':'b','kind':'value','value_base64':'/wA='}",
+            "{'partition':'trip','item':'c','kind':'counter','value':'-9223372036854775808'}",
+            "{'partition':'trip','item':'d','kind':'counter','value':'0'}",
+            formatLog("trip", "e", 12_000));
+    Path file = writeFile(String.join("\n", lines));
+    assertCounts(runOn(cluster, "import", file), 5, 0, 0);
+    assertCounts(runOn(cluster, "import", file), 0, 5, 0);
+
+    Path export = directory.resolve("export.jsonl");
+    runOn(cluster, "export", export).parseJson();
+    assertThat(
+            Files.readAllLines(export).stream()
+                .filter(line -> line.contains("\"trip\""))
+                .map(
+                    line ->
+                        line.replaceAll(
+                            ",\"(version|commit_timestamp|transaction_id|step_index)\":[^,}]+", ""))
+                .map(line -> line.replace('"', '\'')))
+        .containsExactlyElementsOf(lines);
+    assertThat(runOn(cluster, "import", export).parseJson().get("written_count").asLong()).isZero();
+    runOn(cluster, "export", export).assertFailure("already exists");
+  }
+
+  @Test
+  void differentContentIsReplacedOnlyOnRequest() throws IOException {
+    runOn(cluster, "add", "different", "--delta", "1").parseJson();
+    Path file =
+        writeFile(
+            "{'partition':'different','item':'new','value':'x'}\n{'partition':'different','value':'y'}");
+
+    runOn(cluster, "import", file).assertFailure("line 2: partition \"different\"");
+    assertCounts(runOn(cluster, "import", file, "--if-different=skip"), 1, 0, 1);
+    assertThat(readValue("different")).isEqualTo("1");
+    assertCounts(runOn(cluster, "import", file, "--if-different=overwrite"), 1, 1, 0);
+    assertThat(readValue("different")).isEqualTo("y");
+  }
+
+  @Test
+  void secondLineOfOneKeyDoesNotOverwriteTheFirst() throws IOException {
+    Path file = writeFile("{'partition':'twice','value':'x'}\n{'partition':'twice','value':'y'}");
+
+    runOn(cluster, "import", file).assertFailure("line 2");
+    assertThat(readValue("twice")).isEqualTo("x");
+  }
+
+  @Test
+  void interruptedLongLogIsCompleted() throws IOException {
+    assertCounts(runOn(cluster, "import", writeFile(formatLog("long", "", 5_000))), 1, 0, 0);
+    Path file = writeFile(formatLog("long", "", 11_000));
+
+    assertCounts(runOn(cluster, "import", file), 1, 0, 0);
+    assertCounts(runOn(cluster, "import", file), 0, 1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void acceptsByteOrderMarkCrlfAndBlankLines(String encoding) throws IOException {
+    String text =
+        "\uFEFF\r\n{\r\n \"partition\": \"%s\",\r\n \"value\": \"\u00e9\"\r\n}\r\n\r\n"
+            .formatted(encoding);
+    Path file = Files.writeString(directory.resolve(encoding), text, Charset.forName(encoding));
+
+    assertCounts(runOn(cluster, "import", file), 1, 0, 0);
+    assertThat(readValue(encoding)).isEqualTo("\u00e9");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'partition':'p','vaule':'x'}                     | line 3: vaule is an unknown field
+          {'value':'x'}                                     | line 3: partition is required
+          {'partition':'p'}                                 | line 3: value or value_base64 is required
+          {'partition':'p','value':7}                       | line 3: value is a number
+          {'partition':'p','kind':'counter','value':1.5}    | line 3: value is "1.5"
+          {'partition':'p','kind':'absent'}                 | line 3: kind is "absent"
+          {'partition':'p','entries':[{'value':'x'},{}]}    | line 3: entries[1].value or value_base64
+          {'partition':'p','entries':[]}                    | line 3: entries is missing or empty
+          {'partition':'p','value':'x'                      | line 3 is not valid JSON
+          [{'partition':'p','value':'x'}]                   | line 3: the record is an array
+          """)
+  void namesLineAndFieldOfBadInput(String line, String expectedMessage) throws IOException {
+    Path file = writeFile("{'partition':'p','value':'x'}\n\n" + line + "\n");
+
+    runCommand("import", "--dry-run", file).assertFailure(expectedMessage);
+  }
+
+  @Test
+  void expiredIdReachesCommandLineClientAndHttp() throws Exception {
+    String id = "00000000-0001-7000-8000-000000000000";
+    runOn(cluster, "add", "expired", "--delta", "1", "--id", id).parseJson();
+    runOn(cluster, "retention", "--set=59s").assertFailure("expected 60 to");
+    assertThat(
+            runOn(cluster, "retention", "--set=30d").parseJson().get("retention_seconds").asLong())
+        .isEqualTo(30 * 86_400);
+
+    Result resend;
+    int attemptCount = 0;
+    do {
+      Thread.sleep(100);
+      resend = runOn(cluster, "add", "expired", "--delta", "1", "--id", id);
+    } while (resend.exitCode() == 0 && ++attemptCount < 600);
+    assertThat(resend.exitCode()).isEqualTo(4);
+    assertThat(resend.output()).contains("\"error\":\"EXPIRED\"");
+    assertThat(readValue("expired")).isEqualTo("1");
+
+    try (var client = CedartxClient.connect(cluster.createClientOptions());
+        var http = HttpClient.newHttpClient()) {
+      assertThatThrownBy(() -> client.asBlocking().getStatus(TransactionIds.parseId(id)))
+          .isInstanceOf(IdExpiredException.class);
+      URI uri =
+          URI.create("http://" + cluster.getEndpoints().getFirst() + "/v1/transactions/" + id);
+      assertThat(
+              http.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.discarding())
+                  .statusCode())
+          .isEqualTo(410);
+    }
+  }
+
+  private static Path writeFile(String text) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(directory, "import", ".jsonl"), text.replace('\'', '"'));
+  }
+
+  private static String formatLog(String partition, String item, int entryCount) {
+    return IntStream.range(0, entryCount)
+        .mapToObj("{'value':'entry %d'}"::formatted)
+        .collect(
+            Collectors.joining(
+                ",",
+                "{'partition':'%s','item':'%s','kind':'log','entries':[".formatted(partition, item),
+                "]}"));
+  }
+
+  private static String readValue(String partition) {
+    return runOn(cluster, "get", partition).parseJson().at("/records/0/value").asString();
+  }
+
+  private static void assertCounts(
+      Result result, long writtenCount, long unchangedCount, long skippedCount) {
+    JsonNode report = result.parseJson();
+    assertThat(List.of("written_count", "unchanged_count", "skipped_count"))
+        .map(name -> report.get(name).asLong())
+        .containsExactly(writtenCount, unchangedCount, skippedCount);
+  }
+}

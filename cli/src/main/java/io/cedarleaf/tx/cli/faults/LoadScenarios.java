@@ -51,7 +51,7 @@ final class LoadScenarios {
         Objects.requireNonNull(many.minCommitsPerClient()) > 0 && many.failedSaves() == 0,
         "each client committed %d to %d updates, with p99 %.0f ms and %d failures",
         many.minCommitsPerClient(),
-        many.maxCommitsPerClient(),
+        Objects.requireNonNull(many.maxCommitsPerClient()),
         many.commitP99Ms(),
         many.failedSaves());
   }

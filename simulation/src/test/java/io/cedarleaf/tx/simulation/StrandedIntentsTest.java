@@ -29,6 +29,7 @@ class StrandedIntentsTest {
   private StrandedSaves saves;
   private long firstDeadlineNanos;
   private long lastDeadlineNanos;
+  private long newLeaderNanos;
 
   @Test
   void settlementRequestsDoNotGrowWithReaders() {
@@ -94,15 +95,17 @@ class StrandedIntentsTest {
 
     client.close();
     cluster.getNode(COORDINATOR_ID).kill();
-    settlements.stop();
     validations.stop();
+    cluster.waitUntil("a home has a new leader", () -> hasLeader(0) || hasLeader(3));
+    newLeaderNanos = getNowNanos();
+    // The first request to each new leader is lost too.
+    cluster.waitUntil("both homes have new leaders", () -> hasLeader(0) && hasLeader(3));
+    cluster.runFor(Duration.ofMillis(100));
+    settlements.stop();
   }
 
   private void assertSettlesInTime() {
-    cluster.waitUntil(
-        "a home has a new leader",
-        () -> cluster.findLeader(0).isPresent() || cluster.findLeader(3).isPresent());
-    long deadlineNanos = getNowNanos() + MAX_SETTLEMENT_TIME.toNanos();
+    long deadlineNanos = newLeaderNanos + MAX_SETTLEMENT_TIME.toNanos();
     while (countIntents(ReplicaStatus::getValidatedIntentCount) > 0) {
       assertThat(getNowNanos()).as("the time while intents remain").isLessThan(deadlineNanos);
       cluster.runFor(POLL_INTERVAL);
@@ -118,6 +121,10 @@ class StrandedIntentsTest {
         .mapToLong(
             shard -> cluster.getReplicaStatuses(shard).stream().mapToLong(counter).max().orElse(0))
         .sum();
+  }
+
+  private boolean hasLeader(int shard) {
+    return cluster.findLeader(shard).isPresent();
   }
 
   private long getNowNanos() {

@@ -145,6 +145,8 @@ final class Router {
     route.calls.forEach(
         (callId, pending) -> {
           if ((changed || pending.targetNodeId == NOT_SENT) && pending.isActive.getAsBoolean()) {
+            // The backoff was for the previous leader.
+            pending.timeoutCount = 0;
             sendCall(route, callId, pending);
           }
         });

@@ -46,19 +46,22 @@ final class StrandedIntentsScenario {
     var saves = new StrandedSaves(ScenarioRun.SHARD_COUNT, isHome);
     strandIntents(saves);
     long initialRequestCount = countSettleRequests(coordinatorId);
-    run.cluster.getNode(coordinatorId).kill();
+    // A large process can take longer to exit than an election, and the loss must end before that.
+    run.injector.sendSignal("STOP", coordinatorId);
     run.proxies.dropMessages(null);
 
     var stopwatch = Stopwatch.createStarted();
     CompletableFuture<Void> reads = saves.readSaves(run.client, READER_COUNT);
-    long settlementMillis = measureSettlement(isHome);
+    run.cluster.getNode(coordinatorId).kill();
+    run.cluster.waitUntil(
+        status -> status.serving() && countValidatedIntents(status) == 0,
+        LocalCluster.START_TIMEOUT);
+    long settlementMillis = stopwatch.elapsed().toMillis();
     run.addFinding(
         settlementMillis <= MAX_SETTLEMENT_MILLIS,
-        "settled %d ms after the first new leader served (limit %d), %d ms after the kill, in %d"
-            + " requests",
+        "settled %d ms after the kill, the elections included (limit %d), in %d requests",
         settlementMillis,
         MAX_SETTLEMENT_MILLIS,
-        stopwatch.elapsed().toMillis(),
         countSettleRequests(coordinatorId) - initialRequestCount);
     double p99Millis = measureSaveP99(saves);
     run.addFinding(
@@ -89,21 +92,6 @@ final class StrandedIntentsScenario {
         "stranded %d validated and %d staged intents",
         validatedCount,
         stagedCount);
-  }
-
-  /** Counts from the last poll that saw no new home leader, so the result is an upper bound. */
-  private long measureSettlement(IntPredicate isHome) throws IOException, InterruptedException {
-    var stopwatch = Stopwatch.createStarted();
-    run.cluster.waitUntil(
-        status -> {
-          if (status.shards().stream()
-              .noneMatch(shard -> isHome.test(shard.group()) && shard.leaderId() != null)) {
-            stopwatch.reset().start();
-          }
-          return status.serving() && countValidatedIntents(status) == 0;
-        },
-        LocalCluster.START_TIMEOUT);
-    return stopwatch.elapsed().toMillis();
   }
 
   /** Open loop: latency counts from the intended send time. */

@@ -71,10 +71,6 @@ class Claim {
     waiters.add(waiter);
   }
 
-  void removeInactiveWaiters() {
-    waiters.removeIf(waiter -> !waiter.isActive());
-  }
-
   void resumeWaiters(LoopContext context) {
     for (Waiter waiter : waiters) {
       context.defer(

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed adds of one counter: a folded base, and the later deltas in timestamp order. */
 final class Counter {
+  static final int MAX_DELTA_COUNT = 1 << 16;
+
   private final List<Delta> deltas;
+  private long foldTimestamp;
   private long baseTimestamp;
   private long total;
 
@@ -19,6 +22,7 @@ final class Counter {
 
   Counter(long baseTimestamp, long baseTotal, List<Delta> deltas) {
     this.baseTimestamp = baseTimestamp;
+    this.foldTimestamp = baseTimestamp;
     this.deltas = new ArrayList<>(deltas);
     this.total = baseTotal;
     deltas.forEach(delta -> total += delta.amount());
@@ -33,9 +37,20 @@ final class Counter {
   }
 
   void addDelta(long timestamp, long amount) {
-    verify(timestamp > baseTimestamp, "add at timestamp=%s is inside a fold", timestamp);
-    deltas.add(countDeltasUpTo(timestamp), new Delta(timestamp, amount));
+    verify(timestamp > foldTimestamp, "add at timestamp=%s is inside a fold", timestamp);
     total += amount;
+    if (timestamp > baseTimestamp) {
+      deltas.add(countDeltasUpTo(timestamp), new Delta(timestamp, amount));
+    }
+    if (deltas.size() > MAX_DELTA_COUNT) {
+      // An intent that cannot be settled prevents folds. The store still has every delta.
+      advanceBase(countDeltasUpTo(deltas.get(MAX_DELTA_COUNT / 2).timestamp()));
+    }
+  }
+
+  private void advanceBase(int deltaCount) {
+    baseTimestamp = deltas.get(deltaCount - 1).timestamp();
+    deltas.subList(0, deltaCount).clear();
   }
 
   /** Returns the version and total at snapshot, or null if they are not in memory. */
@@ -65,8 +80,8 @@ final class Counter {
       return null;
     }
     Delta base = requireNonNull(getTotalAt(closedTimestamp));
-    baseTimestamp = base.timestamp();
-    deltas.subList(0, count).clear();
+    advanceBase(count);
+    foldTimestamp = baseTimestamp;
     return base;
   }
 

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
 import java.util.ArrayList;
@@ -7,6 +9,8 @@ import java.util.List;
 
 /** A validated intent, proposed or applied, or the home steps of a proposed flip. */
 final class Intent extends Claim {
+  private static final long STUCK_AGE_NANOS = SECONDS.toNanos(1);
+
   final ValidatedIntent content;
 
   /** A flip is never settled: it is released when its entry is applied. */
@@ -47,6 +51,11 @@ final class Intent extends Claim {
   /** Returns the lowest timestamp at which this intent may still become a write. */
   long getBlockedTimestamp() {
     return Math.max(content.getMinCommitTimestamp(), pushedTimestamp + 1);
+  }
+
+  /** Returns whether this intent has outlasted a failover of its home. */
+  boolean isStuck(LoopContext context) {
+    return context.hasPassed(createdNanos + STUCK_AGE_NANOS);
   }
 
   void runWhenApplied(Runnable callback) {

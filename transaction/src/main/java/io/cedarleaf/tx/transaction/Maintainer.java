@@ -88,7 +88,7 @@ final class Maintainer {
     Call raise =
         Call.newBuilder()
             .setGetTick(Empty.getDefaultInstance())
-            .setRestoredTimestamp(state.getBackupSnapshot())
+            .setUsedTimestamp(state.getBackupSnapshot())
             .build();
     for (int nodeId : Sharding.getReplicaNodes(context.map, group)) {
       context.sendCall(nodeId, group, context.allocateCallId(), raise);

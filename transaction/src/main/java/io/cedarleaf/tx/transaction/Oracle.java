@@ -99,7 +99,11 @@ final class Oracle implements GroupReplica {
             .setLeaderId(log.getLeaderId())
             .setRecovering(!restored || log.isRecovering());
     if (leading) {
-      clockMicros = Math.max(clockMicros, call.getRestoredTimestamp() / Timestamps.TICK_SPACING);
+      long usedMicros = call.getUsedTimestamp() / Timestamps.TICK_SPACING;
+      if (usedMicros * Timestamps.TICK_SPACING > lastTick) {
+        lastTick = usedMicros * Timestamps.TICK_SPACING;
+        clockMicros = Math.max(clockMicros, usedMicros);
+      }
       long tick = getNextTick();
       if (tick <= ceiling) {
         lastTick = tick;

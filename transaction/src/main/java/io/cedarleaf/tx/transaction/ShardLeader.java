@@ -41,6 +41,7 @@ final class ShardLeader {
 
   /** Every entry of earlier terms must have been applied. */
   void start() {
+    leadership.ticks.reportUsedTimestamp(leadership.state.getNewestCommitTimestamp());
     leadership.ticks.fetchTick(leadership::isActive, this::startServing);
   }
 

@@ -24,7 +24,9 @@ import java.util.UUID;
 
 /** The replicated state of a shard. Applies commands without reading the store. */
 final class ShardState {
-  private static final int HORIZON_TABLE = 0;
+  private static final int TIMESTAMP_TABLE = 0;
+  private static final ByteString HORIZON_KEY = ByteString.EMPTY;
+  private static final ByteString NEWEST_COMMIT_KEY = ByteString.copyFromUtf8("commit");
 
   final CheckpointTable<StoredIntent> validatedIntents =
       new CheckpointTable<>(1, StoredIntent.parser());
@@ -41,6 +43,7 @@ final class ShardState {
       List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
   private final ShardStore store;
   private long horizon;
+  private long newestCommitTimestamp;
   private long finishCount;
 
   ShardState(ShardStore store) {
@@ -51,6 +54,10 @@ final class ShardState {
   /** Returns the timestamp below which versions may have been removed. */
   long getHorizon() {
     return maintenance.isRestoring() ? Long.MAX_VALUE : horizon;
+  }
+
+  long getNewestCommitTimestamp() {
+    return newestCommitTimestamp;
   }
 
   /** Returns the number of final records that this object has applied. It is not replicated. */
@@ -149,6 +156,7 @@ final class ShardState {
   }
 
   private void applyEffects(Effects effects, long commitTimestamp, TransactionId id) {
+    newestCommitTimestamp = Math.max(newestCommitTimestamp, commitTimestamp);
     for (Mutation mutation : effects.getMutationsList()) {
       store.applyMutation(mutation, commitTimestamp, id);
     }
@@ -195,18 +203,27 @@ final class ShardState {
   void writeCheckpoint() {
     tables.forEach(table -> table.writeCheckpoint(store));
     maintenance.writeCheckpoint();
-    store.putStateRow(
-        new StateRow(HORIZON_TABLE, ByteString.EMPTY, Int64Value.of(horizon).toByteString()));
+    writeTimestamp(HORIZON_KEY, horizon);
+    writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
+  }
+
+  private void writeTimestamp(ByteString key, long timestamp) {
+    store.putStateRow(new StateRow(TIMESTAMP_TABLE, key, Int64Value.of(timestamp).toByteString()));
   }
 
   void restore(List<StateRow> rows) {
     tables.forEach(table -> table.restore(rows));
     maintenance.restore(rows);
-    horizon = 0;
+    horizon = findTimestamp(rows, HORIZON_KEY);
+    newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY);
+  }
+
+  private static long findTimestamp(List<StateRow> rows, ByteString key) {
     for (StateRow row : rows) {
-      if (row.table() == HORIZON_TABLE) {
-        horizon = Protos.parse(Int64Value.parser(), row.value()).getValue();
+      if (row.table() == TIMESTAMP_TABLE && row.key().equals(key)) {
+        return Protos.parse(Int64Value.parser(), row.value()).getValue();
       }
     }
+    return 0;
   }
 }

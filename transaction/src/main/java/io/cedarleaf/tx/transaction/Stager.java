@@ -26,13 +26,21 @@ import java.util.TreeSet;
 /** A home leader's handling of OPEN records: staging and inspection. */
 final class Stager {
   private static final int MAX_OPEN_RECORD_COUNT = 100_000;
+  private static final long MAX_OPEN_BYTES = 48 << 20;
+  private static final long MEASUREMENT_INTERVAL_MILLIS = 1_000;
 
   private final Leadership leadership;
   private final StatusTable records;
 
+  /** The size of the OPEN records when last measured, plus the steps added since. */
+  private long openBytes;
+
+  private long nextMeasurementNanos;
+
   Stager(Leadership leadership, StatusTable records) {
     this.leadership = leadership;
     this.records = records;
+    this.nextMeasurementNanos = leadership.context.getNowNanos();
   }
 
   private record StageCall(
@@ -103,9 +111,25 @@ final class Stager {
           RefusalCode.OVERLOADED,
           "shard %d has reached its limit of %d open transactions"
               .formatted(leadership.shard, MAX_OPEN_RECORD_COUNT));
+    } else if (isOpenMemoryFull()) {
+      call.responder.sendRefusal(
+          RefusalCode.OVERLOADED,
+          "the open transactions of shard %d have reached their limit of %d bytes of keys"
+              .formatted(leadership.shard, MAX_OPEN_BYTES));
     } else {
       proposeStep(status, call, sizeBytes);
     }
+  }
+
+  private boolean isOpenMemoryFull() {
+    if (leadership.context.hasPassed(nextMeasurementNanos)) {
+      nextMeasurementNanos = leadership.context.getDeadlineNanos(MEASUREMENT_INTERVAL_MILLIS);
+      openBytes =
+          leadership.state.openRecords.getRows().values().stream()
+              .mapToLong(OpenRecord::getSerializedSize)
+              .sum();
+    }
+    return openBytes >= MAX_OPEN_BYTES;
   }
 
   private void repeatStep(StagedStep existing, OpenRecord open, StageCall call) {
@@ -132,6 +156,7 @@ final class Stager {
             .setSizeBytes(sizeBytes)
             .build();
     status.proposedSteps.add(addition);
+    openBytes += addition.getSerializedSize();
     leadership.proposals.proposeRecord(
         Command.newBuilder().setOpen(addition),
         _ -> {

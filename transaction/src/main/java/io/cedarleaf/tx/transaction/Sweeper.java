@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Lists;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -48,7 +49,8 @@ final class Sweeper {
       if (!leadership.context.hasPassed(intent.createdNanos + INTENT_AGE_NANOS)) {
         break;
       }
-      intent.removeInactiveWaiters();
+      // Inactive waiters are dropped, and a validation learns that the intent is stuck.
+      intent.resumeWaiters(leadership.context);
       validator.settler.settleIntent(intent);
     }
     if (++sweepCount % SWEEPS_PER_EXPIRY == 0) {
@@ -81,11 +83,17 @@ final class Sweeper {
     }
   }
 
-  private static List<TransactionId> findExpired(CheckpointTable<OpenRecord> table, long tick) {
-    return table.getRows().values().stream()
-        .filter(open -> open.getDeadline() < tick)
-        .limit(MAX_EXPIRY_COUNT)
-        .map(OpenRecord::getId)
-        .toList();
+  /** Rotates through a long list, so that the rows of a home that is down starve no others. */
+  private List<TransactionId> findExpired(CheckpointTable<OpenRecord> table, long tick) {
+    List<List<TransactionId>> batches =
+        Lists.partition(
+            table.getRows().values().stream()
+                .filter(open -> open.getDeadline() < tick)
+                .map(OpenRecord::getId)
+                .toList(),
+            MAX_EXPIRY_COUNT);
+    return batches.isEmpty()
+        ? List.of()
+        : batches.get((int) (sweepCount / SWEEPS_PER_EXPIRY % batches.size()));
   }
 }

@@ -20,9 +20,6 @@ final class TickClient {
 
   private static final long RESEND_TIMEOUT_MILLIS = 20;
 
-  private static final Call GET_TICK =
-      Call.newBuilder().setGetTick(Empty.getDefaultInstance()).build();
-
   private record Caller(BooleanSupplier isActive, LongConsumer callback) {}
 
   private static final class Round {
@@ -49,6 +46,7 @@ final class TickClient {
   private List<Integer> responsiveIds;
 
   private long newestTick;
+  private long usedTimestamp;
 
   TickClient(LoopContext context) {
     this.context = context;
@@ -64,6 +62,14 @@ final class TickClient {
   /** Takes note of a tick that another loop has accepted. */
   void learnTick(long tick) {
     newestTick = Math.max(newestTick, tick);
+  }
+
+  /**
+   * Makes later requests tell the oracle of a stored timestamp. It is above that already, unless an
+   * operator has trusted an old disk of the metadata group.
+   */
+  void reportUsedTimestamp(long timestamp) {
+    usedTimestamp = Math.max(usedTimestamp, timestamp);
   }
 
   /** Calls back with a tick above every timestamp that anyone had acknowledged before this call. */
@@ -94,8 +100,13 @@ final class TickClient {
 
   private void sendRound(long callId, Round round, List<Integer> nodeIds) {
     round.resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
+    Call call =
+        Call.newBuilder()
+            .setGetTick(Empty.getDefaultInstance())
+            .setUsedTimestamp(Math.max(usedTimestamp, newestTick))
+            .build();
     for (int nodeId : nodeIds) {
-      context.sendCall(nodeId, group, callId, GET_TICK);
+      context.sendCall(nodeId, group, callId, call);
     }
   }
 

@@ -229,6 +229,15 @@ final class Validation implements Waiter {
    */
   private void waitFor(List<Claim> blockers) {
     leadership.context.countEvent(Event.VALIDATION_BLOCKED);
+    for (Claim blocker : blockers) {
+      if (blocker instanceof Intent intent && intent.isStuck(leadership.context)) {
+        // Its home may be down for long, and adds to the key must continue meanwhile.
+        releaseClaim();
+        validator.settler.settleForWriter(intent, isOlderThan(intent));
+        intent.addWaiter(this);
+        return;
+      }
+    }
     if (claim == null) {
       var created =
           new Claim(
@@ -301,15 +310,20 @@ final class Validation implements Waiter {
     return true;
   }
 
+  private void releaseClaim() {
+    if (claim != null) {
+      validator.claims.releaseClaim(claim);
+      claim = null;
+    }
+  }
+
   /** Releases everything that this validation holds. The listener is not called afterward. */
   void finish() {
     if (finished) {
       return;
     }
     finished = true;
-    if (claim != null) {
-      validator.claims.releaseClaim(claim);
-    }
+    releaseClaim();
     rangeChecks.forEach(validator.claims.getRangeChecks()::remove);
     for (KeySteps steps : keys) {
       steps.key.referenceCount--;

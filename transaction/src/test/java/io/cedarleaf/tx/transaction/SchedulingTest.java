@@ -13,6 +13,7 @@ import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
@@ -66,6 +67,21 @@ class SchedulingTest extends Scenario {
     assertDrained();
     assertThat(cluster.getEventCount(Event.ATTEMPT_ENDED)).isPositive();
     assertThat(cluster.getEventCount(Event.RERUN_RESERVED)).isEqualTo(25);
+  }
+
+  @Test
+  void addsContinueBesideWriterThatWaitsForUnreachableHome() {
+    home.holdCommits();
+    startCommit(id, add(KEY, 1));
+    cluster.advanceMillis(1);
+    Request.Builder delete =
+        createCommit(createId(OTHER), Steps.delete(KEY, ANY)).setTimeoutMillis(30_000);
+    network.hold(TestNetwork.isTo(home.getLeader()));
+    PendingResponse writer = submit(delete);
+    cluster.advanceMillis(1_500);
+
+    assertThat(startCommit(OTHER, add(KEY, 1)).isDone()).isTrue();
+    assertThat(writer.isDone()).isFalse();
   }
 
   @Test

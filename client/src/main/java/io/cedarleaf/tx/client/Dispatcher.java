@@ -340,7 +340,10 @@ final class Dispatcher implements Transport.Listener {
     boolean retryable = code == RefusalCode.UNAVAILABLE;
     if (code == RefusalCode.OVERLOADED) {
       limiter.recordOverload(calls.size(), call.sentNanos, nowNanos);
-      retryable = call.hasUnknownOutcome() || call.overloadCount++ < MAX_OVERLOAD_RETRY_COUNT;
+      // Without the budget, a node that refuses its backlog would receive it twice more.
+      retryable =
+          call.hasUnknownOutcome()
+              || (call.overloadCount++ < MAX_OVERLOAD_RETRY_COUNT && limiter.tryAcquireResend());
     }
     call.retryNanos =
         nowNanos

@@ -11,7 +11,10 @@ final class LoadLimiter {
   private static final long RECOVERY_NANOS = 2_000_000_000;
   private static final int MAX_RESEND_CREDIT = 1_000;
 
-  /** Each speculative resend is paid for by this many completed calls. */
+  /**
+   * Each speculative resend, and each retry after OVERLOADED, is paid for by this many completed
+   * calls.
+   */
   private static final int RESEND_COST = 10;
 
   private final ClientOptions options;

@@ -26,6 +26,19 @@ class DispatcherTest {
   private final FakeCluster cluster = new FakeCluster();
 
   @Test
+  void limitsRetriesOfRefusedBacklog() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> OVERLOADED;
+    var commits = new ArrayList<CompletableFuture<?>>();
+    for (int index = 0; index < 1_000; index++) {
+      commits.add(client.commit(ID, STEPS));
+    }
+    cluster.advanceMillis(1_000);
+    assertThat(commits).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(cluster.sends).hasSize(1_100);
+  }
+
+  @Test
   void routesToPreferredLeaderAndThenFollowsHint() {
     var client = cluster.createConnectedClient();
     cluster.handler =

@@ -221,7 +221,7 @@ components:
           type: array
           items:
             type: object
-            properties: {node_id: {type: integer}, client_address: {type: string}, peer_address: {type: string}, zone: {type: string}, machine_id: {type: string}}
+            properties: {node_id: {type: integer}, client_address: {type: string}, peer_address: {type: string}, zone: {type: string}, machine_id: {type: string}, state: {type: string, enum: [ACTIVE, DECOMMISSIONING, DECOMMISSIONED]}}
         shards: {type: array, items: {$ref: '#/components/schemas/Placement'}}
         metadata: {$ref: '#/components/schemas/Placement'}
     Error:

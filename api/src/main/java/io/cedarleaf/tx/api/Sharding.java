@@ -3,8 +3,10 @@ package io.cedarleaf.tx.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -57,10 +59,34 @@ public final class Sharding {
     return map.getShardsCount();
   }
 
-  /** Returns the nodes that hold a shard or the metadata group, preferred leader first. */
+  /** Returns the placement of a shard or the metadata group. */
+  public static GroupPlacement getPlacement(ClusterMap map, int group) {
+    return group == getMetadataGroup(map) ? map.getMetadata() : map.getShards(group);
+  }
+
+  /** Returns the nodes that hold group, preferred leader first, and those that a move has added. */
   public static List<Integer> getReplicaNodes(ClusterMap map, int group) {
-    return (group == getMetadataGroup(map) ? map.getMetadata() : map.getShards(group))
-        .getNodeIdsList();
+    GroupPlacement placement = getPlacement(map, group);
+    if (!placement.hasMove()) {
+      return placement.getNodeIdsList();
+    }
+    List<Integer> nodeIds = new ArrayList<>(placement.getNodeIdsList());
+    nodeIds.addAll(placement.getMove().getAddedNodeIdsList());
+    return nodeIds;
+  }
+
+  /** Returns the nodes that hold group once its running move, if any, has ended. */
+  public static List<Integer> getTargetNodes(ClusterMap map, int group) {
+    GroupPlacement placement = getPlacement(map, group);
+    return placement.hasMove()
+        ? placement.getMove().getTargetNodeIdsList()
+        : placement.getNodeIdsList();
+  }
+
+  /** Returns whether nodeId holds a replica of group that no move is adding or removing. */
+  public static boolean isStaying(ClusterMap map, int group, int nodeId) {
+    return getPlacement(map, group).getNodeIdsList().contains(nodeId)
+        && getTargetNodes(map, group).contains(nodeId);
   }
 
   private static int computeChecksum(byte[] bytes) {

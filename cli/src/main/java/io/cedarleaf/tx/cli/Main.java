@@ -10,6 +10,7 @@ import io.cedarleaf.tx.cli.data.GetCommand;
 import io.cedarleaf.tx.cli.data.ScanCommand;
 import io.cedarleaf.tx.cli.data.TransactionCommand;
 import io.cedarleaf.tx.cli.data.WriteCommand;
+import io.cedarleaf.tx.cli.faults.DrillCommand;
 import io.cedarleaf.tx.cli.faults.FaultsCommand;
 import io.cedarleaf.tx.cli.operator.ClusterCommand;
 import io.cedarleaf.tx.cli.operator.DemoCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SecurityCommand.class,
       SimulateCommand.class,
       FaultsCommand.class,
+      DrillCommand.class,
       GetCommand.class,
       WriteCommand.Put.class,
       WriteCommand.Delete.class,

@@ -119,7 +119,11 @@ class ArchitectureTest {
   private static GivenClassesConjunction selectProtocolClasses() {
     return noClasses()
         .that()
-        .resideInAnyPackage(ROOT + "raft..", ROOT + "transaction..", ROOT + "server.loop..");
+        .resideInAnyPackage(
+            ROOT + "raft..",
+            ROOT + "transaction..",
+            ROOT + "server.loop..",
+            ROOT + "server.membership..");
   }
 
   private static void checkDependencies(String module, List<String> allowedModules) {

@@ -130,8 +130,8 @@ final class Dispatcher implements Transport.Listener {
     node.silent = false;
     node.lastResponseNanos = nowNanos;
     for (Response response : responses) {
-      if (response.hasLeaderHint()) {
-        router.applyHint(response.getLeaderHint());
+      if (response.hasLeaderHint() && !router.applyHint(response.getLeaderHint())) {
+        sendProbe(node); // Its answer is the node's map.
       }
       Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
       if (call != null) {

@@ -4,19 +4,21 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.LeaderHint;
+import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a node for each request, from the cluster map, leader hints and node availability. */
 final class Router {
   private final Map<String, Node> nodesByEndpoint = new HashMap<>();
-  private final Map<Integer, Node> nodesById = new HashMap<>();
+  private final Map<Integer, Node> nodesById = new TreeMap<>();
   private final List<Node> configuredNodes;
   private final Consumer<Node> prober;
   private ClusterMap map = ClusterMap.getDefaultInstance();
@@ -24,7 +26,7 @@ final class Router {
   /** For each shard, its replicas with the presumed leader first. */
   private final List<List<Node>> replicas = new ArrayList<>();
 
-  private final List<Node> allNodes = new ArrayList<>();
+  private List<Node> members = List.of();
   private int rotation;
 
   /** prober is given each unavailable node that would otherwise have been chosen. */
@@ -34,13 +36,7 @@ final class Router {
   }
 
   Node getNode(String endpoint) {
-    return nodesByEndpoint.computeIfAbsent(
-        endpoint,
-        unused -> {
-          var node = new Node(endpoint);
-          allNodes.add(node);
-          return node;
-        });
+    return nodesByEndpoint.computeIfAbsent(endpoint, Node::new);
   }
 
   boolean isAccessDeniedEverywhere() {
@@ -56,8 +52,11 @@ final class Router {
       map = newMap;
       nodesById.clear();
       for (NodeDescriptor descriptor : map.getNodesList()) {
-        nodesById.put(descriptor.getNodeId(), getNode(descriptor.getClientAddress()));
+        if (descriptor.getState() != MemberState.DECOMMISSIONED) {
+          nodesById.put(descriptor.getNodeId(), getNode(descriptor.getClientAddress()));
+        }
       }
+      members = List.copyOf(nodesById.values());
       replicas.clear();
       for (GroupPlacement placement : map.getShardsList()) {
         replicas.add(
@@ -71,11 +70,16 @@ final class Router {
     return true;
   }
 
-  void applyHint(LeaderHint hint) {
+  /** Returns false if the map does not list the leader as a replica, and is therefore stale. */
+  boolean applyHint(LeaderHint hint) {
     Node leader = nodesById.get(hint.getNodeId());
-    if (leader != null && hint.getShard() >= 0 && hint.getShard() < replicas.size()) {
-      moveToFront(replicas.get(hint.getShard()), leader);
+    if (leader == null || hint.getShard() < 0 || hint.getShard() >= replicas.size()) {
+      return false;
     }
+    List<Node> nodes = replicas.get(hint.getShard());
+    boolean listed = nodes.contains(leader);
+    moveToFront(nodes, leader);
+    return listed;
   }
 
   /**
@@ -108,7 +112,7 @@ final class Router {
       rotation = (rotation + 1) & Integer.MAX_VALUE;
       node = findAvailable(configuredNodes, rotation, excluded);
     }
-    return node != null ? node : findAvailable(allNodes, rotation, excluded);
+    return node != null ? node : findAvailable(members, rotation, excluded);
   }
 
   private @Nullable Node findAvailable(List<Node> nodes, long startIndex, @Nullable Node excluded) {

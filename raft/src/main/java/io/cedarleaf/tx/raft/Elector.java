@@ -143,6 +143,10 @@ final class Elector {
       }
       return;
     }
+    if (state.lacksCommittedEntry(request.getLastPosition())) {
+      // This replica may have been removed and added again, and then holds less than it once did.
+      return;
+    }
     if (request.getPreVote()) {
       boolean outranked = logOrder < 0 || candidateId < state.nodeId;
       if (outranked && (state.recovering || !message.getRecovering())) {
@@ -191,6 +195,7 @@ final class Elector {
   private boolean canCampaign() {
     return !state.applier.isStoreErased()
         && !state.isDiskStalled()
+        && !state.lacksCommittedEntry(state.log.getPosition(state.log.getLastIndex()))
         && (!state.recovering || termDiscovery.hasAnswersFrom(state.getVoterIds()));
   }
 

@@ -151,7 +151,7 @@ final class Leader {
   }
 
   boolean hasRecentMajorityContact() {
-    return hasMajority(peer -> peer.isResponsive() && !peer.getPeerStart().isBlocked());
+    return hasMajority(Replicator::canJoinMajority);
   }
 
   /** Returns whether so many voters are recovering that only an all-voter election can help. */

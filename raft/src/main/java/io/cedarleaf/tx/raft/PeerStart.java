@@ -78,6 +78,13 @@ final class PeerStart {
     return !recovered && log.getCommitIndex() < requiredCommitIndex;
   }
 
+  /**
+   * Returns whether a peer with matchIndex has all it needs from the leader, but still recovers.
+   */
+  boolean isAwaitingTerms(long matchIndex) {
+    return hasRecoveryPoint() && matchIndex >= recoveryIndex;
+  }
+
   /** Returns true once, when the recovery point becomes available. */
   boolean takeRecoveryAnnouncement() {
     boolean due = hasRecoveryPoint() && !recoveryAnnounced;

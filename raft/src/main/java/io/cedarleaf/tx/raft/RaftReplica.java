@@ -7,6 +7,7 @@ import static com.google.common.base.Verify.verifyNotNull;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
@@ -165,6 +166,25 @@ public final class RaftReplica {
    */
   public boolean transferLeadership(int targetId) {
     return leader != null && leader.startTransfer(targetId);
+  }
+
+  /**
+   * Returns whether this replica leads and nodeId is recovered, responsive and nearly caught up.
+   */
+  public boolean isCaughtUp(int nodeId) {
+    Replicator replicator = getReplicator(nodeId);
+    return replicator == null ? isLeader() && nodeId == state.nodeId : replicator.isCaughtUp();
+  }
+
+  /**
+   * Reports that the entry with index and term is committed; index must never decrease. The replica
+   * then supports no candidate that lacks the entry, itself included. A replica whose data was
+   * deleted after its removal must be told the entry that removed it, or a later one, before any
+   * other input. Otherwise it could form a second group with other former members.
+   */
+  public void reportCommittedEntry(long index, long term) {
+    state.committedPosition = LogPosition.newBuilder().setIndex(index).setTerm(term).build();
+    observeTerm(term);
   }
 
   /** Declares this replica's disk current, which ends its recovering state. */
@@ -365,7 +385,9 @@ public final class RaftReplica {
     } else if (state.recovering
         && follower != null
         && follower.hasReachedRecoveryPoint()
-        && termDiscovery.hasAnswersFrom(state.getVoterIds())) {
+        && (state.isLearner() || termDiscovery.hasAnswersFrom(state.getVoterIds()))) {
+      // A learner needs no terms, so that it can replace a voter that will never answer. A majority
+      // has committed the recovery entry, and so refuses any candidate that holds an earlier vote.
       finishRecovery();
     }
   }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.raft;
 
 import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ final class ReplicaState {
 
   /** Set from the start until this replica provably holds all that it ever acknowledged. */
   boolean recovering = true;
+
+  /** An entry that is known to be committed, even if this replica's log lacks it. */
+  LogPosition committedPosition = LogPosition.getDefaultInstance();
 
   private final int group;
   private final List<RaftMessage> queuedMessages = new ArrayList<>();
@@ -66,6 +70,16 @@ final class ReplicaState {
 
   List<Integer> getVoterIds() {
     return log.getMembership().getVoterIdsList();
+  }
+
+  boolean isLearner() {
+    return log.getMembership().getLearnerIdsList().contains(nodeId);
+  }
+
+  /** Returns whether a log that ends at lastPosition lacks committedPosition, and must not lead. */
+  boolean lacksCommittedEntry(LogPosition lastPosition) {
+    return lastPosition.getTerm() < committedPosition.getTerm()
+        || lastPosition.getIndex() < committedPosition.getIndex();
   }
 
   /** Returns whether a majority of the voters satisfies predicate. */

@@ -30,6 +30,7 @@ final class Replicator {
   private long acknowledgedRound;
   private long sendTick;
   private long contactTick;
+  private long usefulContactTick;
   private boolean heartbeatDue = true;
   private boolean storeErased;
   private boolean sendingSnapshot;
@@ -44,6 +45,7 @@ final class Replicator {
     reader = new LogReader(log, targetId);
     nextIndex = log.getLastIndex() + 1;
     contactTick = state.nowTick;
+    usefulContactTick = state.nowTick;
   }
 
   PeerStart getPeerStart() {
@@ -69,6 +71,13 @@ final class Replicator {
 
   boolean isResponsive() {
     return state.nowTick - contactTick < options.minElectionTicks();
+  }
+
+  /**
+   * Unlike isResponsive, false for a peer whose recovery waits for a voter that does not answer.
+   */
+  boolean canJoinMajority() {
+    return state.nowTick - usefulContactTick < options.minElectionTicks() && !peerStart.isBlocked();
   }
 
   /** Returns whether the peer is healthy and has been sent the whole committed log. */
@@ -109,6 +118,9 @@ final class Replicator {
       acknowledgedRound = Math.max(acknowledgedRound, response.getRound());
     }
     matchIndex = Math.max(matchIndex, response.getMatchIndex());
+    if (!peerStart.isAwaitingTerms(matchIndex)) {
+      usefulContactTick = state.nowTick;
+    }
     if (response.hasRejectionHint() && currentEpoch) {
       rewindTo(response.getRejectionHint());
     }

@@ -1,11 +1,15 @@
 package io.cedarleaf.tx.server;
 
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -14,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +27,10 @@ import org.slf4j.LoggerFactory;
 final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   private static final Logger logger = LoggerFactory.getLogger(AdminService.class);
 
-  private record LoopStatus(List<ReplicaStatus> replicas, Map<String, Long> eventCounts) {}
+  private static final Status STARTING = Status.UNAVAILABLE.withDescription("the node is starting");
+
+  private record LoopStatus(
+      List<ReplicaStatus> replicas, Map<String, Long> eventCounts, boolean draining) {}
 
   private final int nodeId;
   private volatile @Nullable LoopGroup loops;
@@ -53,13 +61,51 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
 
   @Override
   public void trustDisk(TrustDiskRequest request, StreamObserver<NodeStatus> observer) {
+    runOnLoops("declared this node's disk current", NodeLoop::trustDisk, observer);
+  }
+
+  @Override
+  public void setDraining(SetDrainingRequest request, StreamObserver<NodeStatus> observer) {
+    boolean draining = request.getDraining();
+    runOnLoops("set draining=" + draining, loop -> loop.setDraining(draining), observer);
+  }
+
+  @Override
+  public void changeMembership(MembershipCommand command, StreamObserver<ClusterMap> observer) {
     LoopGroup current = loops;
     if (current == null) {
-      observer.onError(Status.UNAVAILABLE.withDescription("the node is starting").asException());
+      observer.onError(STARTING.asException());
       return;
     }
-    logger.warn("An operator declared this node's disk current");
-    current.getThreads().forEach(thread -> thread.runOnLoop(NodeLoop::trustDisk));
+    logger.info("An operator requested: {}", command.toString().replace('\n', ' '));
+    // An exception of the observer, as after a cancelled call, must not reach the event loop.
+    var outcome = new CompletableFuture<CommandOutcome>();
+    var _ = outcome.thenAccept(result -> sendOutcome(result, observer));
+    current.changeMembership(command, outcome::complete);
+  }
+
+  private static void sendOutcome(CommandOutcome outcome, StreamObserver<ClusterMap> observer) {
+    switch (outcome) {
+      case CommandOutcome.Applied(ClusterMap map) -> {
+        observer.onNext(map);
+        observer.onCompleted();
+      }
+      case CommandOutcome.Refused(String reason) ->
+          observer.onError(Status.FAILED_PRECONDITION.withDescription(reason).asException());
+      case CommandOutcome.Unknown(String reason) ->
+          observer.onError(Status.UNAVAILABLE.withDescription(reason).asException());
+    }
+  }
+
+  private void runOnLoops(
+      String description, Consumer<NodeLoop> action, StreamObserver<NodeStatus> observer) {
+    LoopGroup current = loops;
+    if (current == null) {
+      observer.onError(STARTING.asException());
+      return;
+    }
+    logger.warn("An operator {}", description);
+    current.getThreads().forEach(thread -> thread.runOnLoop(action));
     getNodeStatus(NodeStatusRequest.getDefaultInstance(), observer);
   }
 
@@ -78,19 +124,22 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
     if (current == null) {
       return CompletableFuture.completedFuture(status.build());
     }
-    status.putEventCounts(
-        "frame_dropped",
-        current.getThreads().stream().mapToLong(LoopThread::getDroppedFrameCount).sum());
+    status
+        .setNodeId(current.getNodeId())
+        .putEventCounts(
+            "frame_dropped",
+            current.getThreads().stream().mapToLong(LoopThread::getDroppedFrameCount).sum());
     return current.queryLoops(AdminService::readLoopStatus).thenApply(l -> mergeStatus(status, l));
   }
 
   private static LoopStatus readLoopStatus(NodeLoop loop) {
     Map<String, Long> counts = new HashMap<>();
     loop.addEventCounts(counts);
-    return new LoopStatus(loop.getReplicaStatuses(), counts);
+    return new LoopStatus(loop.getReplicaStatuses(), counts, loop.isDraining());
   }
 
   private static NodeStatus mergeStatus(NodeStatus.Builder status, List<LoopStatus> loops) {
+    status.setDraining(loops.stream().anyMatch(LoopStatus::draining));
     for (LoopStatus loop : loops) {
       loop.eventCounts()
           .forEach(

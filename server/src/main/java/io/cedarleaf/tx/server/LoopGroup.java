@@ -1,10 +1,13 @@
 package io.cedarleaf.tx.server;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.storage.kv.RocksResources;
@@ -30,6 +33,7 @@ final class LoopGroup implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(LoopGroup.class);
 
   private final NodeMetadata metadata;
+  private final MapStore maps;
   private final DataDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerSecurity security;
@@ -39,11 +43,13 @@ final class LoopGroup implements Closeable {
 
   LoopGroup(
       NodeMetadata metadata,
+      MapStore maps,
       DataDirectory directory,
       long storeMemoryBytes,
       PeerSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.metadata = metadata;
+    this.maps = maps;
     this.directory = directory;
     this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -66,6 +72,18 @@ final class LoopGroup implements Closeable {
         rebuildLoop(loopIndex, e);
       }
     }
+    maps.addListener(map -> threads.forEach(t -> t.runOnLoop(loop -> loop.updateMap(map))));
+  }
+
+  int getNodeId() {
+    return metadata.getNodeId();
+  }
+
+  /** Calls callback exactly once, on a loop's thread. */
+  void changeMembership(MembershipCommand command, Consumer<CommandOutcome> callback) {
+    threads
+        .get(Sharding.getMetadataGroup(metadata.getClusterMap()) % threads.size())
+        .runOnLoop(loop -> loop.changeMembership(command, callback));
   }
 
   List<LoopThread> getThreads() {
@@ -118,8 +136,7 @@ final class LoopGroup implements Closeable {
   private LoopThread createThread(int loopIndex) {
     var identity =
         new LoopIdentity(metadata.getNodeId(), loopIndex, metadata.getLoopCount(), incarnation);
-    return new LoopThread(
-        identity, metadata.getClusterMap(), threads::get, security, fatalErrorHandler);
+    return new LoopThread(identity, maps, threads::get, security, fatalErrorHandler);
   }
 
   private CompletableFuture<Void> startThread(int loopIndex) throws IOException {

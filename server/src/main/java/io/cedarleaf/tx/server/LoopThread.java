@@ -45,7 +45,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
 
   private final LoopIdentity identity;
-  private final ClusterMap map;
+  private final MapStore maps;
   private final IntFunction<LoopThread> siblings;
   private final PeerSecurity security;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -60,12 +60,12 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   LoopThread(
       LoopIdentity identity,
-      ClusterMap map,
+      MapStore maps,
       IntFunction<LoopThread> siblings,
       PeerSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.identity = identity;
-    this.map = map;
+    this.maps = maps;
     this.siblings = siblings;
     this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -196,9 +196,16 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   @Override
   public void sendToNode(int nodeId, Frame frame) {
-    if (!links.computeIfAbsent(nodeId, this::createLink).sendFrame(frame)) {
+    // A node that joined after the stored map has no known address yet.
+    if (nodeId >= maps.getMap().getNodesCount()
+        || !links.computeIfAbsent(nodeId, this::createLink).sendFrame(frame)) {
       droppedFrameCount.increment();
     }
+  }
+
+  @Override
+  public void storeMap(ClusterMap map) {
+    executeInBackground(() -> maps.storeMap(map));
   }
 
   @Override
@@ -222,13 +229,13 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   private NodeLoop openLoop(Path directory, RocksResources resources) throws IOException {
     var logDirectory = new DiskDirectory(directory.resolve("log"));
-    if (map.getMetadata().getNodeIdsCount() == 1) {
+    if (maps.getMap().getMetadata().getNodeIdsCount() == 1) {
       // NodeLoop discards a corrupt log. Without a peer to rebuild from, corruption must throw.
       WriteAheadLog.open(logDirectory, LoopOptions.DEFAULT.log(), this).close();
     }
     RocksStore store = RocksStore.open(directory.resolve("store"), resources);
     try {
-      return new NodeLoop(identity, map, LoopOptions.DEFAULT, this, logDirectory, store);
+      return new NodeLoop(identity, maps.getMap(), LoopOptions.DEFAULT, this, logDirectory, store);
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;
@@ -236,6 +243,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   private PeerLink createLink(int nodeId) {
+    ClusterMap map = maps.getMap();
     Hello hello =
         Hello.newBuilder()
             .setClusterId(map.getClusterId())

@@ -1,12 +1,18 @@
 package io.cedarleaf.tx.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.Closer;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.server.cluster.Bootstrap;
 import io.cedarleaf.tx.server.cluster.ConfigurationException;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.cluster.DecommissionedException;
+import io.cedarleaf.tx.server.cluster.Joiner;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
@@ -17,6 +23,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
@@ -34,6 +41,7 @@ public final class Node implements Closeable {
   private final NodeMetrics metrics = new NodeMetrics();
   private final RequestDispatcher dispatcher = new RequestDispatcher(metrics);
   private final AdminService admin;
+  private final CountDownLatch decommissioned = new CountDownLatch(1);
   private @Nullable LoopGroup loops;
 
   private Node(NodeConfig config, Consumer<Throwable> fatalErrorHandler) {
@@ -60,6 +68,11 @@ public final class Node implements Closeable {
     }
   }
 
+  /** Blocks until this node has stored a map in which it is decommissioned. */
+  public void waitForDecommission() throws InterruptedException {
+    decommissioned.await();
+  }
+
   /** Transfers every leadership to other nodes, then stops. */
   @Override
   public void close() throws IOException {
@@ -68,7 +81,7 @@ public final class Node implements Closeable {
       loops.handOverLeadership().completeOnTimeout(null, HANDOVER_TIMEOUT_SECONDS, SECONDS).join();
     }
     resources.close();
-    logger.info("Node {} stopped", config.getNodeId());
+    logger.info("Node {} stopped", requireNonNull(loops).getNodeId());
   }
 
   private void startComponents() throws IOException, InterruptedException {
@@ -85,10 +98,10 @@ public final class Node implements Closeable {
         PeerDescription.newBuilder()
             .setNode(config.createDescriptor())
             .addAllPeerAddresses(config.peers());
-    // A node that has a map must never answer that it has none.
-    stored.ifPresent(metadata -> description.setClusterMap(metadata.getClusterMap()));
     var peerServer = new PeerServer(description.build(), peerSecurity);
     resources.register(peerServer::close);
+    // A node that has a map must never answer that it has none.
+    stored.ifPresent(known -> peerServer.publishMap(known.getClusterMap(), known.getNodeId()));
     var clientServer =
         new ClientServer(
             config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, metrics);
@@ -101,20 +114,31 @@ public final class Node implements Closeable {
     // RocksDB would otherwise leave a copy of its library in /tmp after every crash.
     NativeLibraryLoader.getInstance()
         .loadLibrary(config.dataDirectory().toAbsolutePath().toString());
+    var maps = new MapStore(directory, metadata);
+    maps.addListener(map -> followMap(map, metadata.getNodeId(), peerServer));
     var loopGroup =
         resources.register(
             new LoopGroup(
-                metadata, directory, config.storeMemoryBytes(), peerSecurity, fatalErrorHandler));
+                metadata,
+                maps,
+                directory,
+                config.storeMemoryBytes(),
+                peerSecurity,
+                fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;
     // Resources close in reverse order. No connection may move to a loop that has stopped.
     resources.register(peerServer::close);
     peerServer.acceptFrames(loopGroup.getThreads());
+    peerServer.acceptJoins(
+        (node, callback) ->
+            loopGroup.changeMembership(
+                MembershipCommand.newBuilder().setJoin(node).build(), callback));
     dispatcher.attachLoops(loopGroup.getThreads(), metadata.getClusterMap().getShardsCount());
     admin.attachLoops(loopGroup);
     logger.info(
         "Node {} of cluster {} started with {} loops; clients connect to {}",
-        config.getNodeId(),
+        metadata.getNodeId(),
         metadata.getClusterMap().getClusterId(),
         loopCount,
         config.client().advertisedAddress());
@@ -122,26 +146,37 @@ public final class Node implements Closeable {
 
   private NodeMetadata joinCluster(PeerServer peerServer, DataDirectory directory, int loopCount)
       throws IOException, InterruptedException {
-    var bootstrap = new Bootstrap(config, id -> peerServer.describePeer(config.peers().get(id)));
+    boolean founding = config.joinAddresses().isEmpty();
+    ClusterMap map =
+        founding
+            ? new Bootstrap(config, id -> peerServer.describePeer(config.peers().get(id)))
+                .obtainMap()
+            : new Joiner(config, peerServer::describePeer, peerServer::requestJoin).obtainMap();
     NodeMetadata metadata =
         NodeMetadata.newBuilder()
-            .setNodeId(config.getNodeId())
+            .setNodeId(founding ? config.getNodeId() : Joiner.findNodeId(map, config).orElseThrow())
             .setLoopCount(loopCount)
-            .setClusterMap(bootstrap.obtainMap())
+            .setClusterMap(map)
             .build();
     checkMetadata(metadata);
     directory.writeMetadata(metadata);
-    peerServer.publishMap(metadata.getClusterMap());
     return metadata;
   }
 
+  private void followMap(ClusterMap map, int nodeId, PeerServer peerServer) {
+    peerServer.publishMap(map, nodeId);
+    if (map.getNodes(nodeId).getState() == MemberState.DECOMMISSIONED) {
+      decommissioned.countDown();
+    }
+  }
+
   private void checkMetadata(NodeMetadata metadata) {
-    NodeConfig.checkOption(
-        "--peer-address",
-        config.peer().advertisedAddress(),
-        metadata.getClusterMap().getNodes(metadata.getNodeId()).getPeerAddress());
     NodeConfig.checkOption("--loops", config.loopCount(), metadata.getLoopCount());
-    config.checkAgainst(metadata.getClusterMap());
+    ClusterMap map = metadata.getClusterMap();
+    config.checkAgainst(map, metadata.getNodeId());
+    if (map.getNodes(metadata.getNodeId()).getState() == MemberState.DECOMMISSIONED) {
+      throw new DecommissionedException();
+    }
   }
 
   private int chooseLoopCount() {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import com.google.common.base.Preconditions;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.loop.LoopOptions;
@@ -16,11 +17,13 @@ import java.util.stream.IntStream;
 
 /**
  * The size and settings of a simulated cluster. Group g has replicas on the nodes g, g + 1, ...
- * modulo the node count, and the first is its preferred leader.
+ * modulo the number of founding nodes, and the first is its preferred leader.
  *
  * @param loopCounts the number of event loops of each node
  * @param networkLatency the longest one-way delay without faults
  * @param diskLatency the longest duration of a storage task without faults
+ * @param spareNodeCount how many of the nodes, the last ones, run only after they have joined
+ * @param moveSettings those of the first map; by default no replica ever moves
  */
 public record ClusterConfig(
     List<Integer> loopCounts,
@@ -28,14 +31,16 @@ public record ClusterConfig(
     int replicaCount,
     LoopOptions options,
     Duration networkLatency,
-    Duration diskLatency) {
+    Duration diskLatency,
+    int spareNodeCount,
+    MoveSettings moveSettings) {
   public ClusterConfig {
     loopCounts = List.copyOf(loopCounts);
     Preconditions.checkArgument(
-        replicaCount <= loopCounts.size(),
+        replicaCount <= loopCounts.size() - spareNodeCount,
         "replicaCount=%s exceeds nodeCount=%s",
         replicaCount,
-        loopCounts.size());
+        loopCounts.size() - spareNodeCount);
   }
 
   /** Returns a cluster with three replicas per group, one loop per node and default options. */
@@ -46,7 +51,9 @@ public record ClusterConfig(
         3,
         LoopOptions.DEFAULT,
         Duration.ofMillis(1),
-        Duration.ofMillis(1));
+        Duration.ofMillis(1),
+        0,
+        MoveSettings.getDefaultInstance());
   }
 
   /** Returns a small cluster whose limits are often so low that a short run reaches them. */
@@ -60,24 +67,76 @@ public record ClusterConfig(
         replicaCount,
         createRandomOptions(random),
         Duration.ofNanos(choose(random, 200_000, 2_000_000, 2_000_000, 15_000_000)),
-        Duration.ofNanos(choose(random, 200_000, 2_000_000, 2_000_000, 15_000_000)));
+        Duration.ofNanos(choose(random, 200_000, 2_000_000, 2_000_000, 15_000_000)),
+        0,
+        MoveSettings.getDefaultInstance());
+  }
+
+  /** Enables moves, and adds spareCount nodes with the loop counts of the existing ones. */
+  public ClusterConfig withMoves(int spareCount, MoveSettings settings) {
+    List<Integer> counts =
+        IntStream.range(0, getNodeCount() + spareCount)
+            .mapToObj(nodeId -> loopCounts.get(nodeId % getNodeCount()))
+            .toList();
+    return new ClusterConfig(
+        counts,
+        shardCount,
+        replicaCount,
+        options,
+        networkLatency,
+        diskLatency,
+        spareNodeCount + spareCount,
+        settings);
+  }
+
+  ClusterConfig withRandomMoves(RandomGenerator random) {
+    return withMoves(
+        random.nextInt(1, 5),
+        MoveSettings.newBuilder()
+            .setRebuildDelayMillis(choose(random, 1_000, 1_000, 3_000))
+            .setMaxMoveCount(choose(random, 1, 4, 16))
+            .setBytesPerSecond(choose(random, 256 << 10, 32 << 20))
+            .build());
   }
 
   public ClusterConfig withOptions(LoopOptions replacement) {
     return new ClusterConfig(
-        loopCounts, shardCount, replicaCount, replacement, networkLatency, diskLatency);
+        loopCounts,
+        shardCount,
+        replicaCount,
+        replacement,
+        networkLatency,
+        diskLatency,
+        spareNodeCount,
+        moveSettings);
   }
 
   public int getNodeCount() {
     return loopCounts.size();
   }
 
+  boolean hasMoves() {
+    return moveSettings.getMaxMoveCount() > 0;
+  }
+
+  private int getFounderCount() {
+    return getNodeCount() - spareNodeCount;
+  }
+
+  static NodeDescriptor describeNode(int nodeId) {
+    return NodeDescriptor.newBuilder()
+        .setNodeId(nodeId)
+        .setClientAddress("node" + nodeId + ":1")
+        .setPeerAddress("node" + nodeId + ":2")
+        .setMachineId("machine" + nodeId)
+        .setZone("zone" + nodeId % 3)
+        .build();
+  }
+
   ClusterMap createMap() {
     ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId("simulation").setVersion(1);
-    for (int nodeId = 0; nodeId < getNodeCount(); nodeId++) {
-      map.addNodes(
-          NodeDescriptor.newBuilder().setNodeId(nodeId).setClientAddress("node" + nodeId + ":1"));
-    }
+    map.setMoveSettings(moveSettings);
+    IntStream.range(0, getFounderCount()).forEach(nodeId -> map.addNodes(describeNode(nodeId)));
     IntStream.range(0, shardCount).forEach(shard -> map.addShards(createPlacement(shard)));
     return map.setMetadata(createPlacement(shardCount)).build();
   }
@@ -85,7 +144,7 @@ public record ClusterConfig(
   private GroupPlacement createPlacement(int group) {
     GroupPlacement.Builder placement = GroupPlacement.newBuilder();
     IntStream.range(group, group + replicaCount)
-        .forEach(position -> placement.addNodeIds(position % getNodeCount()));
+        .forEach(position -> placement.addNodeIds(position % getFounderCount()));
     return placement.build();
   }
 

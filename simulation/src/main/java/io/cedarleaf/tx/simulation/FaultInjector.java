@@ -1,9 +1,11 @@
 package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
@@ -65,7 +67,7 @@ final class FaultInjector {
             (long) (random.nextExponential() * meanGapNanos),
             () -> {
               if (!stopped) {
-                injectFault(choose(enabledFaults), choose(cluster.getNodes()));
+                injectFault(choose(enabledFaults), chooseNode());
                 start();
               }
             });
@@ -84,7 +86,7 @@ final class FaultInjector {
 
   private void injectFault(Fault fault, SimulatedNode node) {
     if (enabledFaults.contains(Fault.OLD_DISK)) {
-      SimulatedNode imaged = choose(cluster.getNodes());
+      SimulatedNode imaged = chooseNode();
       if (!latentDamageNodeIds.contains(imaged.getId())) {
         oldDisksByNodeId.put(imaged.getId(), imaged.copyDisk());
       }
@@ -129,19 +131,34 @@ final class FaultInjector {
         restartLater(node, SimulatedNode::kill);
         node.replaceDisk(Objects.requireNonNull(oldDisksByNodeId.get(node.getId())));
       }
+      case DRAIN -> toggleFault(node::setDraining);
       case LEADER_CHANGES -> changeLeaders(random.nextInt(1, 30));
     }
   }
 
-  private boolean admitDataLoss(SimulatedNode node) {
+  /** Returns a node that has joined. It may have been decommissioned since. */
+  private SimulatedNode chooseNode() {
+    return cluster.getNode(random.nextInt(cluster.getMap().getNodesCount()));
+  }
+
+  /** Returns whether node may lose its data now, and if so records that it does. */
+  boolean admitDataLoss(SimulatedNode node) {
     damagedNodeIds.removeIf(
-        id -> !latentDamageNodeIds.contains(id) && cluster.getNode(id).isReady());
-    if (!damagedNodeIds.contains(node.getId())
-        && damagedNodeIds.size() >= cluster.getConfig().replicaCount() / 2) {
+        id -> !latentDamageNodeIds.contains(id) && isRepaired(cluster.getNode(id)));
+    ClusterConfig config = cluster.getConfig();
+    int maxCount = Math.min(config.replicaCount() / 2, config.hasMoves() ? 1 : Integer.MAX_VALUE);
+    if (!damagedNodeIds.contains(node.getId()) && damagedNodeIds.size() >= maxCount) {
       return false;
     }
     damagedNodeIds.add(node.getId());
     return true;
+  }
+
+  private boolean isRepaired(SimulatedNode node) {
+    return node.canStart()
+        ? node.isReady()
+            && node.getReplicaStatuses().stream().noneMatch(ReplicaStatus::getRecovering)
+        : SimulatedOperator.listGroups(cluster.getMap(), node.getId()).isEmpty();
   }
 
   /** The damage is found by a read of old entries, or else at the next start. */
@@ -244,11 +261,12 @@ final class FaultInjector {
     Call.BodyCase callKind = choose(List.of(Call.BodyCase.values()));
     RaftMessage.BodyCase raftKind = choose(List.of(RaftMessage.BodyCase.values()));
     Predicate<Envelope> kind =
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(11)) {
           case 0 -> Envelope.matching(Request.class, _ -> true);
           case 1 -> Envelope.matching(Response.class, _ -> true);
           case 2 -> Envelope.matching(SnapshotMessage.class, _ -> true);
           case 3 -> Envelope.matching(RaftMessage.class, raft -> raft.getBodyCase() == raftKind);
+          case 10 -> Envelope.matching(MembershipMessage.class, _ -> true);
           case 4, 5 -> Envelope.matching(TransactionMessage.class, _ -> true);
           case 6 ->
               Envelope.matching(TransactionMessage.class, each -> each.getCall().hasValidate());

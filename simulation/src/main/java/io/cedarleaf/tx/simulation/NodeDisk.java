@@ -1,22 +1,31 @@
 package io.cedarleaf.tx.simulation;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The data directory of a node: one log and one store per loop. */
-public record NodeDisk(List<MemoryDirectory> logs, List<MemoryStore> stores) {
+/**
+ * The data directory of a node: one log and one store per loop, and a map, at first of version 0.
+ */
+public record NodeDisk(List<MemoryDirectory> logs, List<MemoryStore> stores, ClusterMap map) {
   static NodeDisk createEmpty(int loopCount) {
     return new NodeDisk(
         Stream.generate(MemoryDirectory::new).limit(loopCount).toList(),
-        Stream.generate(MemoryStore::new).limit(loopCount).toList());
+        Stream.generate(MemoryStore::new).limit(loopCount).toList(),
+        ClusterMap.getDefaultInstance());
   }
 
   NodeDisk copy() {
     return new NodeDisk(
         logs.stream().map(MemoryDirectory::copy).toList(),
-        stores.stream().map(MemoryStore::copy).toList());
+        stores.stream().map(MemoryStore::copy).toList(),
+        map);
+  }
+
+  NodeDisk withMap(ClusterMap replacement) {
+    return new NodeDisk(logs, stores, replacement);
   }
 
   void setFull(boolean full) {

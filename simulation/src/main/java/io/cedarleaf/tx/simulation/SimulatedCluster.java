@@ -51,7 +51,7 @@ public final class SimulatedCluster {
   private static final long DUPLICATE_REQUEST_ID = -1;
 
   private final ClusterConfig config;
-  private final ClusterMap map;
+  private final TreeMap<Long, ClusterMap> mapsByVersion = new TreeMap<>();
   private final SplittableRandom random;
   private final EventQueue events = new EventQueue();
   private final SimulatedNetwork network;
@@ -64,10 +64,10 @@ public final class SimulatedCluster {
   private long lastDirectCallId;
   private @Nullable SimulationFailure failure;
 
-  /** Starts every node on an empty disk. */
+  /** Starts every founding node on an empty disk. */
   public SimulatedCluster(ClusterConfig config, long seed) {
     this.config = config;
-    map = config.createMap();
+    mapsByVersion.put(1L, config.createMap());
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(events, random.split(), config.networkLatency(), new Hosts());
     for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
@@ -80,8 +80,9 @@ public final class SimulatedCluster {
     return config;
   }
 
+  /** Returns the newest map that any node has stored. */
   public ClusterMap getMap() {
-    return map;
+    return mapsByVersion.lastEntry().getValue();
   }
 
   public EventQueue getEvents() {
@@ -92,8 +93,13 @@ public final class SimulatedCluster {
     return network;
   }
 
+  /** Returns all nodes, also those that have not joined yet or have left. */
   public List<SimulatedNode> getNodes() {
     return List.copyOf(nodes);
+  }
+
+  public List<SimulatedNode> getMembers() {
+    return nodes.stream().filter(SimulatedNode::isMember).toList();
   }
 
   public SimulatedNode getNode(int nodeId) {
@@ -169,7 +175,7 @@ public final class SimulatedCluster {
 
   /** Runs until every node is ready and every group has a serving leader. */
   public void waitUntilReady() {
-    waitUntil("every node is ready", () -> nodes.stream().allMatch(SimulatedNode::isReady));
+    waitUntil("every node is ready", () -> getMembers().stream().allMatch(SimulatedNode::isReady));
     for (int group = 0; group <= config.shardCount(); group++) {
       waitForLeader(group);
     }
@@ -216,7 +222,7 @@ public final class SimulatedCluster {
 
   /** Returns the statuses of the running replicas of group. */
   public List<ReplicaStatus> getReplicaStatuses(int group) {
-    return Sharding.getReplicaNodes(map, group).stream()
+    return Sharding.getReplicaNodes(getMap(), group).stream()
         .flatMap(nodeId -> getNode(nodeId).getReplicaStatuses().stream())
         .filter(status -> status.getGroup() == group)
         .toList();
@@ -253,14 +259,23 @@ public final class SimulatedCluster {
     eventLog.forEach(line -> text.append(line).append('\n'));
     for (SimulatedNode node : nodes) {
       for (ReplicaStatus status : node.getReplicaStatuses()) {
-        text.append("node %d: %s\n".formatted(node.getId(), status.toString().replace('\n', ' ')));
+        text.append("node %d: %s\n".formatted(node.getId(), formatMessage(status)));
       }
     }
-    return text.toString();
+    return text.append("map: ").append(formatMessage(getMap())).append('\n').toString();
   }
 
   long getEpochMicros() {
     return START_EPOCH_MICROS + events.getNowNanos() / 1_000;
+  }
+
+  void recordMap(ClusterMap map) {
+    ClusterMap previous = mapsByVersion.putIfAbsent(map.getVersion(), map);
+    if (previous == null) {
+      countEvent("map_changed");
+    } else if (!previous.equals(map)) {
+      reportFailure(new SimulationFailure("two maps have version=" + map.getVersion()));
+    }
   }
 
   void countEvent(String name) {
@@ -284,6 +299,10 @@ public final class SimulatedCluster {
         events.schedule(config.networkLatency(), () -> transport.resetConnection(nodeId));
       }
     }
+  }
+
+  private static String formatMessage(Message message) {
+    return message.toString().replaceAll("\\s+", " ");
   }
 
   private CompletableFuture<Response> recordCall(

@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
@@ -199,6 +200,7 @@ public final class SimulatedNetwork {
     return packet instanceof Frame frame
         ? Lists.newArrayList(
             Iterables.<Message>concat(
+                frame.getMembershipMessagesList(),
                 frame.getRaftMessagesList(),
                 frame.getTransactionMessagesList(),
                 frame.getSnapshotMessagesList(),
@@ -214,6 +216,7 @@ public final class SimulatedNetwork {
         case TransactionMessage transaction -> frame.addTransactionMessages(transaction);
         case SnapshotMessage snapshot -> frame.addSnapshotMessages(snapshot);
         case ReplicaReport report -> frame.addReplicaReports(report);
+        case MembershipMessage membership -> frame.addMembershipMessages(membership);
         default -> {
           return message;
         }

@@ -2,10 +2,14 @@ package io.cedarleaf.tx.simulation;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.transaction.TransactionService;
 import java.io.IOException;
@@ -31,6 +35,7 @@ public final class SimulatedNode {
   private long clockOffsetMicros;
   private boolean diskStalled;
   private boolean diskFull;
+  private boolean destroyed;
   // An injected fault of this process may cause an I/O error.
   private boolean diskFaultInjected;
 
@@ -55,9 +60,52 @@ public final class SimulatedNode {
     return process != null && process.getLoops().stream().allMatch(NodeLoop::isReady);
   }
 
-  /** Starts a process unless one exists. On a full disk the start may fail. */
+  /** Returns whether the node has joined, and is neither destroyed nor decommissioned. */
+  public boolean isMember() {
+    return !destroyed && isListedIn(cluster.getMap()) && !isDecommissionedIn(cluster.getMap());
+  }
+
+  public ClusterMap getStoredMap() {
+    return disk.map();
+  }
+
+  /** Ends the process, and never starts one again. */
+  public void destroy() {
+    kill();
+    cluster.logEvent("node " + id + " is destroyed");
+    destroyed = true;
+  }
+
+  /** Sends command once. callback is not called if the process ends first. */
+  public void changeMembership(MembershipCommand command, Consumer<CommandOutcome> callback) {
+    runOnProcess(
+        current ->
+            current
+                .getLoopOf(cluster.getConfig().shardCount())
+                .changeMembership(command, callback));
+  }
+
+  public void setDraining(boolean draining) {
+    runOnProcess(current -> current.getLoops().forEach(loop -> loop.setDraining(draining)));
+  }
+
+  /**
+   * Starts a process unless one exists or the node cannot start. An empty disk gets the map of a
+   * random node, however stale. On a full disk the start may fail.
+   */
   public void start() {
-    if (process != null) {
+    if (process != null || !canStart()) {
+      return;
+    }
+    if (disk.map().getVersion() == 0) {
+      List<ClusterMap> maps =
+          cluster.getNodes().stream()
+              .map(SimulatedNode::getStoredMap)
+              .filter(this::isListedIn)
+              .toList();
+      disk =
+          disk.withMap(maps.isEmpty() ? cluster.getMap() : maps.get(random.nextInt(maps.size())));
+      start();
       return;
     }
     cluster.logEvent("node " + id + " starts");
@@ -193,6 +241,23 @@ public final class SimulatedNode {
     exitListener = listener;
   }
 
+  /** A decommissioned node can start as long as its own map does not say so. */
+  boolean canStart() {
+    return !destroyed && isListedIn(cluster.getMap()) && !isDecommissionedIn(disk.map());
+  }
+
+  boolean isDestroyed() {
+    return destroyed;
+  }
+
+  void storeMap(ClusterMap map) {
+    disk = disk.withMap(map);
+    cluster.recordMap(map);
+    if (isDecommissionedIn(map) && process != null) {
+      exitSoon(process, this::kill);
+    }
+  }
+
   void cancelSyncFailure() {
     disk.logs().forEach(log -> log.failSyncAfter(-1));
   }
@@ -238,6 +303,14 @@ public final class SimulatedNode {
     cluster.countEvent("node_stopped_by_disk_error");
     // After a failed sync, the kernel may have discarded the unsynced pages.
     runOnProcess(current -> exitSoon(current, this::cutPower));
+  }
+
+  private boolean isListedIn(ClusterMap map) {
+    return id < map.getNodesCount();
+  }
+
+  private boolean isDecommissionedIn(ClusterMap map) {
+    return isListedIn(map) && map.getNodes(id).getState() == MemberState.DECOMMISSIONED;
   }
 
   private void exitSoon(SimulatedProcess current, Runnable stop) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
@@ -46,7 +47,7 @@ final class SimulatedProcess {
       loops.add(
           new NodeLoop(
               new LoopIdentity(node.getId(), index, loopCount, incarnation),
-              cluster.getMap(),
+              disk.map(),
               cluster.getConfig().options(),
               environment,
               disk.logs().get(index),
@@ -174,9 +175,22 @@ final class SimulatedProcess {
 
     @Override
     public void sendToNode(int nodeId, Frame frame) {
-      if (!ended) {
+      // A node knows only the addresses in its stored map.
+      if (!ended && nodeId < node.getStoredMap().getNodesCount()) {
         cluster.getNetwork().sendPacket(node.getId(), nodeId, frame);
       }
+    }
+
+    @Override
+    public void storeMap(ClusterMap map) {
+      executeInBackground(
+          () -> {
+            node.storeMap(map);
+            for (int index = 0; index < loops.size(); index++) {
+              NodeLoop loop = loops.get(index);
+              environments.get(index).execute(() -> loop.updateMap(map));
+            }
+          });
     }
 
     @Override

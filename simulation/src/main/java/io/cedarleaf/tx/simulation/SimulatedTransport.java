@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.simulation;
 
-import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.Transport;
@@ -21,11 +20,14 @@ final class SimulatedTransport implements Transport {
     this.cluster = cluster;
     this.hostId = hostId;
     this.endpoints =
-        cluster.getMap().getNodesList().stream().map(NodeDescriptor::getClientAddress).toList();
+        cluster.getNodes().stream()
+            .map(node -> ClusterConfig.describeNode(node.getId()).getClientAddress())
+            .toList();
   }
 
+  /** Returns the endpoints of the current members. */
   List<String> getEndpoints() {
-    return endpoints;
+    return cluster.getMembers().stream().map(node -> endpoints.get(node.getId())).toList();
   }
 
   @Override

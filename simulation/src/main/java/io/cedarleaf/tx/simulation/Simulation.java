@@ -29,6 +29,9 @@ import java.util.stream.Stream;
 public final class Simulation {
   private static final int MEAN_FAULT_COUNT = 12;
 
+  /** In a run whose seed is a multiple of this, nodes also join, leave and are destroyed. */
+  private static final int SEEDS_PER_MEMBERSHIP_RUN = 4;
+
   /** Replaces the default of ten minutes, so that abandoned transactions expire within a run. */
   private static final int STAGING_LIFETIME_SECONDS = 4;
 
@@ -38,7 +41,11 @@ public final class Simulation {
 
   private Simulation(long seed) {
     random = new SplittableRandom(seed);
-    cluster = new SimulatedCluster(ClusterConfig.createRandom(random), random.nextLong());
+    ClusterConfig config = ClusterConfig.createRandom(random);
+    boolean withMoves = seed % SEEDS_PER_MEMBERSHIP_RUN == 0;
+    cluster =
+        new SimulatedCluster(
+            withMoves ? config.withRandomMoves(random) : config, random.nextLong());
     scheduler = cluster.getEvents()::schedule;
   }
 
@@ -77,7 +84,9 @@ public final class Simulation {
   /** Returns the end of the sessions, which are finishing their last operations. */
   private CompletableFuture<Void> runSafetyPhase() {
     // A short run is dense in both transactions and faults; a long run reaches the timeouts.
-    Duration faultGap = Duration.ofMillis(List.of(100, 400, 1_000).get(random.nextInt(3)));
+    boolean withMoves = cluster.getConfig().hasMoves();
+    List<Integer> gapsMillis = withMoves ? List.of(400, 1_000, 2_000) : List.of(100, 400, 1_000);
+    Duration faultGap = Duration.ofMillis(gapsMillis.get(random.nextInt(3)));
     boolean contended = faultGap.toMillis() == 100 && random.nextBoolean();
     int sessionCount = contended ? random.nextInt(16, 41) : random.nextInt(2, 17);
     Duration maxThinkTime =
@@ -102,9 +111,16 @@ public final class Simulation {
       cluster.waitUntilReady();
     }
     faults.start();
+    var membershipFaults = new MembershipFaults(cluster, faults, random.split());
+    if (withMoves) {
+      membershipFaults.start();
+    }
     CompletableFuture<Void> sessions = workload.start();
     cluster.runFor(faultGap.multipliedBy(MEAN_FAULT_COUNT));
     faults.repairAll();
+    if (withMoves) {
+      membershipFaults.finish(workload::stop);
+    }
     cluster.waitUntilReady();
     cluster.runFor(faultGap);
     workload.stop();

@@ -16,9 +16,12 @@ import java.util.Map;
 @SuppressWarnings("EnumOrdinal") // eventCounts is never stored or sent.
 final class LoopContext {
   final Environment environment;
-  final ClusterMap map;
+
   final TransactionOptions options;
   final StepDigester digester = new StepDigester();
+
+  /** May be stale, which delays calls but never changes a result. The shard count is fixed. */
+  ClusterMap map;
 
   private final long[] eventCounts = new long[Event.values().length];
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();

@@ -13,13 +13,16 @@ import io.cedarleaf.tx.transaction.proto.TickReply;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine of the metadata group. Its leader issues ticks below a replicated ceiling. */
+/** The oracle's part of the metadata group. Its leader issues ticks below a replicated ceiling. */
 final class Oracle implements GroupReplica {
   /** How far the ceiling runs ahead. Ticks jump by at most this much when the leader changes. */
   private static final long CEILING_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(2));
 
   /** Ticks follow the wall clock, but within a tenth of the rate of the monotonic clock. */
   private static final int SLEW_DIVISOR = 10;
+
+  /** The group's other tables hold the cluster map. */
+  private static final int TABLE = 0;
 
   private final LoopContext context;
   private final ReplicatedLog log;
@@ -46,7 +49,7 @@ final class Oracle implements GroupReplica {
     store.loadStateRows(
         rows -> {
           ceiling = 0;
-          rows.forEach(row -> applyEntry(0, row.value()));
+          rows.stream().filter(row -> row.table() == TABLE).forEach(r -> applyEntry(0, r.value()));
           restored = true;
           callback.run();
         });
@@ -60,7 +63,7 @@ final class Oracle implements GroupReplica {
 
   @Override
   public void writeCheckpoint() {
-    store.putStateRow(new StateRow(0, ByteString.EMPTY, encodeState(ceiling)));
+    store.putStateRow(new StateRow(TABLE, ByteString.EMPTY, encodeState(ceiling)));
   }
 
   @Override

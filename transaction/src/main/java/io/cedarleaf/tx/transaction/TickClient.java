@@ -38,7 +38,7 @@ final class TickClient {
 
   private final LoopContext context;
   private final int group;
-  private final List<Integer> replicaIds;
+
   private final Map<Long, Round> rounds = new LinkedHashMap<>();
   private List<Caller> waitingCallers = new ArrayList<>();
 
@@ -51,12 +51,16 @@ final class TickClient {
   TickClient(LoopContext context) {
     this.context = context;
     this.group = Sharding.getMetadataGroup(context.map);
-    this.replicaIds = Sharding.getReplicaNodes(context.map, group);
-    this.responsiveIds = replicaIds;
+    this.responsiveIds = Sharding.getReplicaNodes(context.map, group);
   }
 
   long getNewestTick() {
     return newestTick;
+  }
+
+  /** Asks all replicas next, because the responsive ones may no longer include a majority. */
+  void resetResponsiveReplicas() {
+    responsiveIds = Sharding.getReplicaNodes(context.map, group);
   }
 
   /** Takes note of a tick that another loop has accepted. */
@@ -93,7 +97,7 @@ final class TickClient {
         (callId, round) -> {
           if (context.hasPassed(round.resendNanos)) {
             waitingCallers.removeIf(caller -> !caller.isActive.getAsBoolean());
-            sendRound(callId, round, replicaIds);
+            sendRound(callId, round, Sharding.getReplicaNodes(context.map, group));
           }
         });
   }

@@ -37,6 +37,17 @@ public final class TransactionService {
     return replica;
   }
 
+  /** Forgets the state machine of group, which must not be leading. */
+  public void removeReplica(int group) {
+    replicas.remove(group);
+  }
+
+  /** Adopts a newer map with the same shard count. */
+  public void updateMap(ClusterMap map) {
+    context.map = map;
+    ticks.resetResponsiveReplicas();
+  }
+
   /** Returns the group to whose loop a request is best submitted. Any loop can serve it. */
   public static int getPreferredGroup(Request request, int shardCount) {
     return switch (request.getBodyCase()) {

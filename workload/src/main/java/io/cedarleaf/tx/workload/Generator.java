@@ -3,6 +3,7 @@ package io.cedarleaf.tx.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
 import java.time.Duration;
@@ -65,7 +66,14 @@ final class Generator {
           options.profile == Profile.CONTENDED
               ? new ContendedLoad(context, statistics)
               : new SaveLoad(context, statistics, clients);
-      try (var monitor = new Monitor(client, map.getNodesList(), statistics, progress)) {
+      try (var monitor =
+          new Monitor(
+              client,
+              map.getNodesList().stream()
+                  .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
+                  .toList(),
+              statistics,
+              progress)) {
         TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
         load.generateLoad(startNanos);
         result.setCpuUsage(monitor.getCpuUsage());

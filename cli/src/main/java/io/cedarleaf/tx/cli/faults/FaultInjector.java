@@ -69,13 +69,6 @@ final class FaultInjector {
     cluster.waitUntil(status -> status.problems().isEmpty(), LocalCluster.START_TIMEOUT);
   }
 
-  /** Sends SIGKILL to every node, and does not wait. */
-  static void destroyProcesses(LocalCluster cluster) {
-    for (int nodeId = 0; nodeId < cluster.getEndpoints().size(); nodeId++) {
-      cluster.getNode(nodeId).findProcess().ifPresent(ProcessHandle::destroyForcibly);
-    }
-  }
-
   /** Kills the node, and returns a copy of its data directory. */
   Path copyDisk(int nodeId) throws IOException, InterruptedException {
     Path directory = cluster.getNode(nodeId).getDataDirectory();

@@ -9,7 +9,6 @@ import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
-import io.cedarleaf.tx.cli.operator.Ports;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.Workload;
@@ -98,7 +97,7 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--base-port",
       paramLabel = "PORT",
       showDefaultValue = NEVER,
-      description = "The first of two ports per node. Default: free ports.")
+      description = "As for 'cluster start'. Default: free ports.")
   private Optional<Integer> basePort;
 
   @Mixin private OutputOptions output;
@@ -112,7 +111,7 @@ public final class FaultsCommand implements Callable<Integer> {
         new LocalCluster.Settings(
             nodeCount,
             shardCount,
-            basePort.orElseGet(() -> Ports.findFreeRange(2 * nodeCount)),
+            basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(nodeCount)),
             List.of(),
             List.of());
     var randomOptions = RandomWorkload.Options.create("random", seed, sessionCount);
@@ -126,7 +125,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("cedartx-faults-");
     printProgress("Logs, data and histories are in " + directory + ", and stay after a failure");
     var cluster = new LocalCluster(directory, settings);
-    var killNodes = new Thread(() -> FaultInjector.destroyProcesses(cluster));
+    var killNodes = new Thread(cluster::requestKill);
     Runtime.getRuntime().addShutdownHook(killNodes);
     boolean verified;
     try (var proxies = new PeerProxies(cluster.getPeerBindAddresses())) {

@@ -6,7 +6,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
-import io.cedarleaf.tx.cli.operator.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +54,7 @@ final class ScenarioCommand implements Callable<Integer> {
       names = "--base-port",
       paramLabel = "PORT",
       showDefaultValue = NEVER,
-      description = "The first of two ports per node. Default: free ports.")
+      description = "As for 'cluster start'. Default: free ports.")
   private Optional<Integer> basePort;
 
   @Mixin private OutputOptions output;
@@ -68,7 +67,7 @@ final class ScenarioCommand implements Callable<Integer> {
         new LocalCluster.Settings(
             nodeCount,
             ScenarioRun.SHARD_COUNT,
-            basePort.orElseGet(() -> Ports.findFreeRange(2 * nodeCount)),
+            basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(nodeCount)),
             scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of(),
             List.of());
     Path directory = Files.createTempDirectory("cedartx-scenario-");

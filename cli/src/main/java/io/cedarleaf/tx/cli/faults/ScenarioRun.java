@@ -57,7 +57,7 @@ final class ScenarioRun implements AutoCloseable {
     injector = new FaultInjector(cluster, proxies);
     recorder = HistoryRecorder.createInFile(directory.resolve("scenario.history"));
     client = connectClient();
-    shutdownHook = new Thread(() -> FaultInjector.destroyProcesses(cluster));
+    shutdownHook = new Thread(cluster::requestKill);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
@@ -154,7 +154,7 @@ final class ScenarioRun implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    FaultInjector.destroyProcesses(cluster);
+    cluster.requestKill();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     client.close();
     recorder.close();

@@ -8,17 +8,21 @@ import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +34,9 @@ import java.util.function.Function;
 /** Sends operator requests, each on its own connection. Failures are CommandExceptions. */
 public final class AdminClient {
   private static final int TIMEOUT_SECONDS = 3;
+
+  /** Exceeds the time after which a node gives up on the metadata group. */
+  private static final int COMMAND_TIMEOUT_SECONDS = 10;
 
   private final Credentials credentials;
 
@@ -43,6 +50,9 @@ public final class AdminClient {
     Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (NodeDescriptor node : map.getNodesList()) {
+        if (node.getState() == MemberState.DECOMMISSIONED) {
+          continue;
+        }
         // A node whose request fails stays absent from statuses, and is reported as down.
         var _ =
             executor.submit(
@@ -63,24 +73,51 @@ public final class AdminClient {
         endpoint, channel -> createStub(channel).trustDisk(TrustDiskRequest.getDefaultInstance()));
   }
 
+  NodeStatus setDraining(String endpoint, boolean draining) {
+    var request = SetDrainingRequest.newBuilder().setDraining(draining).build();
+    return callNode(endpoint, channel -> createStub(channel).setDraining(request));
+  }
+
+  /** Returns a map that reflects command. */
+  public ClusterMap changeMembership(List<String> endpoints, MembershipCommand.Builder command) {
+    return callAnyNode(
+        endpoints,
+        channel ->
+            createStub(channel)
+                .withDeadlineAfter(COMMAND_TIMEOUT_SECONDS, SECONDS)
+                .changeMembership(command.build()));
+  }
+
   private ClusterMap fetchClusterMap(List<String> endpoints) {
     Request request =
         Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance()).build();
+    return callAnyNode(
+        endpoints,
+        channel -> {
+          Response response =
+              CedartxGrpc.newBlockingStub(channel)
+                  .withDeadlineAfter(TIMEOUT_SECONDS, SECONDS)
+                  .execute(request);
+          if (!response.hasClusterMap()) {
+            throw Status.UNAVAILABLE
+                .withDescription(response.getRefusal().getMessage())
+                .asRuntimeException();
+          }
+          return response.getClusterMap();
+        });
+  }
+
+  /** Tries endpoints in order, until one of them answers or refuses. */
+  private <T> T callAnyNode(List<String> endpoints, Function<Channel, T> call) {
     List<String> failures = new ArrayList<>();
     for (String endpoint : endpoints) {
       try {
-        Response response =
-            callNode(
-                endpoint,
-                channel ->
-                    CedartxGrpc.newBlockingStub(channel)
-                        .withDeadlineAfter(TIMEOUT_SECONDS, SECONDS)
-                        .execute(request));
-        if (response.hasClusterMap()) {
-          return response.getClusterMap();
-        }
-        failures.add(endpoint + ": " + response.getRefusal().getMessage());
+        return callNode(endpoint, call);
       } catch (CommandException e) {
+        Status status = Status.fromThrowable(e);
+        if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
+          throw new CommandException("refused: " + status.getDescription(), e);
+        }
         failures.add(String.valueOf(e.getMessage()));
       }
     }

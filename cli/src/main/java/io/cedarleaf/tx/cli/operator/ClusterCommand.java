@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
 /** The commands that manage a LocalCluster. */
 @Command(
     name = "cluster",
-    description = "Start or stop a cluster on this machine.",
-    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+    description = "Start or stop a cluster on this machine, or configure any cluster.",
+    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class, ConfigureCommand.class})
 public final class ClusterCommand {
   @Command(
       name = "start",
@@ -48,7 +48,10 @@ public final class ClusterCommand {
         description = "Holds node-i/, node-i.log and node-i.pid for each node i.")
     private Path dataDirectory;
 
-    @Option(names = "--nodes", paramLabel = "COUNT", description = "Default: 3.")
+    @Option(
+        names = "--nodes",
+        paramLabel = "COUNT",
+        description = "Default: 3. A larger count than before adds nodes.")
     private @Nullable Integer nodeCount;
 
     @Option(names = "--shards", paramLabel = "COUNT", description = "Default: 60.")
@@ -58,7 +61,8 @@ public final class ClusterCommand {
         names = "--base-port",
         paramLabel = "PORT",
         description =
-            "Node i serves clients on PORT + i, and peers on PORT + nodes + i. Default: 7400.")
+            "Node i serves clients on PORT + i. The peer ports start at PORT + 64, or at twice the"
+                + " first node count if that is more. Default: 7400.")
     private @Nullable Integer basePort;
 
     @Option(
@@ -112,12 +116,18 @@ public final class ClusterCommand {
       Optional<Settings> stored = LocalCluster.readSettings(dataDirectory);
       Settings base = stored.orElse(DEFAULTS);
       if (stored.isPresent()) {
-        NodeConfig.checkOption("--nodes", nodeCount, base.nodeCount());
+        if (nodeCount != null && nodeCount < base.nodeCount()) {
+          throw new CommandException(
+              "--nodes is %d, but the cluster has %d; remove a node with 'cedartx node decommission'"
+                  .formatted(nodeCount, base.nodeCount()));
+        }
         NodeConfig.checkOption("--shards", shardCount, base.shardCount());
         NodeConfig.checkOption("--base-port", basePort, base.basePort());
       }
+      int count = requireNonNullElse(nodeCount, base.nodeCount());
       return new Settings(
-          requireNonNullElse(nodeCount, base.nodeCount()),
+          count,
+          stored.map(Settings::founderCount).orElse(count),
           requireNonNullElse(shardCount, base.shardCount()),
           requireNonNullElse(basePort, base.basePort()),
           removeEmptyOptions(requireNonNullElse(jvmOptions, base.jvmOptions())),

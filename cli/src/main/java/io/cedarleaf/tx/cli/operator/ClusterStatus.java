@@ -1,19 +1,27 @@
 package io.cedarleaf.tx.cli.operator;
 
+import com.google.common.collect.Maps;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.cli.CommandException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,18 +32,24 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     String clusterId,
+    long mapVersion,
     boolean serving,
     List<NodeSummary> nodes,
     List<GroupSummary> shards,
     GroupSummary metadata,
     List<String> problems) {
+  /** A replica that trails its leader by more entries could not replace another at once. */
+  private static final int MAX_HEALTHY_LAG = 5_000;
 
   /** The state of a node. */
   public enum NodeState {
     UP,
     RECOVERING,
     STARTING,
-    DOWN
+    DOWN,
+    DRAINING,
+    DECOMMISSIONING,
+    DECOMMISSIONED
   }
 
   /** maxLag is the most entries by which one of the node's replicas trails its leader. */
@@ -49,17 +63,63 @@ public record ClusterStatus(
       int leaderCount,
       long maxLag) {}
 
-  /** One Raft group. The counts are those of its serving leader, and 0 if it has none. */
+  /**
+   * One Raft group. The counts are those of its serving leader, and 0 if it has none.
+   *
+   * @param nodeIds the voters according to the leader, or else to the map
+   * @param targetNodeIds the voters after the running move; empty if none runs
+   * @param healthyNodeIds the replicas that have recovered, keep up, and are not about to stop
+   */
   public record GroupSummary(
       int group,
       @Nullable Integer leaderId,
       List<Integer> nodeIds,
+      List<Integer> targetNodeIds,
+      List<Integer> healthyNodeIds,
       List<Integer> downNodeIds,
       List<Integer> recoveringNodeIds,
       long commitIndex,
       long validatedIntentCount,
       long stagedIntentCount,
       long openTransactionCount) {}
+
+  public List<GroupSummary> listGroups() {
+    return Stream.concat(shards.stream(), Stream.of(metadata)).toList();
+  }
+
+  public List<GroupSummary> listMovingGroups() {
+    return listGroups().stream().filter(group -> !group.targetNodeIds().isEmpty()).toList();
+  }
+
+  public NodeSummary getNode(int nodeId) {
+    if (nodeId < 0 || nodeId >= nodes.size()) {
+      throw new CommandException(
+          "--node is %d; the IDs are 0 to %d".formatted(nodeId, nodes.size() - 1));
+    }
+    return nodes.get(nodeId);
+  }
+
+  /** Returns why the cluster would stop serving without nodeId, or nothing if it would not. */
+  public Optional<String> findStopHazard(int nodeId) {
+    List<GroupSummary> groups =
+        listGroups().stream()
+            .filter(
+                group ->
+                    needsNode(group, group.nodeIds(), nodeId)
+                        || needsNode(group, group.targetNodeIds(), nodeId))
+            .toList();
+    return groups.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "without node %d, no majority of healthy replicas remains for %s"
+                .formatted(nodeId, nameGroups(groups, shards.size())));
+  }
+
+  private static boolean needsNode(GroupSummary group, List<Integer> voterIds, int nodeId) {
+    long healthyCount =
+        voterIds.stream().filter(id -> id != nodeId && group.healthyNodeIds().contains(id)).count();
+    return voterIds.contains(nodeId) && healthyCount <= voterIds.size() / 2;
+  }
 
   /** statuses holds the nodes that answered, by ID. */
   static ClusterStatus create(ClusterMap map, Map<Integer, NodeStatus> statuses) {
@@ -72,16 +132,18 @@ public record ClusterStatus(
             status
                 .getReplicasList()
                 .forEach(r -> replicasByGroup.get(r.getGroup()).put(nodeId, r)));
+    Set<Integer> drainingIds = Maps.filterValues(statuses, NodeStatus::getDraining).keySet();
     List<GroupSummary> groups =
         IntStream.range(0, replicasByGroup.size())
-            .mapToObj(group -> summarizeGroup(map, group, replicasByGroup.get(group)))
+            .mapToObj(group -> summarizeGroup(map, group, replicasByGroup.get(group), drainingIds))
             .toList();
     List<NodeSummary> nodes =
         map.getNodesList().stream()
-            .map(node -> summarizeNode(node, statuses.get(node.getNodeId()), groups))
+            .map(node -> summarizeNode(map, node, statuses.get(node.getNodeId()), groups))
             .toList();
     return new ClusterStatus(
         map.getClusterId(),
+        map.getVersion(),
         groups.stream().allMatch(group -> group.leaderId() != null),
         nodes,
         groups.subList(0, map.getShardsCount()),
@@ -90,8 +152,8 @@ public record ClusterStatus(
   }
 
   private static GroupSummary summarizeGroup(
-      ClusterMap map, int group, Map<Integer, ReplicaStatus> replicas) {
-    List<Integer> nodeIds = Sharding.getReplicaNodes(map, group);
+      ClusterMap map, int group, Map<Integer, ReplicaStatus> replicas, Set<Integer> drainingIds) {
+    GroupPlacement placement = Sharding.getPlacement(map, group);
     // A leader that was cut off may not have noticed yet that a later term has begun.
     Optional<Map.Entry<Integer, ReplicaStatus>> leader =
         replicas.entrySet().stream()
@@ -99,13 +161,28 @@ public record ClusterStatus(
             .max(Comparator.comparingLong(entry -> entry.getValue().getTerm()));
     ReplicaStatus status =
         leader.map(Map.Entry::getValue).orElse(ReplicaStatus.getDefaultInstance());
+    List<Integer> nodeIds =
+        placement.hasMove() && leader.isPresent()
+            ? status.getVoterIdsList()
+            : placement.getNodeIdsList();
+    Predicate<ReplicaStatus> healthy =
+        replica ->
+            !replica.getRecovering()
+                && replica.getLeaderId() >= 0
+                && status.getCommitIndex() - replica.getAppliedIndex() <= MAX_HEALTHY_LAG;
     return new GroupSummary(
         group,
         leader.map(Map.Entry::getKey).orElse(null),
         nodeIds,
+        placement.getMove().getTargetNodeIdsList(),
+        replicas.entrySet().stream()
+            .filter(
+                entry -> healthy.test(entry.getValue()) && !drainingIds.contains(entry.getKey()))
+            .map(Map.Entry::getKey)
+            .toList(),
         nodeIds.stream().filter(id -> !replicas.containsKey(id)).sorted().toList(),
         replicas.entrySet().stream()
-            .filter(entry -> entry.getValue().getRecovering())
+            .filter(entry -> entry.getValue().getRecovering() && nodeIds.contains(entry.getKey()))
             .map(Map.Entry::getKey)
             .toList(),
         status.getCommitIndex(),
@@ -115,19 +192,33 @@ public record ClusterStatus(
   }
 
   private static NodeSummary summarizeNode(
-      NodeDescriptor node, @Nullable NodeStatus status, List<GroupSummary> groups) {
-    List<ReplicaStatus> replicas = status == null ? List.of() : status.getReplicasList();
-    int replicaCount =
-        (int) groups.stream().filter(group -> group.nodeIds().contains(node.getNodeId())).count();
+      ClusterMap map, NodeDescriptor node, @Nullable NodeStatus status, List<GroupSummary> groups) {
+    int nodeId = node.getNodeId();
+    // A replica that a move adds or removes says nothing about the state of its node.
+    Set<Integer> stayingGroups = new HashSet<>();
+    int replicaCount = 0;
+    for (int group = 0; group < groups.size(); group++) {
+      replicaCount += Sharding.getReplicaNodes(map, group).contains(nodeId) ? 1 : 0;
+      if (Sharding.isStaying(map, group, nodeId)) {
+        stayingGroups.add(group);
+      }
+    }
+    List<ReplicaStatus> allReplicas = status == null ? List.of() : status.getReplicasList();
+    List<ReplicaStatus> replicas =
+        allReplicas.stream().filter(replica -> stayingGroups.contains(replica.getGroup())).toList();
     NodeState state;
-    if (status == null) {
+    if (node.getState() == MemberState.DECOMMISSIONED) {
+      state = NodeState.DECOMMISSIONED;
+    } else if (status == null) {
       state = NodeState.DOWN;
-    } else if (replicas.size() < replicaCount) {
+    } else if (replicas.size() < stayingGroups.size() || status.getNodeId() != nodeId) {
       state = NodeState.STARTING;
     } else if (replicas.stream().anyMatch(ReplicaStatus::getRecovering)) {
       state = NodeState.RECOVERING;
+    } else if (node.getState() == MemberState.DECOMMISSIONING) {
+      state = NodeState.DECOMMISSIONING;
     } else {
-      state = NodeState.UP;
+      state = status.getDraining() ? NodeState.DRAINING : NodeState.UP;
     }
     return new NodeSummary(
         node.getNodeId(),
@@ -136,7 +227,7 @@ public record ClusterStatus(
         node.getMachineId(),
         state,
         replicaCount,
-        (int) replicas.stream().filter(ReplicaStatus::getServing).count(),
+        (int) allReplicas.stream().filter(ReplicaStatus::getServing).count(),
         replicas.stream()
             .mapToLong(r -> groups.get(r.getGroup()).commitIndex() - r.getAppliedIndex())
             .reduce(0, Math::max));
@@ -147,11 +238,15 @@ public record ClusterStatus(
     for (NodeSummary node : nodes) {
       String subject = "Node %d (%s) ".formatted(node.nodeId(), node.address());
       switch (node.state()) {
-        case DOWN -> problems.add(subject + "does not answer. Restart it, or check the network.");
+        case DOWN ->
+            problems.add(
+                subject
+                    + "does not answer. Restart it, or check the network. If it is gone for good,"
+                    + " run 'cedartx node decommission --node %d'.".formatted(node.nodeId()));
         case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
         case RECOVERING ->
             problems.add(subject + "is recovering, and does not vote until it has caught up.");
-        case UP -> {}
+        case UP, DRAINING, DECOMMISSIONING, DECOMMISSIONED -> {}
       }
     }
     groups.stream()

@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A cluster of node processes on loopback, which outlive this object. Node i serves clients on
- * basePort + i and peers on basePort + nodeCount + i.
+ * basePort + i. The first founderCount nodes create the cluster, and later ones join it.
  */
 public final class LocalCluster {
   public static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -33,11 +33,13 @@ public final class LocalCluster {
   private static final String SETTINGS_FILE = "cluster.json";
   private static final int MAX_NODE_COUNT = 1_000;
   private static final String CERTIFICATE_NAME = "local";
+  private static final int MIN_PEER_PORT_OFFSET = 64;
   private static final long MIB = 1 << 20;
 
   /** jvmOptions and nodeOptions go to every node, and take precedence over the defaults. */
   public record Settings(
       int nodeCount,
+      int founderCount,
       int shardCount,
       int basePort,
       List<String> jvmOptions,
@@ -45,13 +47,38 @@ public final class LocalCluster {
     public Settings {
       NodeConfig.validateCount("--nodes", nodeCount, MAX_NODE_COUNT);
       NodeConfig.validateCount("--shards", shardCount, NodeConfig.MAX_SHARD_COUNT);
-      NodeConfig.validateCount("--base-port", basePort, 65_536 - 2 * nodeCount);
+      int portOffset = getPeerPortOffset(founderCount);
+      NodeConfig.validateCount("--nodes", nodeCount, portOffset);
+      NodeConfig.validateCount("--base-port", basePort, 65_536 - portOffset - nodeCount);
+    }
+
+    /** Returns the settings of a new cluster. */
+    public Settings(
+        int nodeCount,
+        int shardCount,
+        int basePort,
+        List<String> jvmOptions,
+        List<String> nodeOptions) {
+      this(nodeCount, nodeCount, shardCount, basePort, jvmOptions, nodeOptions);
     }
 
     /** Returns settings with ports that are free now. */
     public static Settings createWithFreePorts(int nodeCount, int shardCount) {
-      return new Settings(
-          nodeCount, shardCount, Ports.findFreeRange(2 * nodeCount), List.of(), List.of());
+      return new Settings(nodeCount, shardCount, findFreeBasePort(nodeCount), List.of(), List.of());
+    }
+
+    /** Returns a base port whose ports are free now, also for nodes that join later. */
+    public static int findFreeBasePort(int founderCount) {
+      return Ports.findFreeRange(2 * getPeerPortOffset(founderCount));
+    }
+
+    public Settings withNodeCount(int count) {
+      return new Settings(count, founderCount, shardCount, basePort, jvmOptions, nodeOptions);
+    }
+
+    /** Leaves room for the client ports of nodes that join. */
+    private static int getPeerPortOffset(int founderCount) {
+      return Math.max(MIN_PEER_PORT_OFFSET, 2 * founderCount);
     }
   }
 
@@ -111,8 +138,12 @@ public final class LocalCluster {
             findCredentialsDirectory().map(Credentials::load).orElse(Credentials.NONE));
   }
 
+  public AdminClient createAdminClient() {
+    return new AdminClient(createClientOptions().credentials());
+  }
+
   public ClusterStatus fetchStatus() {
-    return new AdminClient(createClientOptions().credentials()).fetchClusterStatus(getEndpoints());
+    return createAdminClient().fetchClusterStatus(getEndpoints());
   }
 
   /** Returns the addresses on which the nodes listen for each other. */
@@ -144,11 +175,18 @@ public final class LocalCluster {
       new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(temporaryFile, settings);
       Files.move(temporaryFile, directory.resolve(SETTINGS_FILE), StandardCopyOption.ATOMIC_MOVE);
       for (int nodeId : downNodeIds) {
-        startNode(nodeId);
+        if (!needsJoin(nodeId)) {
+          startNode(nodeId);
+        }
+      }
+      for (int nodeId : downNodeIds) {
+        if (needsJoin(nodeId)) {
+          joinNode(nodeId, timeout);
+        }
       }
     }
-    waitUntil(status -> status.problems().isEmpty(), timeout);
-    return downNodeIds;
+    ClusterStatus status = waitUntil(current -> current.problems().isEmpty(), timeout);
+    return downNodeIds.stream().filter(nodeId -> !isDecommissioned(status, nodeId)).toList();
   }
 
   /** Starts the process of a node that is down, and does not wait for it. */
@@ -169,7 +207,13 @@ public final class LocalCluster {
     options.add("--client-address=" + getEndpoints().get(nodeId));
     options.add("--peer-address=" + peerAddresses.get(nodeId));
     options.add("--peer-bind-address=" + getPeerBindAddresses().get(nodeId));
-    options.add("--peers=" + String.join(",", peerAddresses));
+    List<String> peers = new ArrayList<>(peerAddresses);
+    if (nodeId < settings.founderCount()) {
+      options.add("--peers=" + String.join(",", peers.subList(0, settings.founderCount())));
+    } else {
+      peers.remove(nodeId);
+      options.add("--join=" + String.join(",", peers));
+    }
     options.add("--machine-id=local-" + nodeId);
     options.add("--shards=" + settings.shardCount());
     if (settings.nodeOptions().stream().noneMatch(o -> o.startsWith("--store-memory-mib"))) {
@@ -220,6 +264,11 @@ public final class LocalCluster {
     return runningNodeIds;
   }
 
+  /** Sends SIGKILL to all nodes, and does not wait. */
+  public void requestKill() {
+    nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+  }
+
   /** Ends all nodes with SIGKILL. */
   public void kill() throws IOException, InterruptedException {
     for (NodeProcess node : nodes) {
@@ -227,8 +276,26 @@ public final class LocalCluster {
     }
   }
 
+  private boolean needsJoin(int nodeId) {
+    return nodeId >= settings.founderCount()
+        && !Files.exists(getNode(nodeId).getDataDirectory().resolve("node.meta"));
+  }
+
+  /** Nodes join one at a time, so that the ID of each equals its index. */
+  private void joinNode(int nodeId, Duration timeout) throws IOException, InterruptedException {
+    if (!isDecommissioned(waitUntil(_ -> true, timeout), nodeId)) {
+      startNode(nodeId);
+      waitUntil(status -> status.nodes().size() > nodeId, timeout);
+    }
+  }
+
+  private static boolean isDecommissioned(ClusterStatus status, int nodeId) {
+    return nodeId < status.nodes().size()
+        && status.getNode(nodeId).state() == ClusterStatus.NodeState.DECOMMISSIONED;
+  }
+
   private int getPeerPort(int nodeId) {
-    return settings.basePort() + settings.nodeCount() + nodeId;
+    return settings.basePort() + Settings.getPeerPortOffset(settings.founderCount()) + nodeId;
   }
 
   private IntStream listNodeIds() {

@@ -5,6 +5,12 @@ import picocli.CommandLine.Command;
 /** The group of commands that concern a single node. */
 @Command(
     name = "node",
-    description = "Run or repair one node.",
-    subcommands = {NodeStartCommand.class, TrustDiskCommand.class})
+    description = "Run, drain, remove or repair one node.",
+    subcommands = {
+      NodeStartCommand.class,
+      DrainCommand.class,
+      SafeToStopCommand.class,
+      DecommissionCommand.class,
+      TrustDiskCommand.class
+    })
 public final class NodeCommand {}

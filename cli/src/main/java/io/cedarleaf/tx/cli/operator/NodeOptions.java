@@ -58,9 +58,16 @@ final class NodeOptions {
       paramLabel = "HOST:PORT",
       split = ",",
       description =
-          "The peer addresses of all nodes, in the same order on every node. Default: this node"
-              + " alone, with one replica.")
+          "The peer addresses of a new cluster's nodes, in the same order on each of them. Default:"
+              + " this node alone, with one replica.")
   private @Nullable List<String> peers;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Instead of --peers: the peer addresses of any nodes of a running cluster.")
+  private @Nullable List<String> joinAddresses;
 
   @Option(
       names = "--zone",
@@ -145,7 +152,8 @@ final class NodeOptions {
         new NodeConfig.Endpoint(
             clientAddress, requireNonNullElse(clientBindAddress, clientAddress)),
         new NodeConfig.Endpoint(peerAddress, requireNonNullElse(peerBindAddress, peerAddress)),
-        requireNonNullElse(peers, List.of(peerAddress)),
+        requireNonNullElse(peers, joinAddresses == null ? List.of(peerAddress) : List.of()),
+        requireNonNullElse(joinAddresses, List.of()),
         zone,
         requireNonNullElseGet(machineId, NodeOptions::getHostName),
         shardCount,

@@ -117,7 +117,9 @@ public final class NodeProcess {
 
   /** Throws, quoting the log, if the process that this object started has exited by itself. */
   void checkNotFailed() throws IOException {
-    if (child == null || child.isAlive()) {
+    if (child == null
+        || child.isAlive()
+        || child.exitValue() == NodeStartCommand.DECOMMISSIONED_EXIT_CODE) {
       return;
     }
     try (var log = Files.newInputStream(logFile)) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.server.Node;
+import io.cedarleaf.tx.server.cluster.DecommissionedException;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = "Run one node in the foreground. SIGTERM hands leadership over, then stops it.")
 final class NodeStartCommand implements Callable<Integer> {
+  static final int DECOMMISSIONED_EXIT_CODE = 3;
   private static final int FATAL_EXIT_CODE = 70;
 
   @Spec private CommandSpec command;
@@ -36,10 +38,18 @@ final class NodeStartCommand implements Callable<Integer> {
     NodeConfig config = loadConfig();
     // Netty samples allocations for leaks by default, at the cost of a stack trace each time.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
-    Node node = Node.start(config, NodeStartCommand::haltProcess);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
-    Thread.currentThread().join();
-    return 0;
+    try {
+      Node node = Node.start(config, NodeStartCommand::haltProcess);
+      var shutdownHook = new Thread(() -> stopNode(node), "shutdown");
+      Runtime.getRuntime().addShutdownHook(shutdownHook);
+      node.waitForDecommission();
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      node.close();
+    } catch (DecommissionedException e) {
+      // The stored map already says so.
+    }
+    command.commandLine().getErr().println(DecommissionedException.MESSAGE);
+    return DECOMMISSIONED_EXIT_CODE;
   }
 
   NodeConfig loadConfig() throws IOException {

@@ -40,7 +40,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   private void printStatus(ClusterStatus status, PrintWriter out) {
     List<GroupSummary> shards = status.shards();
-    out.printf("Cluster  %s%n", status.clusterId());
+    out.printf("Cluster  %s, map version %d%n", status.clusterId(), status.mapVersion());
     out.printf(
         "Shards   %d of %d serving%n",
         shards.stream().filter(shard -> shard.leaderId() != null).count(), shards.size());
@@ -52,6 +52,16 @@ public final class StatusCommand implements Callable<Integer> {
         shards.stream().mapToLong(GroupSummary::stagedIntentCount).sum(),
         shards.stream().mapToLong(GroupSummary::openTransactionCount).sum());
     printNodes(status.nodes(), out);
+    if (!status.listMovingGroups().isEmpty()) {
+      out.println();
+    }
+    for (GroupSummary group : status.listMovingGroups()) {
+      out.printf(
+          "Moving %s from nodes %s to %s%n",
+          group.group() < shards.size() ? "shard " + group.group() : "the metadata group",
+          group.nodeIds(),
+          group.targetNodeIds());
+    }
     if (listShards) {
       printShards(shards, out);
     }
@@ -63,10 +73,14 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static void printNodes(List<NodeSummary> nodes, PrintWriter out) {
-    out.println("NODE  ADDRESS                ZONE        STATE       REPLICAS  LEADERS      LAG");
+    out.println(
+        "NODE  ADDRESS                ZONE        STATE            REPLICAS  LEADERS      LAG");
     for (NodeSummary node : nodes) {
+      if (node.state() == ClusterStatus.NodeState.DECOMMISSIONED) {
+        continue;
+      }
       out.printf(
-          "%4d  %-21s  %-10s  %-10s  %8d  %7d  %7d%n",
+          "%4d  %-21s  %-10s  %-15s  %8d  %7d  %7d%n",
           node.nodeId(),
           node.address(),
           node.zone(),

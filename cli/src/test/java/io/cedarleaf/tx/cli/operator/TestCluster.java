@@ -38,7 +38,7 @@ final class TestCluster {
             new LocalCluster.Settings(
                 nodeCount,
                 shardCount,
-                Ports.findFreeRange(2 * nodeCount),
+                LocalCluster.Settings.findFreeBasePort(nodeCount),
                 List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"),
                 List.of("--loops=2", "--store-memory-mib=64")));
   }

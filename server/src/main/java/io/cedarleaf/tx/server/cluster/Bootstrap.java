@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Obtains the cluster map for a node with an empty data directory.
+ * Obtains the cluster map for a founding node with an empty data directory.
  *
  * <p>The node adopts the map of any peer that has one. Only node 0 creates a map, and only after
  * every peer has answered that it has none, so a wiped node 0 cannot found a second cluster.
@@ -70,6 +70,9 @@ public final class Bootstrap {
         logger.debug("Node {} did not answer", answer.getKey(), e);
         continue;
       }
+      if (description.hasClusterMap()) {
+        return Optional.of(description.getClusterMap());
+      }
       if (!description.getPeerAddressesList().equals(config.peers())) {
         throw new ConfigurationException(
             "--peers is %s here, but %s on %s; all nodes need the same list in the same order"
@@ -78,9 +81,7 @@ public final class Bootstrap {
                     description.getPeerAddressesList(),
                     config.peers().get(answer.getKey())));
       }
-      if (description.hasClusterMap()) {
-        return Optional.of(description.getClusterMap());
-      }
+
       nodesWithoutMap.put(description.getNode().getNodeId(), description.getNode());
     }
     if (config.getNodeId() != 0 || !listSilentNodes().isEmpty()) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The validated options of one node. Error messages use the names of the command-line options.
  *
- * @param peers the advertised peer addresses of all nodes; a node's index here is its ID
+ * @param peers the advertised peer addresses of the founding nodes; a node's index here is its ID
+ * @param joinAddresses instead of peers, the peer addresses of any nodes of an existing cluster
  * @param shardCount null accepts the cluster's count, or the default for a new cluster
  * @param loopCount null accepts the data directory's count, or the default for a new directory
  * @param storeMemoryBytes the size of RocksDB's cache and write buffers, outside the heap
@@ -24,6 +25,7 @@ public record NodeConfig(
     Endpoint client,
     Endpoint peer,
     List<String> peers,
+    List<String> joinAddresses,
     String zone,
     String machineId,
     @Nullable Integer shardCount,
@@ -54,11 +56,18 @@ public record NodeConfig(
     boolean loopbackOnly = !insecure && securityDirectory == null;
     validateEndpoint("client", client, loopbackOnly);
     validateEndpoint("peer", peer, loopbackOnly);
+    joinAddresses = List.copyOf(joinAddresses);
+    joinAddresses.forEach(address -> parseAddress("--join", address));
+    if (!peers.isEmpty() && !joinAddresses.isEmpty()) {
+      throw new ConfigurationException(
+          "--peers founds a cluster and --join joins one; pass only one of them");
+    }
+
     peers.forEach(address -> parseAddress("--peers", address));
     if (Set.copyOf(peers).size() != peers.size()) {
       throw new ConfigurationException("--peers lists an address twice: " + peers);
     }
-    if (!peers.contains(peer.advertisedAddress())) {
+    if (joinAddresses.isEmpty() && !peers.contains(peer.advertisedAddress())) {
       throw new ConfigurationException(
           "--peers %s must include this node's --peer-address %s"
               .formatted(peers, peer.advertisedAddress()));
@@ -77,6 +86,7 @@ public record NodeConfig(
     return Math.clamp(coreCount / 2, 1, MAX_DEFAULT_LOOP_COUNT);
   }
 
+  /** Returns the ID of a founding node, or -1 for a node that gets its ID by joining. */
   public int getNodeId() {
     return peers.indexOf(peer.advertisedAddress());
   }
@@ -91,15 +101,25 @@ public record NodeConfig(
         .build();
   }
 
-  /** Throws if an option contradicts map. */
-  public void checkAgainst(ClusterMap map) {
-    checkOption(
-        "--peers", peers, map.getNodesList().stream().map(NodeDescriptor::getPeerAddress).toList());
-    NodeDescriptor expected = map.getNodes(getNodeId());
+  /** Throws if an option contradicts map, in which this node has nodeId. */
+  public void checkAgainst(ClusterMap map, int nodeId) {
+    checkPeers(map);
+    NodeDescriptor expected = map.getNodes(nodeId);
+    checkOption("--peer-address", peer.advertisedAddress(), expected.getPeerAddress());
     checkOption("--client-address", client.advertisedAddress(), expected.getClientAddress());
     checkOption("--zone", zone, expected.getZone());
     checkOption("--machine-id", machineId, expected.getMachineId());
     checkOption("--shards", shardCount, map.getShardsCount());
+  }
+
+  private void checkPeers(ClusterMap map) {
+    checkOption(
+        "--peers",
+        peers,
+        map.getNodesList().stream()
+            .limit(peers.size())
+            .map(NodeDescriptor::getPeerAddress)
+            .toList());
   }
 
   /** Throws if an option is set and differs from the value that was fixed at creation. */

@@ -5,7 +5,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +22,12 @@ import java.util.List;
  */
 public final class Placement {
   private static final int REPLICA_COUNT = 3;
+  private static final MoveSettings DEFAULT_MOVE_SETTINGS =
+      MoveSettings.newBuilder()
+          .setRebuildDelayMillis(Duration.ofMinutes(5).toMillis())
+          .setMaxMoveCount(16)
+          .setBytesPerSecond(32 << 20)
+          .build();
 
   private final List<NodeDescriptor> nodes;
   private final int[] replicaCounts;
@@ -59,6 +67,7 @@ public final class Placement {
             .thenComparing(List::getFirst));
 
     var map = ClusterMap.newBuilder().setClusterId(clusterId).setVersion(1).addAllNodes(nodes);
+    map.setMoveSettings(DEFAULT_MOVE_SETTINGS);
     shards.forEach(group -> map.addShards(GroupPlacement.newBuilder().addAllNodeIds(group)));
     List<Integer> metadata = placement.placeGroup(replicaCount);
     return map.setMetadata(GroupPlacement.newBuilder().addAllNodeIds(metadata)).build();

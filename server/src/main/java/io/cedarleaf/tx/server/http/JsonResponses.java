@@ -196,7 +196,8 @@ public final class JsonResponses {
         .writeStringProperty("client_address", node.getClientAddress())
         .writeStringProperty("peer_address", node.getPeerAddress())
         .writeStringProperty("zone", node.getZone())
-        .writeStringProperty("machine_id", node.getMachineId());
+        .writeStringProperty("machine_id", node.getMachineId())
+        .writeStringProperty("state", node.getState().name());
   }
 
   private void writePlacement(GroupPlacement placement) {

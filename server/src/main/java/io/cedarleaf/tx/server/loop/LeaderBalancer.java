@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.Sharding;
-import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import java.time.Duration;
@@ -12,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Sends replica reports and moves leadership: at a limited rate to each group's preferred leader,
- * and at once away from a loop that is about to stop or whose store has stalled.
+ * Sends replica reports and moves leadership: at a limited rate to each group's preferred leader or
+ * away from a draining node, and at once away from a loop that is about to stop or whose store has
+ * stalled.
  */
 final class LeaderBalancer {
   private static final int TRANSFER_INTERVAL_TICKS = 10;
@@ -30,7 +30,7 @@ final class LeaderBalancer {
   private record Transfer(long startNanos, long backoffNanos) {}
 
   private final LoopContext context;
-  private final ClusterMap map;
+
   private final LoopDisk disk;
   private final Outbox outbox;
   private final SnapshotSender snapshotSender;
@@ -38,17 +38,17 @@ final class LeaderBalancer {
   private final Map<Integer, Transfer> transfersByGroup = new HashMap<>();
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private boolean stopping;
+  private boolean draining;
   private long handoverDeadlineNanos;
 
   LeaderBalancer(
       LoopContext context,
-      ClusterMap map,
       LoopDisk disk,
       Outbox outbox,
       SnapshotSender snapshotSender,
       Collection<ReplicaDriver> replicas) {
     this.context = context;
-    this.map = map;
+
     this.disk = disk;
     this.outbox = outbox;
     this.snapshotSender = snapshotSender;
@@ -62,6 +62,15 @@ final class LeaderBalancer {
     replicas.forEach(this::sendReport);
   }
 
+  boolean isDraining() {
+    return draining;
+  }
+
+  void setDraining(boolean value) {
+    draining = value;
+    replicas.forEach(this::sendReport);
+  }
+
   void tick(long tickNumber) {
     if (tickNumber % PeerReports.REPORT_INTERVAL_TICKS == 0) {
       replicas.forEach(this::sendReport);
@@ -71,7 +80,7 @@ final class LeaderBalancer {
       completeHandover();
     } else if (tickNumber % TRANSFER_INTERVAL_TICKS == 0) {
       for (ReplicaDriver replica : replicas) {
-        if (transferToPreferredLeader(replica)) {
+        if (draining ? evacuateLeader(replica) : transferToPreferredLeader(replica)) {
           break;
         }
       }
@@ -90,9 +99,9 @@ final class LeaderBalancer {
         ReplicaReport.newBuilder()
             .setGroup(replica.getGroup())
             .setIndex(replica.getCompletedIndex())
-            .setAcceptsLeadership(caughtUp && disk.isHealthy() && !stopping)
+            .setAcceptsLeadership(caughtUp && disk.isHealthy() && !stopping && !draining)
             .build();
-    for (int nodeId : replica.getVoterIds()) {
+    for (int nodeId : replica.getMemberIds()) {
       if (nodeId != context.getNodeId()) {
         outbox.send(nodeId, report);
       }
@@ -104,7 +113,7 @@ final class LeaderBalancer {
       return false;
     }
     long nowNanos = context.getNowNanos();
-    int preferredId = Sharding.getReplicaNodes(map, replica.getGroup()).getFirst();
+    int preferredId = Sharding.getTargetNodes(context.getMap(), replica.getGroup()).getFirst();
     Transfer last = transfersByGroup.get(replica.getGroup());
     if (preferredId == context.getNodeId()
         || replica.getPeerReports().getAcceptingNanos(preferredId, nowNanos) < STABLE_NANOS
@@ -121,9 +130,10 @@ final class LeaderBalancer {
     return true;
   }
 
-  private void evacuateLeader(ReplicaDriver replica) {
+  /** Returns whether a transfer has started. */
+  private boolean evacuateLeader(ReplicaDriver replica) {
     if (!replica.getRaft().isLeader()) {
-      return;
+      return false;
     }
     List<Integer> voterIds = replica.getVoterIds();
     // A random start spreads the groups over the other nodes.
@@ -132,9 +142,10 @@ final class LeaderBalancer {
       int nodeId = voterIds.get((startIndex + offset) % voterIds.size());
       if (replica.getPeerReports().getAcceptingNanos(nodeId, context.getNowNanos()) >= 0
           && transferLeadership(replica, nodeId, LoopEvent.LEADER_EVACUATED)) {
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   private boolean transferLeadership(ReplicaDriver replica, int nodeId, LoopEvent event) {

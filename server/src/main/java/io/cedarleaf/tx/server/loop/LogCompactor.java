@@ -107,7 +107,7 @@ final class LogCompactor {
 
   private long getLowestReportedIndex(ReplicaDriver replica) {
     long index = Long.MAX_VALUE;
-    for (int nodeId : replica.getVoterIds()) {
+    for (int nodeId : replica.getMemberIds()) {
       if (nodeId != context.getNodeId()) {
         index = Math.min(index, replica.getPeerReports().getIndex(nodeId));
       }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -17,12 +18,18 @@ final class LoopContext implements StorageEnvironment {
   private final LoopEnvironment environment;
   private final Runnable turnTask;
   private final Map<LoopEvent, long[]> eventCounts = new EnumMap<>(LoopEvent.class);
+  private ClusterMap map;
   private boolean turnScheduled;
   private volatile boolean stopped;
 
   LoopContext(
-      LoopIdentity identity, LoopOptions options, LoopEnvironment environment, Runnable endTurn) {
+      LoopIdentity identity,
+      ClusterMap map,
+      LoopOptions options,
+      LoopEnvironment environment,
+      Runnable endTurn) {
     this.identity = identity;
+    this.map = map;
     this.options = options;
     this.environment = environment;
     this.turnTask = () -> runGuarded(endTurn);
@@ -30,6 +37,19 @@ final class LoopContext implements StorageEnvironment {
 
   int getNodeId() {
     return identity.nodeId();
+  }
+
+  LoopIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns the newest map that the node has stored durably. */
+  ClusterMap getMap() {
+    return map;
+  }
+
+  void setMap(ClusterMap storedMap) {
+    map = storedMap;
   }
 
   LoopOptions getOptions() {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.Frame;
 import java.util.random.RandomGenerator;
 
@@ -26,8 +27,14 @@ public interface LoopEnvironment {
    */
   void sendToNode(int nodeId, Frame frame);
 
-  /** Delivers frame to another loop of this node. */
+  /** Delivers frame to a loop of this node, in a later task. */
   void sendToLoop(int loopIndex, Frame frame);
+
+  /**
+   * Makes map the node's stored map without blocking, and once it is durable passes it to {@link
+   * NodeLoop#updateMap} of every loop. Not called again before this loop has received it.
+   */
+  void storeMap(ClusterMap map);
 
   /**
    * Stops the node with a nonzero exit code, as after a failed fsync. The loop runs no more tasks.

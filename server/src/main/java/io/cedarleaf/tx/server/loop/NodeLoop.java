@@ -2,23 +2,27 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.raft.RaftOptions;
-import io.cedarleaf.tx.raft.RaftReplica;
-import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
-import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.membership.MapAgent;
+import io.cedarleaf.tx.server.membership.MetadataStateMachine;
 import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.transaction.Environment;
+import io.cedarleaf.tx.transaction.GroupStateMachine;
+import io.cedarleaf.tx.transaction.ReplicatedLog;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import java.io.IOException;
@@ -41,13 +45,13 @@ import org.jspecify.annotations.Nullable;
  * one frame per node and starts one log sync. Batches therefore grow with the load.
  */
 public final class NodeLoop implements AutoCloseable {
-  private static final long TICK_NANOS = Duration.ofMillis(RaftOptions.TICK_MILLIS).toNanos();
+  static final long TICK_NANOS = Duration.ofMillis(RaftOptions.TICK_MILLIS).toNanos();
 
   /** How often local messages are delivered within one turn, so that their effects share it. */
   private static final int MAX_LOCAL_ROUND_COUNT = 4;
 
   private final LoopIdentity identity;
-  private final ClusterMap map;
+
   private final LoopContext context;
   private final LoopDisk disk;
   private final Outbox outbox;
@@ -58,12 +62,15 @@ public final class NodeLoop implements AutoCloseable {
   private final SnapshotReceiver snapshotReceiver;
   private final LogCompactor compactor;
   private final LeaderBalancer balancer;
+  private final MapAgent mapAgent;
+  private final MoveExecutor moves;
+  private final ReplicaSet replicaSet;
   private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
   private final ArrayDeque<TransactionMessage> localMessages = new ArrayDeque<>();
   private final List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
   // These have committed entries that wait for the store's backlog to shrink.
   private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
-  private int loadingReplicaCount;
+
   private boolean started;
   private long tickNumber;
   private long nextTickNanos;
@@ -81,8 +88,8 @@ public final class NodeLoop implements AutoCloseable {
       KeyValueStore store)
       throws IOException {
     this.identity = identity;
-    this.map = map;
-    context = new LoopContext(identity, options, environment, this::endTurn);
+
+    context = new LoopContext(identity, map, options, environment, this::endTurn);
     disk = new LoopDisk(context, logDirectory, store);
     outbox = new Outbox(context, environment);
     localSiblingFrames = new SiblingFrames(context, environment, identity.loopCount());
@@ -93,22 +100,45 @@ public final class NodeLoop implements AutoCloseable {
     snapshotSender = new SnapshotSender(context, outbox);
     snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
     compactor = new LogCompactor(context, disk, replicasByGroup.values());
-    balancer =
-        new LeaderBalancer(context, map, disk, outbox, snapshotSender, replicasByGroup.values());
+    balancer = new LeaderBalancer(context, disk, outbox, snapshotSender, replicasByGroup.values());
+    var membershipEnvironment = new LoopMembershipEnvironment(context, environment, outbox);
+    mapAgent = new MapAgent(membershipEnvironment, map);
+    moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
+    replicaSet =
+        new ReplicaSet(context, disk, snapshotReceiver, new ReplicaHost(), replicasByGroup);
   }
 
   /** Loads the checkpoints and starts the timers. Until that is done, input is refused. */
   public void start() {
+    context.runTask(replicaSet::start);
+  }
+
+  /** Adopts a newer map, which the node has stored durably, and adds and deletes replicas. */
+  public void updateMap(ClusterMap map) {
     context.runTask(
         () -> {
-          for (int group = 0; group <= Sharding.getMetadataGroup(map); group++) {
-            if (identity.getLoopIndexOf(group) == identity.loopIndex()
-                && Sharding.getReplicaNodes(map, group).contains(identity.nodeId())) {
-              loadReplica(group);
-            }
-          }
-          startIfLoaded();
+          context.setMap(map);
+          transactions.updateMap(map);
+          mapAgent.reportMapStored(map);
+          replicaSet.followMap();
         });
+  }
+
+  /**
+   * Passes command to the metadata group's leader, and calls callback exactly once. Only for the
+   * loop that owns the metadata group's number.
+   */
+  public void changeMembership(MembershipCommand command, Consumer<CommandOutcome> callback) {
+    context.runTask(() -> mapAgent.submitCommand(command, callback));
+  }
+
+  /** While draining is true, the loop moves its leaderships away and accepts none. */
+  public void setDraining(boolean draining) {
+    context.runTask(() -> balancer.setDraining(draining));
+  }
+
+  public boolean isDraining() {
+    return balancer.isDraining();
   }
 
   /** Accepts a frame from another node or a sibling loop. */
@@ -142,15 +172,9 @@ public final class NodeLoop implements AutoCloseable {
     transactions.addEventCounts(counts);
   }
 
-  /** Returns whether every replica of this loop has recovered and knows its leader. */
+  /** Returns whether the map is current, and every replica has recovered and knows its leader. */
   public boolean isReady() {
-    return started
-        && replicasByGroup.values().stream()
-            .allMatch(
-                replica ->
-                    replica.isRunning()
-                        && !replica.isRecovering()
-                        && replica.getLeaderId() != RaftReplica.NO_NODE);
+    return started && replicaSet.isReady() && (!runsMapAgent() || mapAgent.hasCurrentMap());
   }
 
   /** Declares the disk of every recovering replica current. */
@@ -189,40 +213,6 @@ public final class NodeLoop implements AutoCloseable {
     disk.close();
   }
 
-  private void loadReplica(int group) {
-    loadingReplicaCount++;
-    ReplicaStore store = disk.getStore().openReplica(group);
-    SnapshotMetadata emptyCheckpoint =
-        SnapshotMetadata.newBuilder()
-            .setMembership(
-                Membership.newBuilder().addAllVoterIds(Sharding.getReplicaNodes(map, group)))
-            .build();
-    store.loadCheckpoint(
-        checkpoint -> {
-          var replica =
-              new ReplicaDriver(
-                  group,
-                  context,
-                  disk,
-                  new ReplicaHost(),
-                  store,
-                  checkpoint.orElse(emptyCheckpoint),
-                  log -> transactions.addReplica(group, log, store));
-          replicasByGroup.put(group, replica);
-          replica.restoreStateMachine();
-          loadingReplicaCount--;
-          startIfLoaded();
-        });
-  }
-
-  private void startIfLoaded() {
-    if (loadingReplicaCount == 0 && !started) {
-      started = true;
-      nextTickNanos = context.getNowNanos();
-      tick();
-    }
-  }
-
   private void tick() {
     // Ticks that a pause has skipped are not made up for: they would expire election timeouts
     // before
@@ -242,6 +232,11 @@ public final class NodeLoop implements AutoCloseable {
     balancer.tick(tickNumber);
     snapshotSender.tick();
     snapshotReceiver.tick();
+    replicaSet.tick();
+    moves.tick(tickNumber);
+    if (runsMapAgent()) {
+      mapAgent.tick();
+    }
   }
 
   private void endTurn() {
@@ -318,7 +313,18 @@ public final class NodeLoop implements AutoCloseable {
         getRoutedFrame(report.getGroup()).addReplicaReports(report);
       }
     }
+    for (MembershipMessage message : frame.getMembershipMessagesList()) {
+      if (!runsMapAgent()) {
+        getRoutedFrame(Sharding.getMetadataGroup(context.getMap())).addMembershipMessages(message);
+      } else if (started) {
+        mapAgent.receive(sourceId, message);
+      }
+    }
     routedSiblingFrames.flush(sourceId);
+  }
+
+  private boolean runsMapAgent() {
+    return !isOnSibling(Sharding.getMetadataGroup(context.getMap()));
   }
 
   private @Nullable ReplicaDriver findReplica(int group) {
@@ -340,7 +346,29 @@ public final class NodeLoop implements AutoCloseable {
         message.hasReply() ? message.getLoopIndex() : message.getGroup());
   }
 
-  private final class ReplicaHost implements ReplicaDriver.Host {
+  private final class ReplicaHost implements ReplicaSet.Host {
+    @Override
+    public GroupStateMachine addStateMachine(int group, ReplicatedLog log, ReplicaStore store) {
+      GroupStateMachine stateMachine = transactions.addReplica(group, log, store);
+      return group == Sharding.getMetadataGroup(context.getMap())
+          ? new MetadataStateMachine(stateMachine, mapAgent, log, store)
+          : stateMachine;
+    }
+
+    @Override
+    public void removeStateMachine(int group) {
+      transactions.removeReplica(group);
+    }
+
+    @Override
+    public void reportLoaded() {
+      if (!started) {
+        started = true;
+        nextTickNanos = context.getNowNanos();
+        tick();
+      }
+    }
+
     @Override
     public void markDirty(ReplicaDriver replica) {
       dirtyReplicas.add(replica);

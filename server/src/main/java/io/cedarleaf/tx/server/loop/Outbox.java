@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import com.google.protobuf.MessageLite;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
@@ -39,6 +40,10 @@ final class Outbox {
 
   void send(int nodeId, ReplicaReport message) {
     reserveSpace(nodeId, message).addReplicaReports(message);
+  }
+
+  void send(int nodeId, MembershipMessage message) {
+    reserveSpace(nodeId, message).addMembershipMessages(message);
   }
 
   void flush() {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.EntryFetch;
@@ -8,6 +9,7 @@ import io.cedarleaf.tx.raft.RaftEffects;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.raft.StoredState;
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -59,6 +61,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private long durableIndex;
   private boolean proposalRequested;
   private boolean dirty;
+  private boolean closed;
 
   ReplicaDriver(
       int group,
@@ -114,7 +117,23 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   }
 
   boolean isRunning() {
-    return phase == Phase.RUNNING;
+    return phase == Phase.RUNNING && !closed;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns the voters and learners of the newest membership in the log. */
+  Iterable<Integer> getMemberIds() {
+    Membership membership = raft.getMembership();
+    return Iterables.concat(membership.getVoterIdsList(), membership.getLearnerIdsList());
+  }
+
+  /** Ends all applies, proposals, log writes and messages, before the replica is deleted. */
+  void close() {
+    closed = true;
+    noteRaftChange();
   }
 
   boolean isRestoring() {
@@ -130,7 +149,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             .setRecovering(raft.isRecovering())
             .setLastIndex(raft.getLastIndex())
             .setCommitIndex(raft.getCommitIndex())
-            .setAppliedIndex(raft.getAppliedIndex());
+            .setAppliedIndex(raft.getAppliedIndex())
+            .addAllVoterIds(getVoterIds());
     if (isRunning()) {
       stateMachine.describe(status);
     }
@@ -156,7 +176,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
    * leader while getTerm returns a later term.
    */
   void noteRaftChange() {
-    if (leadingTerm != NOT_LEADING && !(raft.isLeader() && raft.getTerm() == leadingTerm)) {
+    if (leadingTerm != NOT_LEADING
+        && (closed || !raft.isLeader() || raft.getTerm() != leadingTerm)) {
       leadingTerm = NOT_LEADING;
       confirmations.clear();
       stateMachine.stopLeading();
@@ -183,6 +204,9 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   /** Takes proposals and starts the I/O that Raft requests. */
   void flush() {
+    if (closed) {
+      return;
+    }
     while (proposalRequested && leadingTerm != NOT_LEADING && raft.canPropose()) {
       proposalRequested = false;
       ByteString data = stateMachine.takeProposal();

@@ -52,6 +52,10 @@ final class SnapshotReceiver {
     }
   }
 
+  boolean isInstalling(int group) {
+    return installsByGroup.containsKey(group);
+  }
+
   void tick() {
     List.copyOf(installsByGroup.values()).forEach(Install::tick);
   }

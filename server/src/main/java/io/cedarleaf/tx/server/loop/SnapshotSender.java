@@ -24,9 +24,19 @@ final class SnapshotSender {
   private static final long RESEND_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** Keeps a throttled transfer within SILENCE_TIMEOUT_NANOS, even after a very large row. */
+  private static final long MAX_THROTTLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int MIN_CHUNKS_PER_SECOND = 4;
+
   private record Request(ReplicaDriver replica, int targetId, long term) {
     boolean isCurrent() {
-      return replica.getRaft().isLeader() && replica.getTerm() == term;
+      return replica.getRaft().isLeader() && replica.getTerm() == term && !replica.isClosed();
+    }
+
+    /** A voter is never throttled: its group lacks a replica until it has caught up. */
+    boolean isThrottled() {
+      return !replica.getVoterIds().contains(targetId);
     }
 
     void reportResult(boolean installed) {
@@ -65,6 +75,7 @@ final class SnapshotSender {
 
   void tick() {
     List.copyOf(transfers).forEach(Transfer::checkTimeouts);
+    transfers.forEach(Transfer::readNextChunk);
     for (var iterator = queuedRequests.iterator(); iterator.hasNext(); ) {
       Request request = iterator.next();
       if (!request.isCurrent()) {
@@ -82,6 +93,14 @@ final class SnapshotSender {
     transfers.forEach(transfer -> transfer.export.close());
   }
 
+  /** Returns one throttled transfer's share of the node's limit, in bytes per second. */
+  private long getThrottledRate() {
+    long transferCount = transfers.stream().filter(t -> t.request.isThrottled()).count();
+    long shareCount = Math.max(1, transferCount) * context.getIdentity().loopCount();
+    return Math.max(
+        MIN_CHUNKS_PER_SECOND, context.getMap().getMoveSettings().getBytesPerSecond() / shareCount);
+  }
+
   private final class Transfer {
     private final Request request;
     private final long id = context.getRandom().nextLong();
@@ -95,6 +114,8 @@ final class SnapshotSender {
     private long lastStatusNanos = startNanos;
     private long lastProgressNanos = lastStatusNanos;
     private long lastResendNanos = lastStatusNanos;
+    private long nextReadNanos = startNanos;
+    private boolean accepted;
 
     Transfer(Request request) {
       this.request = request;
@@ -146,6 +167,7 @@ final class SnapshotSender {
     }
 
     private void acknowledge(long sequence) {
+      accepted = true;
       lastStatusNanos = context.getNowNanos();
       while (!unacknowledged.isEmpty() && unacknowledged.getFirst().getSequence() < sequence) {
         unacknowledged.remove();
@@ -156,16 +178,35 @@ final class SnapshotSender {
     }
 
     private void readNextChunk() {
-      if (!reading && !exhausted && unacknowledged.size() < WINDOW_SIZE) {
-        reading = true;
-        export.readChunk(context.getOptions().snapshotChunkBytes(), this::sendChunk);
+      if (!accepted
+          || reading
+          || exhausted
+          || unacknowledged.size() >= WINDOW_SIZE
+          || context.getNowNanos() - nextReadNanos < 0) {
+        return;
       }
+      reading = true;
+      long maxBytes = context.getOptions().snapshotChunkBytes();
+      if (request.isThrottled()) {
+        maxBytes = Math.min(maxBytes, getThrottledRate() / MIN_CHUNKS_PER_SECOND);
+      }
+      export.readChunk((int) maxBytes, this::sendChunk);
     }
 
     private void sendChunk(ByteString chunk) {
       reading = false;
       exhausted = chunk.isEmpty();
       send(SnapshotMessage.newBuilder().setChunk(chunk));
+      if (request.isThrottled()) {
+        // Reads resume at ticks, so up to one tick of unused time carries over.
+        long earliestNanos = context.getNowNanos() - NodeLoop.TICK_NANOS;
+        long delayNanos = chunk.size() * 1_000_000_000L / getThrottledRate();
+        nextReadNanos =
+            earliestNanos
+                + Math.max(0, nextReadNanos - earliestNanos)
+                + Math.min(delayNanos, MAX_THROTTLE_NANOS);
+        context.countEvent(LoopEvent.SNAPSHOT_THROTTLED);
+      }
       readNextChunk();
     }
 

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
@@ -21,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,11 @@ public final class PeerServer implements AutoCloseable {
     void receiveFrame(Frame frame);
   }
 
+  /** Adds a node to the cluster. May call callback on any thread. */
+  public interface JoinHandler {
+    void addNode(NodeDescriptor node, Consumer<CommandOutcome> callback);
+  }
+
   private record Source(int nodeId, int loopIndex) {}
 
   private final EventLoopGroup acceptor = Sockets.createEventLoop("peer-acceptor");
@@ -50,6 +58,8 @@ public final class PeerServer implements AutoCloseable {
   private final PeerSecurity security;
   private volatile PeerDescription description;
   private volatile List<? extends FrameReceiver> receivers = List.of();
+  private volatile JoinHandler joinHandler =
+      (_, callback) -> callback.accept(new CommandOutcome.Unknown("the node is starting"));
 
   public PeerServer(PeerDescription description, PeerSecurity security) {
     this.security = security;
@@ -79,23 +89,37 @@ public final class PeerServer implements AutoCloseable {
   }
 
   /** Offers map to nodes that have none. It must be durable. */
-  public void publishMap(ClusterMap map) {
-    description = description.toBuilder().setClusterMap(map).build();
+  public void publishMap(ClusterMap map, int nodeId) {
+    description = description.toBuilder().setNode(map.getNodes(nodeId)).setClusterMap(map).build();
   }
 
-  /** Starts to accept frames from the nodes of the published map. */
+  public void acceptJoins(JoinHandler handler) {
+    joinHandler = handler;
+  }
+
+  /** Starts to accept frames from the cluster of the published map. */
   public void acceptFrames(List<? extends FrameReceiver> loops) {
     receivers = List.copyOf(loops);
   }
 
   /** Asks the node at address for its description. Completes or fails within a few seconds. */
   public CompletableFuture<PeerDescription> describePeer(String address) {
+    return requestDescription(address, Hello.newBuilder());
+  }
+
+  /** Asks the node at address to add node to its cluster. The answer has the map or a refusal. */
+  public CompletableFuture<PeerDescription> requestJoin(String address, NodeDescriptor node) {
+    return requestDescription(address, Hello.newBuilder().setJoiningNode(node));
+  }
+
+  private CompletableFuture<PeerDescription> requestDescription(
+      String address, Hello.Builder hello) {
     var result = new CompletableFuture<PeerDescription>();
     Sockets.connect(
         acceptor.next(),
         address,
         security,
-        new DescriptionRequest(result),
+        new DescriptionRequest(hello, result),
         result::completeExceptionally);
     return result;
   }
@@ -124,10 +148,24 @@ public final class PeerServer implements AutoCloseable {
       return "the node belongs to another cluster, " + map.getClusterId();
     } else if (hello.getTargetNodeId() != nodeId) {
       return "this is node %d, not node %d".formatted(nodeId, hello.getTargetNodeId());
-    } else if (Integer.compareUnsigned(hello.getSourceNodeId(), map.getNodesCount()) >= 0) {
+    } else if (hello.getSourceNodeId() < 0) {
+      // Any other ID may be a node that joined after this map. A decommissioned node is accepted
+      // too: it is in no group, and learns its state from the answers.
       return "node %d is not a member of the cluster".formatted(hello.getSourceNodeId());
     }
     return null;
+  }
+
+  private static HelloReply createJoinReply(CommandOutcome outcome) {
+    var reply = HelloReply.newBuilder();
+    switch (outcome) {
+      case CommandOutcome.Applied(ClusterMap map) ->
+          reply.getDescriptionBuilder().setClusterMap(map);
+      case CommandOutcome.Refused(String reason) ->
+          reply.getDescriptionBuilder().setJoinRefusal(reason);
+      case CommandOutcome.Unknown(String reason) -> reply.setRefusal(reason);
+    }
+    return reply.build();
   }
 
   private final class AcceptedConnection extends MessageChannel {
@@ -193,6 +231,10 @@ public final class PeerServer implements AutoCloseable {
       String refusal = findRefusal(hello);
       if (refusal != null) {
         writeMessage(HelloReply.newBuilder().setRefusal(refusal).build());
+      } else if (hello.getClusterId().isEmpty() && hello.hasJoiningNode()) {
+        joinHandler.addNode(
+            hello.getJoiningNode(),
+            outcome -> acceptor.execute(() -> writeMessage(createJoinReply(outcome))));
       } else if (hello.getClusterId().isEmpty()) {
         writeMessage(HelloReply.newBuilder().setDescription(description).build());
       } else {
@@ -224,13 +266,16 @@ public final class PeerServer implements AutoCloseable {
   private static final class DescriptionRequest extends MessageChannel {
     private final CompletableFuture<PeerDescription> result;
 
-    DescriptionRequest(CompletableFuture<PeerDescription> result) {
+    private final Hello hello;
+
+    DescriptionRequest(Hello.Builder hello, CompletableFuture<PeerDescription> result) {
+      this.hello = hello.setWireVersion(WIRE_VERSION).build();
       this.result = result;
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      writeMessage(Hello.newBuilder().setWireVersion(WIRE_VERSION).build());
+      writeMessage(hello);
       Runnable timeOut = () -> closeChannel(new IOException("the handshake timed out"));
       var _ = context.executor().schedule(timeOut, HANDSHAKE_TIMEOUT_SECONDS, SECONDS);
     }

@@ -69,12 +69,12 @@ class BootstrapTest {
   @Test
   void namesOptionThatContradictsMap() {
     ClusterMap.Builder map = EXISTING_MAP.toBuilder();
-    createConfig(1).checkAgainst(map.build());
+    createConfig(1).checkAgainst(map.build(), 1);
     map.removeShards(0);
-    assertThatThrownBy(() -> createConfig(1).checkAgainst(map.build()))
+    assertThatThrownBy(() -> createConfig(1).checkAgainst(map.build(), 1))
         .hasMessageContaining("--shards is 8, but it was fixed as 7");
     map.getNodesBuilder(1).setZone("west");
-    assertThatThrownBy(() -> createConfig(1).checkAgainst(map.build()))
+    assertThatThrownBy(() -> createConfig(1).checkAgainst(map.build(), 1))
         .hasMessageContaining("--zone is east, but it was fixed as west");
   }
 
@@ -103,6 +103,7 @@ class BootstrapTest {
         new NodeConfig.Endpoint(client, client),
         new NodeConfig.Endpoint(PEERS.get(nodeId), PEERS.get(nodeId)),
         PEERS,
+        List.of(),
         "east",
         "machine-" + nodeId,
         8,

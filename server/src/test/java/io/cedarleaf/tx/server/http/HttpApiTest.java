@@ -179,7 +179,8 @@ class HttpApiTest {
         200,
         """
         {"cluster_id": "c", "version": "1", "shards": [{"node_ids": [0, 1]}], "metadata": {"node_ids": [1]},
-         "nodes": [{"node_id": 0, "client_address": "a:1", "peer_address": "a:2", "zone": "z", "machine_id": "m"}]}
+         "nodes": [{"node_id": 0, "client_address": "a:1", "peer_address": "a:2", "zone": "z", "machine_id": "m",
+                    "state": "ACTIVE"}]}
         """);
   }
 

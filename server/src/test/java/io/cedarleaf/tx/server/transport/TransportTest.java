@@ -75,7 +75,7 @@ class TransportTest {
   void startServer() throws IOException {
     server = new PeerServer(PeerDescription.getDefaultInstance(), PeerSecurity.NONE);
     port = server.bind(new InetSocketAddress(LOOPBACK, port)).getPort();
-    server.publishMap(MAP);
+    server.publishMap(MAP, 0);
     server.acceptFrames(receivers);
   }
 

@@ -1,0 +1,189 @@
+package io.cedarleaf.tx.cli.faults;
+
+import static picocli.CommandLine.Help.Visibility.NEVER;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.DurationConverter;
+import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.workload.Profile;
+import io.cedarleaf.tx.workload.Workload;
+import io.cedarleaf.tx.workload.WorkloadOptions;
+import io.cedarleaf.tx.workload.WorkloadReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs load on a temporary cluster of real processes while its membership changes. */
+@Command(
+    name = "drill",
+    sortOptions = false,
+    description =
+        "Start a temporary cluster, change its membership under load, and verify every record.")
+public final class DrillCommand implements Callable<Integer> {
+  private static final Duration WARM_UP = Duration.ofSeconds(15);
+
+  /** The load runs undisturbed for this long after the warm-up, for comparison. */
+  private static final int BASELINE_SECONDS = 5;
+
+  private static final int MIN_NODE_COUNT = 3;
+
+  /**
+   * The result of a drill.
+   *
+   * @param baselineLowestPercent the commits of the worst second before the scenario, of the rate
+   * @param lowestPercent the same from the start of the scenario to the end of the load
+   */
+  private record Result(
+      Drill.Scenario scenario,
+      double scenarioSeconds,
+      double baselineLowestPercent,
+      double lowestPercent,
+      long clientErrors,
+      WorkloadReport load,
+      boolean passed) {}
+
+  @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
+  private Drill.Scenario scenario;
+
+  @Option(
+      names = "--duration",
+      defaultValue = "90s",
+      converter = DurationConverter.class,
+      description = "How long the load runs. The drill fails if the scenario takes longer.")
+  private Duration duration;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Saves per second, profile viral.")
+  private int rate = 2_000;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      showDefaultValue = NEVER,
+      description = "Node processes at the start. Default: 5 for rebuild, else 4.")
+  private Optional<Integer> nodeCount;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards, with 3 replicas each.")
+  private int shardCount = 60;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      showDefaultValue = NEVER,
+      description = "As for 'cluster start'. Default: free ports.")
+  private Optional<Integer> basePort;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException, ExecutionException, InterruptedException {
+    LocalCluster.Settings settings = createSettings();
+    Path directory = Files.createTempDirectory("cedartx-drill-");
+    output.getErr().println("Logs and data are in " + directory + ", and stay after a failure");
+    var drill = new Drill(directory, settings, line -> output.getErr().println(">>> " + line));
+    var killNodes = new Thread(() -> drill.getCluster().requestKill());
+    Runtime.getRuntime().addShutdownHook(killNodes);
+    Result result;
+    try {
+      drill.getCluster().start(LocalCluster.START_TIMEOUT);
+      result = runLoad(drill);
+    } finally {
+      drill.getCluster().kill();
+      Runtime.getRuntime().removeShutdownHook(killNodes);
+    }
+    output.printResult(result, formatResult(result));
+    if (result.passed()) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    return result.passed() ? 0 : 1;
+  }
+
+  private LocalCluster.Settings createSettings() {
+    int lostCount =
+        switch (scenario) {
+          case REBUILD -> 2;
+          case DECOMMISSION -> 1;
+          case GROW, RESTART -> 0;
+        };
+    int count = nodeCount.orElse(MIN_NODE_COUNT + Math.max(1, lostCount));
+    if (count < MIN_NODE_COUNT + lostCount || duration.toSeconds() <= BASELINE_SECONDS) {
+      throw new CommandException(
+          "--nodes is %d and --duration is %d s; this scenario needs at least %d and %d s"
+              .formatted(
+                  count, duration.toSeconds(), MIN_NODE_COUNT + lostCount, BASELINE_SECONDS + 1));
+    }
+    int port = basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(count));
+    return new LocalCluster.Settings(count, shardCount, port, List.of(), List.of());
+  }
+
+  private Result runLoad(Drill drill) throws IOException, ExecutionException, InterruptedException {
+    WorkloadOptions options =
+        new WorkloadOptions(Profile.VIRAL)
+            .setRate(rate)
+            .setPreload(false)
+            .setWarmUp(WARM_UP)
+            .setDuration(duration);
+    ClientOptions clientOptions = drill.getCluster().createClientOptions();
+    Instant loadEndTime = Instant.now().plus(WARM_UP).plus(duration);
+    Future<WorkloadReport> task =
+        FaultsCommand.startTask(
+            () -> Workload.runWorkload(clientOptions, options, output.getErr()::println));
+    // The load's clock starts slightly later, so the baseline ends one second before the scenario.
+    Thread.sleep(WARM_UP.plusSeconds(BASELINE_SECONDS + 2));
+    Instant startTime = Instant.now();
+    drill.runScenario(scenario);
+    Instant endTime = Instant.now();
+    output.getErr().println(">>> The scenario has ended");
+    WorkloadReport load = task.get();
+    if (endTime.isAfter(loadEndTime)) {
+      output.getErr().println("The scenario outlasted the load; pass a longer --duration");
+    }
+    long errorCount = load.failedSaves() + load.failedReads();
+    List<WorkloadReport.Second> series = load.series();
+    return new Result(
+        scenario,
+        Duration.between(startTime, endTime).toMillis() / 1e3,
+        computeLowestPercent(series.subList(0, BASELINE_SECONDS)),
+        computeLowestPercent(series.subList(BASELINE_SECONDS, series.size())),
+        errorCount,
+        load,
+        load.verified()
+            && load.committed() > 0
+            && errorCount == 0
+            && !endTime.isAfter(loadEndTime));
+  }
+
+  private double computeLowestPercent(List<WorkloadReport.Second> seconds) {
+    return 100.0
+        * seconds.stream().mapToLong(WorkloadReport.Second::commits).min().orElse(0)
+        / rate;
+  }
+
+  private static String formatResult(Result result) {
+    return String.format(
+        Locale.ROOT,
+        "%s%nScenario       %.1f s, %d client errors%n"
+            + "Worst second   %.1f%% of the offered load; %.1f%% before the scenario%nThe drill %s",
+        result.load().formatText(),
+        result.scenarioSeconds(),
+        result.clientErrors(),
+        result.lowestPercent(),
+        result.baselineLowestPercent(),
+        result.passed() ? "passed" : "FAILED");
+  }
+}

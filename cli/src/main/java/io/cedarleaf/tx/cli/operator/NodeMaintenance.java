@@ -1,0 +1,100 @@
+package io.cedarleaf.tx.cli.operator;
+
+import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
+import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Drains or decommissions one node of a running cluster. Failures are CommandExceptions. */
+public final class NodeMaintenance {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final AdminClient admin;
+  private final List<String> endpoints;
+  private final int nodeId;
+  private final Consumer<String> progress;
+
+  public NodeMaintenance(
+      AdminClient admin, List<String> endpoints, int nodeId, Consumer<String> progress) {
+    this.admin = admin;
+    this.endpoints = List.copyOf(endpoints);
+    this.nodeId = nodeId;
+    this.progress = progress;
+  }
+
+  /** Moves all leaderships away. Unless force is set, refuses a node that is not safe to stop. */
+  public void drainNode(boolean force, Duration timeout) throws InterruptedException {
+    ClusterStatus status = admin.fetchClusterStatus(endpoints);
+    String address = status.getNode(nodeId).address();
+    Optional<String> hazard = force ? Optional.empty() : status.findStopHazard(nodeId);
+    if (hazard.isEmpty()) {
+      admin.setDraining(address, true);
+      // Of two drains that passed the first check at once, at least one sees the other here.
+      status = admin.fetchClusterStatus(endpoints);
+      hazard = force ? Optional.empty() : status.findStopHazard(nodeId);
+      hazard.ifPresent(_ -> admin.setDraining(address, false));
+    }
+    if (hazard.isPresent()) {
+      throw new CommandException("refused: " + hazard.get());
+    }
+    waitUntil(
+        node -> node.leaderCount() == 0,
+        node -> "leads %d groups".formatted(node.leaderCount()),
+        timeout);
+  }
+
+  public void cancelDrain() {
+    admin.setDraining(admin.fetchClusterStatus(endpoints).getNode(nodeId).address(), false);
+  }
+
+  public void startDecommission() {
+    admin.changeMembership(endpoints, MembershipCommand.newBuilder().setDecommissionNodeId(nodeId));
+  }
+
+  public void cancelDecommission() {
+    admin.changeMembership(endpoints, MembershipCommand.newBuilder().setRecommissionNodeId(nodeId));
+  }
+
+  public void waitUntilDecommissioned(Duration timeout) throws InterruptedException {
+    waitUntil(
+        node -> node.state() == NodeState.DECOMMISSIONED,
+        node -> "holds %d replicas".formatted(node.replicaCount()),
+        timeout);
+  }
+
+  private void waitUntil(
+      Predicate<NodeSummary> condition, Function<NodeSummary, String> describer, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    // The given endpoints may name only the node that is leaving.
+    Set<String> knownEndpoints = new LinkedHashSet<>(endpoints);
+    String lastLine = "";
+    while (true) {
+      ClusterStatus status = admin.fetchClusterStatus(List.copyOf(knownEndpoints));
+      status.nodes().forEach(node -> knownEndpoints.add(node.address()));
+      NodeSummary node = status.getNode(nodeId);
+      if (condition.test(node)) {
+        return;
+      }
+      String line = "Node %d %s".formatted(nodeId, describer.apply(node));
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new CommandException(
+            "%s after %d s, and continues. See 'cedartx status'."
+                .formatted(line, timeout.toSeconds()));
+      }
+      if (!line.equals(lastLine)) {
+        progress.accept(line);
+        lastLine = line;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

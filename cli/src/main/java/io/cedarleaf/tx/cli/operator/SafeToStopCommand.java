@@ -1,0 +1,44 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static picocli.CommandLine.Help.Visibility.NEVER;
+
+import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.OutputOptions;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "safe-to-stop",
+    description =
+        "Exit with 0 if every group keeps a healthy majority without a node, else with 1.")
+final class SafeToStopCommand implements Callable<Integer> {
+  private record Result(int nodeId, boolean safe, @Nullable String reason) {}
+
+  @Option(
+      names = "--node",
+      paramLabel = "ID",
+      required = true,
+      description = "As in 'status'.",
+      showDefaultValue = NEVER)
+  private int nodeId;
+
+  @Mixin private EndpointOptions endpoints;
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() {
+    ClusterStatus status =
+        new AdminClient(endpoints.loadCredentials()).fetchClusterStatus(endpoints.getEndpoints());
+    Optional<String> hazard = status.findStopHazard(status.getNode(nodeId).nodeId());
+    output.printResult(
+        new Result(nodeId, hazard.isEmpty(), hazard.orElse(null)),
+        hazard
+            .map("Not safe: %s."::formatted)
+            .orElse("Node %d is safe to stop.".formatted(nodeId)));
+    return hazard.isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,148 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.Move;
+import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.proto.LogPosition;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.membership.MembershipEnvironment;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.server.proto.MoveResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Changes the membership of the groups that this loop leads, one step at a time, until it equals
+ * the target in the map: add a learner, promote it, remove a voter.
+ *
+ * <p>It keeps no state, so a new leader simply continues. Each step carries the move's epoch, and a
+ * leader whose map is older than the epoch in its log does nothing.
+ */
+final class MoveExecutor {
+  private static final int STEP_INTERVAL_TICKS = 5;
+
+  private final LoopContext context;
+  private final MembershipEnvironment environment;
+  private final Collection<ReplicaDriver> replicas;
+
+  MoveExecutor(
+      LoopContext context, MembershipEnvironment environment, Collection<ReplicaDriver> replicas) {
+    this.context = context;
+    this.environment = environment;
+    this.replicas = replicas;
+  }
+
+  void tick(long tickNumber) {
+    if (tickNumber % STEP_INTERVAL_TICKS != 0) {
+      return;
+    }
+    for (ReplicaDriver replica : replicas) {
+      GroupPlacement placement = Sharding.getPlacement(context.getMap(), replica.getGroup());
+      RaftReplica raft = replica.getRaft();
+      if (placement.hasMove()
+          && raft.isLeader()
+          && replica.isRunning()
+          && raft.getMembership().getEpoch() <= placement.getMove().getEpoch()) {
+        advanceMove(replica, placement.getMove());
+      }
+    }
+  }
+
+  private void advanceMove(ReplicaDriver replica, Move move) {
+    RaftReplica raft = replica.getRaft();
+    Membership membership = raft.getMembership();
+    List<Integer> voterIds = membership.getVoterIdsList();
+    List<Integer> missingIds = subtractIds(move.getTargetNodeIdsList(), voterIds);
+    List<Integer> surplusIds = subtractIds(voterIds, move.getTargetNodeIdsList());
+    if (membership.getEpoch() < move.getEpoch()) {
+      proposeVoters(replica, move, voterIds);
+    } else if (!missingIds.isEmpty()) {
+      promoteLearner(replica, move, missingIds);
+    } else if (!surplusIds.isEmpty()) {
+      removeVoter(replica, move, surplusIds);
+    } else if (raft.getAppliedMetadata().getMembership().equals(membership)) {
+      sendResult(replica, move);
+    }
+  }
+
+  private void promoteLearner(ReplicaDriver replica, Move move, List<Integer> learnerIds) {
+    for (int learnerId : learnerIds) {
+      if (replica.getRaft().isCaughtUp(learnerId)) {
+        List<Integer> voterIds = new ArrayList<>(replica.getVoterIds());
+        voterIds.add(learnerId);
+        proposeVoters(replica, move, voterIds);
+        return;
+      }
+    }
+  }
+
+  /** Removes an unresponsive voter at any time, but a healthy one only if all targets are too. */
+  private void removeVoter(ReplicaDriver replica, Move move, List<Integer> surplusIds) {
+    RaftReplica raft = replica.getRaft();
+    Optional<Integer> removedId =
+        surplusIds.stream().filter(id -> !raft.isCaughtUp(id)).findFirst();
+    if (removedId.isEmpty()) {
+      if (!move.getTargetNodeIdsList().stream().allMatch(raft::isCaughtUp)) {
+        return;
+      }
+      removedId = surplusIds.stream().filter(id -> id != context.getNodeId()).findFirst();
+    }
+    if (removedId.isPresent()) {
+      proposeVoters(replica, move, subtractIds(replica.getVoterIds(), List.of(removedId.get())));
+      return;
+    }
+    // The next leader removes this node.
+    for (int nodeId : move.getTargetNodeIdsList()) {
+      if (replica.getPeerReports().getAcceptingNanos(nodeId, context.getNowNanos()) >= 0
+          && raft.transferLeadership(nodeId)) {
+        replica.noteRaftChange();
+        return;
+      }
+    }
+  }
+
+  /** Proposes voterIds, with the other targets as learners, if a majority of them is healthy. */
+  private void proposeVoters(ReplicaDriver replica, Move move, List<Integer> voterIds) {
+    RaftReplica raft = replica.getRaft();
+    Membership membership =
+        Membership.newBuilder()
+            .setEpoch(move.getEpoch())
+            .addAllVoterIds(voterIds)
+            .addAllLearnerIds(subtractIds(move.getTargetNodeIdsList(), voterIds))
+            .build();
+    if (voterIds.stream().filter(raft::isCaughtUp).count() > voterIds.size() / 2
+        && raft.proposeMembership(membership)) {
+      context.countEvent(LoopEvent.MEMBERSHIP_PROPOSED);
+      replica.noteRaftChange();
+    }
+  }
+
+  private void sendResult(ReplicaDriver replica, Move move) {
+    SnapshotMetadata applied = replica.getRaft().getAppliedMetadata();
+    ClusterMap map = context.getMap();
+    MembershipMessage message =
+        MembershipMessage.newBuilder()
+            .setMapVersion(map.getVersion())
+            .setMoveResult(
+                MoveResult.newBuilder()
+                    .setGroup(replica.getGroup())
+                    .setEpoch(move.getEpoch())
+                    .setCommittedPosition(
+                        LogPosition.newBuilder()
+                            .setIndex(applied.getIndex())
+                            .setTerm(applied.getTerm())))
+            .build();
+    for (int nodeId : Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map))) {
+      environment.sendMessage(nodeId, message);
+    }
+  }
+
+  private static List<Integer> subtractIds(List<Integer> nodeIds, List<Integer> excludedIds) {
+    return nodeIds.stream().filter(nodeId -> !excludedIds.contains(nodeId)).toList();
+  }
+}

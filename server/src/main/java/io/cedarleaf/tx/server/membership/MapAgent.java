@@ -1,0 +1,245 @@
+package io.cedarleaf.tx.server.membership;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.server.proto.CommandRequest;
+import io.cedarleaf.tx.server.proto.CommandResult;
+import io.cedarleaf.tx.server.proto.MapChange;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one node's map current, and forwards its operator commands.
+ *
+ * <p>Each node sends heartbeats to the metadata group's leader, which sends each change to each
+ * node once. Any two nodes that find their versions different exchange the difference. So a map
+ * also spreads without a leader, whose election may need a replica that only a newer map creates.
+ */
+public final class MapAgent {
+  static final int HEARTBEAT_INTERVAL_TICKS = 50;
+
+  private static final int LEADER_TIMEOUT_TICKS = 2 * HEARTBEAT_INTERVAL_TICKS;
+  private static final int WHOLE_MAP_INTERVAL_TICKS = 4 * HEARTBEAT_INTERVAL_TICKS;
+  private static final int COMMAND_TIMEOUT_TICKS = 10 * HEARTBEAT_INTERVAL_TICKS;
+  private static final int MAX_COMMAND_COUNT = 64;
+
+  private record PendingCommand(
+      CommandRequest request, long deadlineTick, Consumer<CommandOutcome> callback) {}
+
+  private final MembershipEnvironment environment;
+  private final Map<Long, PendingCommand> commands = new LinkedHashMap<>();
+
+  /** The newest known map, which is committed but perhaps not yet stored. */
+  private ClusterMap map;
+
+  private long storedVersion;
+
+  /** The version that is being stored, or 0. */
+  private long storingVersion;
+
+  /** The version that the first leader heard in this start had. */
+  private long requiredVersion = Long.MAX_VALUE;
+
+  private int leaderId = RaftReplica.NO_NODE;
+  private long leaderContactTick;
+  private long nowTick;
+  private @Nullable MapController controller;
+
+  public MapAgent(MembershipEnvironment environment, ClusterMap storedMap) {
+    this.environment = environment;
+    map = storedMap;
+    storedVersion = storedMap.getVersion();
+  }
+
+  /** Returns whether the stored map has been current at some time since the start. */
+  public boolean hasCurrentMap() {
+    return storedVersion >= requiredVersion;
+  }
+
+  public void reportMapStored(ClusterMap storedMap) {
+    storedVersion = storedMap.getVersion();
+    if (storedVersion >= storingVersion) {
+      storingVersion = 0;
+      storeNewestMap();
+    }
+  }
+
+  public void submitCommand(MembershipCommand command, Consumer<CommandOutcome> callback) {
+    if (commands.size() >= MAX_COMMAND_COUNT) {
+      callback.accept(
+          new CommandOutcome.Unknown(MAX_COMMAND_COUNT + " membership commands are waiting"));
+      return;
+    }
+    CommandRequest request =
+        CommandRequest.newBuilder()
+            .setId(environment.getRandom().nextLong())
+            .setCommand(command)
+            .setBaseVersion(map.getVersion())
+            .build();
+    commands.put(
+        request.getId(), new PendingCommand(request, nowTick + COMMAND_TIMEOUT_TICKS, callback));
+    sendCommand(request);
+  }
+
+  public void tick() {
+    if (leaderId != RaftReplica.NO_NODE && nowTick - leaderContactTick > LEADER_TIMEOUT_TICKS) {
+      leaderId = RaftReplica.NO_NODE;
+    }
+    if (nowTick % HEARTBEAT_INTERVAL_TICKS == 0) {
+      sendHeartbeats();
+      resendCommands();
+    }
+    nowTick++;
+    if (controller != null) {
+      controller.tick();
+    } else if (leaderId == RaftReplica.NO_NODE
+        && nowTick % WHOLE_MAP_INTERVAL_TICKS == 0
+        && getMetadataNodeIds().contains(environment.getNodeId())) {
+      // A replica with an old disk may know the address of no other replica.
+      sendWholeMap(getMetadataNodeIds());
+    }
+  }
+
+  public void receive(int sourceId, MembershipMessage message) {
+    if (message.hasMapChange()) {
+      learnMap(MapChanges.applyChange(map, message.getMapChange()));
+    }
+    if (controller != null) {
+      controller.receive(sourceId, message);
+    }
+    if (message.getFromLeader()) {
+      followLeader(sourceId, message.getMapVersion());
+    }
+    if (message.hasCommandResult() && map.getVersion() >= message.getMapVersion()) {
+      finishCommand(message.getCommandResult());
+    }
+    if ((message.hasHeartbeat() && controller != null)
+        || message.getMapVersion() != map.getVersion()) {
+      sendReply(sourceId, message.getMapVersion(), MembershipMessage.newBuilder());
+    }
+  }
+
+  ClusterMap getMap() {
+    return map;
+  }
+
+  /** Adopts committedMap if it is newer. */
+  void learnMap(ClusterMap committedMap) {
+    if (committedMap.getVersion() > map.getVersion()) {
+      map = committedMap;
+      storeNewestMap();
+    }
+  }
+
+  /** Sets the controller while this node leads the metadata group, and null afterward. */
+  void setController(@Nullable MapController newController) {
+    controller = newController;
+  }
+
+  /** Sends message together with the changes that a node at peerVersion lacks. */
+  void sendReply(int nodeId, long peerVersion, MembershipMessage.Builder message) {
+    if (peerVersion < map.getVersion()) {
+      message.setMapChange(MapChanges.createChange(map, peerVersion));
+    }
+    sendMessage(nodeId, message);
+  }
+
+  /** Sends this node's version, and change unless it is null. */
+  void sendChange(int nodeId, @Nullable MapChange change) {
+    var message = MembershipMessage.newBuilder();
+    sendMessage(nodeId, change == null ? message : message.setMapChange(change));
+  }
+
+  void sendWholeMap(List<Integer> nodeIds) {
+    MapChange change = MapChanges.createChange(map, 0);
+    nodeIds.forEach(nodeId -> sendChange(nodeId, change));
+  }
+
+  private void storeNewestMap() {
+    if (storingVersion == 0 && map.getVersion() > storedVersion) {
+      storingVersion = map.getVersion();
+      environment.storeMap(map);
+    }
+  }
+
+  private void followLeader(int nodeId, long leaderVersion) {
+    if (requiredVersion == Long.MAX_VALUE) {
+      requiredVersion = leaderVersion;
+    }
+    leaderContactTick = nowTick;
+    if (leaderId != nodeId) {
+      boolean searching = leaderId == RaftReplica.NO_NODE;
+      leaderId = nodeId;
+      // Answering each of two leaders at once would never end.
+      if (searching) {
+        sendHeartbeats();
+      }
+    }
+  }
+
+  private void sendHeartbeats() {
+    listLeaderCandidates().forEach(this::sendHeartbeat);
+    if (leaderId == RaftReplica.NO_NODE) {
+      NodeDescriptor peer = map.getNodes(environment.getRandom().nextInt(map.getNodesCount()));
+      if (peer.getState() != MemberState.DECOMMISSIONED) {
+        sendHeartbeat(peer.getNodeId());
+      }
+    }
+  }
+
+  private void sendHeartbeat(int nodeId) {
+    sendMessage(nodeId, MembershipMessage.newBuilder().setHeartbeat(true));
+  }
+
+  private void resendCommands() {
+    for (PendingCommand command : List.copyOf(commands.values())) {
+      if (nowTick < command.deadlineTick()) {
+        sendCommand(command.request());
+      } else {
+        commands.remove(command.request().getId());
+        command
+            .callback()
+            .accept(new CommandOutcome.Unknown("the metadata group did not answer in time"));
+      }
+    }
+  }
+
+  private void sendCommand(CommandRequest request) {
+    for (int nodeId : listLeaderCandidates()) {
+      sendMessage(nodeId, MembershipMessage.newBuilder().setCommandRequest(request));
+    }
+  }
+
+  private void finishCommand(CommandResult result) {
+    PendingCommand command = commands.remove(result.getId());
+    if (command != null) {
+      command
+          .callback()
+          .accept(
+              result.getRefusal().isEmpty()
+                  ? new CommandOutcome.Applied(map)
+                  : new CommandOutcome.Refused(result.getRefusal()));
+    }
+  }
+
+  private List<Integer> listLeaderCandidates() {
+    return leaderId == RaftReplica.NO_NODE ? getMetadataNodeIds() : List.of(leaderId);
+  }
+
+  private List<Integer> getMetadataNodeIds() {
+    return Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map));
+  }
+
+  private void sendMessage(int nodeId, MembershipMessage.Builder message) {
+    environment.sendMessage(
+        nodeId, message.setMapVersion(map.getVersion()).setFromLeader(controller != null).build());
+  }
+}

@@ -1,0 +1,66 @@
+package io.cedarleaf.tx.server.membership;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.proto.MapChange;
+
+/**
+ * Differences between maps. Each node and placement records the version that last changed it, so
+ * any holder of a map can derive the difference from any earlier version without a history.
+ */
+final class MapChanges {
+  private MapChanges() {}
+
+  /** Returns what changed after baseVersion; for 0, the whole map. */
+  static MapChange createChange(ClusterMap map, long baseVersion) {
+    var change = MapChange.newBuilder().setBaseVersion(baseVersion);
+    if (baseVersion == 0) {
+      return change.setChanged(map).build();
+    }
+    var changed =
+        ClusterMap.newBuilder().setVersion(map.getVersion()).setMoveSettings(map.getMoveSettings());
+    map.getNodesList().stream()
+        .filter(node -> node.getChangedVersion() > baseVersion)
+        .forEach(changed::addNodes);
+    for (int shard = 0; shard < map.getShardsCount(); shard++) {
+      if (map.getShards(shard).getChangedVersion() > baseVersion) {
+        changed.addShards(map.getShards(shard));
+        change.addShardNumbers(shard);
+      }
+    }
+    if (map.getMetadata().getChangedVersion() > baseVersion) {
+      changed.setMetadata(map.getMetadata());
+    }
+    return change.setChanged(changed).build();
+  }
+
+  /** Returns the newer map, or map itself if change is obsolete or needs a later base. */
+  static ClusterMap applyChange(ClusterMap map, MapChange change) {
+    ClusterMap changed = change.getChanged();
+    if (map.getVersion() < change.getBaseVersion() || map.getVersion() >= changed.getVersion()) {
+      return map;
+    }
+    if (change.getBaseVersion() == 0) {
+      return changed;
+    }
+    ClusterMap.Builder result =
+        map.toBuilder().setVersion(changed.getVersion()).setMoveSettings(changed.getMoveSettings());
+    changed.getNodesList().forEach(node -> putNode(result, node));
+    for (int index = 0; index < changed.getShardsCount(); index++) {
+      result.setShards(change.getShardNumbers(index), changed.getShards(index));
+    }
+    if (changed.hasMetadata()) {
+      result.setMetadata(changed.getMetadata());
+    }
+    return result.build();
+  }
+
+  /** Replaces the node with the same ID, or appends the node with the next ID. */
+  static void putNode(ClusterMap.Builder map, NodeDescriptor node) {
+    if (node.getNodeId() == map.getNodesCount()) {
+      map.addNodes(node);
+    } else {
+      map.setNodes(node.getNodeId(), node);
+    }
+  }
+}

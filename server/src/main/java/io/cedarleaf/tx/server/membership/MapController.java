@@ -1,0 +1,189 @@
+package io.cedarleaf.tx.server.membership;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.server.proto.CommandRequest;
+import io.cedarleaf.tx.server.proto.CommandResult;
+import io.cedarleaf.tx.server.proto.MapChange;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.server.proto.MoveResult;
+import io.cedarleaf.tx.transaction.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of the metadata group's leader: tracks the nodes' health, and proposes the next map from
+ * operator commands, finished moves and the planner. One change is in flight at a time.
+ *
+ * <p>Time is counted in ticks, which a paused process skips, so a pause marks no node as dead.
+ */
+final class MapController {
+  private static final int PLAN_INTERVAL_TICKS = 10;
+  private static final int LIVENESS_TIMEOUT_TICKS = 4 * MapAgent.HEARTBEAT_INTERVAL_TICKS;
+  private static final int MAX_QUEUED_COMMAND_COUNT = 256;
+
+  private record QueuedCommand(int nodeId, long mapVersion, CommandRequest request) {}
+
+  private record PendingResult(QueuedCommand command, String refusal) {}
+
+  private record PlanInput(long mapVersion, NodeHealth health) {}
+
+  private final MapAgent agent;
+  private final ReplicatedLog log;
+  private final Map<Integer, Long> contactTicks = new HashMap<>();
+  private final Map<Integer, MoveResult> moveResults = new TreeMap<>();
+  private final Map<Long, QueuedCommand> queuedCommands = new LinkedHashMap<>();
+  private final List<PendingResult> pendingResults = new ArrayList<>();
+  private @Nullable PlanInput lastPlanInput;
+  private long nowTick;
+  private boolean planDue;
+  private boolean changeInFlight;
+
+  MapController(MapAgent agent, ReplicatedLog log) {
+    this.agent = agent;
+    this.log = log;
+  }
+
+  /** Introduces this leader, so that the nodes need no timeout to find it. */
+  void start() {
+    listMemberIds().forEach(nodeId -> agent.sendChange(nodeId, null));
+  }
+
+  void receive(int sourceId, MembershipMessage message) {
+    contactTicks.put(sourceId, nowTick);
+    if (message.hasMoveResult()) {
+      MoveResult result = message.getMoveResult();
+      moveResults.merge(result.getGroup(), result, (a, b) -> a.getEpoch() > b.getEpoch() ? a : b);
+    } else if (message.hasCommandRequest() && queuedCommands.size() < MAX_QUEUED_COMMAND_COUNT) {
+      CommandRequest request = message.getCommandRequest();
+      queuedCommands.put(
+          request.getId(), new QueuedCommand(sourceId, message.getMapVersion(), request));
+    }
+  }
+
+  void tick() {
+    nowTick++;
+    if (nowTick % PLAN_INTERVAL_TICKS == 0) {
+      planDue = true;
+      log.requestProposal();
+    }
+    if (nowTick % LIVENESS_TIMEOUT_TICKS == 0) {
+      // A node that was down may know no current replica of this group, nor this node's address.
+      agent.sendWholeMap(listMemberIds().stream().filter(nodeId -> !isLive(nodeId)).toList());
+    }
+  }
+
+  /** Returns the change to propose on top of map, the group's applied state, or null. */
+  @Nullable MapChange takeChange(ClusterMap map) {
+    if (changeInFlight || !planDue) {
+      return null;
+    }
+    planDue = false;
+    // The first map of a cluster is made outside the log.
+    ClusterMap nextMap =
+        agent.getMap().getVersion() > map.getVersion() ? agent.getMap() : planNextMap(map);
+    if (nextMap.getVersion() == map.getVersion()) {
+      sendResults();
+      return null;
+    }
+    changeInFlight = true;
+    return MapChanges.createChange(nextMap, map.getVersion());
+  }
+
+  /** Called once the result of takeChange is applied, and known to the agent. */
+  void reportApplied(MapChange change) {
+    changeInFlight = false;
+    sendResults();
+    if (change.getBaseVersion() > 0) {
+      IntStream.range(0, agent.getMap().getNodesCount())
+          .filter(this::isLive)
+          .forEach(nodeId -> agent.sendChange(nodeId, change));
+    }
+  }
+
+  private ClusterMap planNextMap(ClusterMap map) {
+    var editor = new MapEditor(map);
+    moveResults.values().forEach(result -> finishMove(editor, result));
+    moveResults.clear();
+    NodeHealth health = assessHealth(map);
+    // Before that, a node may be missing only because its first heartbeat is still to come.
+    if (nowTick < LIVENESS_TIMEOUT_TICKS / 2) {
+      return editor.getMap();
+    }
+    var commands = new MembershipCommands(editor, health);
+    for (QueuedCommand command : queuedCommands.values()) {
+      String refusal = commands.applyCommand(command.request());
+      pendingResults.add(new PendingResult(command, requireNonNullElse(refusal, "")));
+    }
+    queuedCommands.clear();
+    var input = new PlanInput(editor.getMap().getVersion(), health);
+    if (!input.equals(lastPlanInput)) {
+      new MovePlanner(editor, health).planMoves();
+      lastPlanInput = editor.getMap().getVersion() == map.getVersion() ? input : null;
+    }
+    return editor.getMap();
+  }
+
+  private static void finishMove(MapEditor editor, MoveResult result) {
+    GroupPlacement placement = Sharding.getPlacement(editor.getMap(), result.getGroup());
+    if (placement.hasMove() && placement.getMove().getEpoch() == result.getEpoch()) {
+      editor.putPlacement(
+          result.getGroup(),
+          GroupPlacement.newBuilder()
+              .addAllNodeIds(placement.getMove().getTargetNodeIdsList())
+              .setCommittedIndex(result.getCommittedPosition().getIndex())
+              .setCommittedTerm(result.getCommittedPosition().getTerm()));
+    }
+  }
+
+  private NodeHealth assessHealth(ClusterMap map) {
+    long delayTicks = map.getMoveSettings().getRebuildDelayMillis() / RaftOptions.TICK_MILLIS;
+    var health = new NodeHealth(new BitSet(), new BitSet());
+    for (int nodeId = 0; nodeId < map.getNodesCount(); nodeId++) {
+      boolean dead = nowTick - contactTicks.getOrDefault(nodeId, 0L) >= delayTicks;
+      health.deadIds().set(nodeId, dead);
+      health.liveIds().set(nodeId, isLive(nodeId) && !dead);
+    }
+    return health;
+  }
+
+  private boolean isLive(int nodeId) {
+    Long contactTick = contactTicks.get(nodeId);
+    return contactTick != null && nowTick - contactTick < LIVENESS_TIMEOUT_TICKS;
+  }
+
+  private List<Integer> listMemberIds() {
+    return agent.getMap().getNodesList().stream()
+        .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
+        .map(NodeDescriptor::getNodeId)
+        .toList();
+  }
+
+  private void sendResults() {
+    for (PendingResult result : pendingResults) {
+      QueuedCommand command = result.command();
+      agent.sendReply(
+          command.nodeId(),
+          command.mapVersion(),
+          MembershipMessage.newBuilder()
+              .setCommandResult(
+                  CommandResult.newBuilder()
+                      .setId(command.request().getId())
+                      .setRefusal(result.refusal())));
+    }
+    pendingResults.clear();
+  }
+}

@@ -1,0 +1,146 @@
+package io.cedarleaf.tx.server.membership;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.proto.CommandRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks operator commands and applies them to the next map. Methods return a refusal or null. */
+final class MembershipCommands {
+  /** Bounds the map, which keeps every ID that was ever assigned. */
+  private static final int MAX_NODE_COUNT = 16_384;
+
+  private static final int MAX_MOVE_COUNT = 1_024;
+  private static final long MIN_REBUILD_DELAY_MILLIS = 1_000;
+  private static final long MIN_BYTES_PER_SECOND = 1 << 20;
+
+  private final MapEditor editor;
+  private final NodeHealth health;
+
+  MembershipCommands(MapEditor editor, NodeHealth health) {
+    this.editor = editor;
+    this.health = health;
+  }
+
+  @Nullable String applyCommand(CommandRequest request) {
+    MembershipCommand command = request.getCommand();
+    long baseVersion = request.getBaseVersion();
+    return switch (command.getBodyCase()) {
+      case JOIN -> addNode(command.getJoin(), baseVersion);
+      case DECOMMISSION_NODE_ID ->
+          changeState(command.getDecommissionNodeId(), MemberState.DECOMMISSIONING, baseVersion);
+      case RECOMMISSION_NODE_ID ->
+          changeState(command.getRecommissionNodeId(), MemberState.ACTIVE, baseVersion);
+      case MOVE_SETTINGS -> changeSettings(command.getMoveSettings());
+      case BODY_NOT_SET -> "the membership command is empty";
+    };
+  }
+
+  private @Nullable String addNode(NodeDescriptor joining, long baseVersion) {
+    if (joining.getPeerAddress().isEmpty() || joining.getClientAddress().isEmpty()) {
+      return "a joining node needs a peer_address and a client_address";
+    }
+    ClusterMap map = editor.getMap();
+    for (NodeDescriptor node : map.getNodesList()) {
+      boolean samePeerAddress = node.getPeerAddress().equals(joining.getPeerAddress());
+      if (node.getState() == MemberState.DECOMMISSIONED) {
+        if (samePeerAddress && node.getChangedVersion() > baseVersion) {
+          return formatConcurrentChange(node);
+        }
+      } else if (samePeerAddress) {
+        return null;
+      } else if (node.getClientAddress().equals(joining.getClientAddress())) {
+        return "client address %s belongs to node %d"
+            .formatted(node.getClientAddress(), node.getNodeId());
+      }
+    }
+    if (map.getNodesCount() >= MAX_NODE_COUNT) {
+      return "all %d node IDs are assigned".formatted(MAX_NODE_COUNT);
+    }
+    editor.putNode(joining.toBuilder().setNodeId(map.getNodesCount()).clearState());
+    return null;
+  }
+
+  private @Nullable String changeState(int nodeId, MemberState state, long baseVersion) {
+    ClusterMap map = editor.getMap();
+    if (nodeId < 0 || nodeId >= map.getNodesCount()) {
+      return "there is no node %d; the IDs are 0 to %d".formatted(nodeId, map.getNodesCount() - 1);
+    }
+    NodeDescriptor node = map.getNodes(nodeId);
+    if (node.getState() == MemberState.DECOMMISSIONED) {
+      return state == MemberState.ACTIVE
+          ? "node %d is decommissioned; it can only join again with an empty data directory"
+              .formatted(nodeId)
+          : null;
+    }
+    if (node.getState() == state) {
+      return null;
+    }
+    if (node.getChangedVersion() > baseVersion) {
+      return formatConcurrentChange(node);
+    }
+    String refusal = state == MemberState.DECOMMISSIONING ? checkReplicasCanMove(nodeId) : null;
+    if (refusal == null) {
+      editor.putNode(node.toBuilder().setState(state));
+    }
+    return refusal;
+  }
+
+  private @Nullable String checkReplicasCanMove(int nodeId) {
+    ClusterMap map = editor.getMap();
+    long machineCount =
+        map.getNodesList().stream()
+            .filter(node -> node.getNodeId() != nodeId && health.isUsable(node))
+            .map(NodeDescriptor::getMachineId)
+            .distinct()
+            .count();
+    for (int group = 0; group <= map.getShardsCount(); group++) {
+      if (!Sharding.getReplicaNodes(map, group).contains(nodeId)) {
+        continue;
+      }
+      List<Integer> voterIds = Sharding.getPlacement(map, group).getNodeIdsList();
+      if (machineCount < voterIds.size()) {
+        return ("without node %d, %d machines have a live and active node, but %d replicas need"
+                + " %d; add or restart a node first")
+            .formatted(nodeId, machineCount, voterIds.size(), voterIds.size());
+      }
+      if (!health.hasLiveMajority(voterIds)) {
+        return "group %d has no live majority among nodes %s; restart them first"
+            .formatted(group, voterIds);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String changeSettings(MoveSettings changed) {
+    if (changed.hasRebuildDelayMillis()
+        && changed.getRebuildDelayMillis() < MIN_REBUILD_DELAY_MILLIS) {
+      return "rebuild_delay_millis is %d; the minimum is %d"
+          .formatted(changed.getRebuildDelayMillis(), MIN_REBUILD_DELAY_MILLIS);
+    }
+    if (changed.getMaxMoveCount() < 0 || changed.getMaxMoveCount() > MAX_MOVE_COUNT) {
+      return "max_move_count is %d; it must be between 0 and %d"
+          .formatted(changed.getMaxMoveCount(), MAX_MOVE_COUNT);
+    }
+    if (changed.hasBytesPerSecond() && changed.getBytesPerSecond() < MIN_BYTES_PER_SECOND) {
+      return "bytes_per_second is %d; the minimum is %d"
+          .formatted(changed.getBytesPerSecond(), MIN_BYTES_PER_SECOND);
+    }
+    MoveSettings current = editor.getMap().getMoveSettings();
+    MoveSettings merged = current.toBuilder().mergeFrom(changed).build();
+    if (!merged.equals(current)) {
+      editor.putSettings(merged);
+    }
+    return null;
+  }
+
+  private static String formatConcurrentChange(NodeDescriptor node) {
+    return "node %d changed while the command was in transit; send it again"
+        .formatted(node.getNodeId());
+  }
+}

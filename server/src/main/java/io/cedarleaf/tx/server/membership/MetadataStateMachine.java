@@ -1,0 +1,126 @@
+package io.cedarleaf.tx.server.membership;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.base.VerifyException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.server.proto.MapChange;
+import io.cedarleaf.tx.server.proto.MetadataEntry;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.transaction.GroupStateMachine;
+import io.cedarleaf.tx.transaction.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine of the metadata group: the cluster map, beside the timestamp oracle. */
+public final class MetadataStateMachine implements GroupStateMachine {
+  private static final int MAP_TABLE = 1;
+
+  private final GroupStateMachine oracle;
+  private final MapAgent agent;
+  private final ReplicatedLog log;
+  private final ShardStore store;
+
+  /** Has version 0 until the first leader has proposed the map that the cluster was made with. */
+  private ClusterMap map = ClusterMap.getDefaultInstance();
+
+  private long checkpointVersion;
+  private @Nullable MapController controller;
+
+  public MetadataStateMachine(
+      GroupStateMachine oracle, MapAgent agent, ReplicatedLog log, ShardStore store) {
+    this.oracle = oracle;
+    this.agent = agent;
+    this.log = log;
+    this.store = store;
+  }
+
+  @Override
+  public void restore(Runnable callback) {
+    store.loadStateRows(
+        rows -> {
+          map =
+              rows.stream()
+                  .filter(row -> row.table() == MAP_TABLE)
+                  .map(row -> parseMessage(ClusterMap.parser(), row.value()))
+                  .findFirst()
+                  .orElse(ClusterMap.getDefaultInstance());
+          checkpointVersion = map.getVersion();
+          agent.learnMap(map);
+          oracle.restore(callback);
+        });
+  }
+
+  @Override
+  public void applyEntry(long index, ByteString data) {
+    MetadataEntry entry = parseMessage(MetadataEntry.parser(), data);
+    if (entry.hasOracleEntry()) {
+      oracle.applyEntry(index, entry.getOracleEntry());
+      return;
+    }
+    MapChange change = entry.getMapChange();
+    verify(
+        entry.hasMapChange() && change.getBaseVersion() == map.getVersion(),
+        "the entry at index=%s has baseVersion=%s, but the map has version=%s",
+        index,
+        change.getBaseVersion(),
+        map.getVersion());
+    map = MapChanges.applyChange(map, change);
+    agent.learnMap(map);
+    if (controller != null) {
+      controller.reportApplied(change);
+    }
+  }
+
+  @Override
+  public void writeCheckpoint() {
+    oracle.writeCheckpoint();
+    if (map.getVersion() > checkpointVersion) {
+      store.putStateRow(new ShardStore.StateRow(MAP_TABLE, ByteString.EMPTY, map.toByteString()));
+      checkpointVersion = map.getVersion();
+    }
+  }
+
+  @Override
+  public void startLeading(long term) {
+    oracle.startLeading(term);
+    controller = new MapController(agent, log);
+    agent.setController(controller);
+    controller.start();
+  }
+
+  @Override
+  public void stopLeading() {
+    oracle.stopLeading();
+    controller = null;
+    agent.setController(null);
+  }
+
+  @Override
+  public @Nullable ByteString takeProposal() {
+    ByteString oracleEntry = oracle.takeProposal();
+    if (oracleEntry != null) {
+      return MetadataEntry.newBuilder().setOracleEntry(oracleEntry).build().toByteString();
+    }
+    MapChange change = controller == null ? null : controller.takeChange(map);
+    return change == null
+        ? null
+        : MetadataEntry.newBuilder().setMapChange(change).build().toByteString();
+  }
+
+  @Override
+  public void describe(ReplicaStatus.Builder status) {
+    oracle.describe(status);
+  }
+
+  private static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new VerifyException("the metadata group holds an unreadable entry or row", e);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.cedarleaf.tx.simulation;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Joins, decommissions and destroys nodes at random times, among the other faults. Enough nodes
+ * always remain for every replica. A destroyed node counts as a lost disk until it is replaced.
+ */
+final class MembershipFaults {
+  private static final long MEAN_GAP_NANOS = Duration.ofMillis(1_200).toNanos();
+  private static final Duration TRUST_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration LOADED_SETTLING_DURATION = Duration.ofSeconds(8);
+  private static final int MIN_NODE_COUNT = 3;
+
+  private final SimulatedCluster cluster;
+  private final FaultInjector faults;
+  private final RandomGenerator random;
+  private final SimulatedOperator operator;
+  private final Set<Integer> leavingNodeIds = new TreeSet<>();
+  private boolean stopped;
+
+  MembershipFaults(SimulatedCluster cluster, FaultInjector faults, RandomGenerator random) {
+    this.cluster = cluster;
+    this.faults = faults;
+    this.random = random;
+    operator = new SimulatedOperator(cluster);
+  }
+
+  void start() {
+    scheduleChange();
+    scheduleTrust();
+  }
+
+  /** Runs until the cluster has finished every change by itself, and then disables moves. */
+  void finish(Runnable stopLoad) {
+    stopped = true;
+    operator.joinSpareNodes();
+    // With the smallest message limits a learner catches up no faster than the load writes, and is
+    // rightly never promoted. So the moves need not end before the load does.
+    cluster.runFor(LOADED_SETTLING_DURATION);
+    stopLoad.run();
+    operator.waitUntilSettled();
+    // A command that is still in transit could otherwise start moves during the final checks.
+    operator.runCommand(
+        MembershipCommand.newBuilder()
+            .setMoveSettings(MoveSettings.newBuilder().setMaxMoveCount(0)));
+    cluster.waitUntil(
+        "no move runs",
+        () ->
+            IntStream.rangeClosed(0, cluster.getConfig().shardCount())
+                .noneMatch(group -> Sharding.getPlacement(cluster.getMap(), group).hasMove()));
+  }
+
+  private void scheduleChange() {
+    cluster
+        .getEvents()
+        .schedule(
+            (long) (random.nextExponential() * MEAN_GAP_NANOS),
+            () -> {
+              if (!stopped) {
+                injectChange();
+                scheduleChange();
+              }
+            });
+  }
+
+  private void injectChange() {
+    int nodeId = random.nextInt(cluster.getMap().getNodesCount());
+    var command = MembershipCommand.newBuilder();
+    switch (random.nextInt(8)) {
+      case 0, 1, 2 -> joinNode();
+      case 3, 4 -> {
+        if (canLeave(nodeId)) {
+          leavingNodeIds.add(nodeId);
+          sendCommand("decommission", nodeId, command.setDecommissionNodeId(nodeId));
+        }
+      }
+      case 5 ->
+          leavingNodeIds.forEach(
+              id -> sendCommand("recommission", id, command.setRecommissionNodeId(id)));
+      default -> {
+        if (canLeave(nodeId) && faults.admitDataLoss(cluster.getNode(nodeId))) {
+          leavingNodeIds.add(nodeId);
+          cluster.countEvent("fault_destroy");
+          cluster.getNode(nodeId).destroy();
+        }
+      }
+    }
+  }
+
+  private void joinNode() {
+    if (operator.hasSpareNode()) {
+      int nodeId = cluster.getMap().getNodesCount();
+      sendCommand("join", nodeId, SimulatedOperator.createJoin(nodeId));
+    }
+  }
+
+  private void sendCommand(String name, int nodeId, MembershipCommand.Builder command) {
+    boolean joining = command.hasJoin();
+    operator.sendCommand(
+        command,
+        outcome -> {
+          if (outcome instanceof CommandOutcome.Applied(ClusterMap map)) {
+            cluster.recordMap(map);
+            cluster.logEvent(
+                "%s of node %d at version %d".formatted(name, nodeId, map.getVersion()));
+            cluster.countEvent("fault_" + name);
+            if (joining) {
+              cluster.getEvents().schedule(0, cluster.getNode(nodeId)::start);
+            }
+          }
+        });
+  }
+
+  private boolean canLeave(int nodeId) {
+    ClusterConfig config = cluster.getConfig();
+    int remainingCount = config.getNodeCount() - leavingNodeIds.size() - 1;
+    return leavingNodeIds.contains(nodeId)
+        || remainingCount >= Math.max(MIN_NODE_COUNT, config.replicaCount());
+  }
+
+  /**
+   * A group with a destroyed voter stalls if another voter restarts, until an operator trusts that
+   * disk. Doing so is safe here, because the destroyed node is the only one that has lost data.
+   */
+  private void scheduleTrust() {
+    cluster.getEvents().schedule(TRUST_INTERVAL, this::scheduleTrust);
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.isDestroyed()) {
+        SimulatedOperator.listGroups(cluster.getMap(), node.getId()).stream()
+            .filter(group -> cluster.findLeader(group).isEmpty())
+            .forEach(this::trustReplicas);
+      }
+    }
+  }
+
+  private void trustReplicas(int group) {
+    for (int nodeId : Sharding.getReplicaNodes(cluster.getMap(), group)) {
+      SimulatedNode node = cluster.getNode(nodeId);
+      if (node.getReplicaStatuses().stream()
+          .anyMatch(replica -> replica.getGroup() == group && replica.getRecovering())) {
+        cluster.logEvent("the disk of node " + nodeId + " is trusted");
+        cluster.countEvent("disk_trusted");
+        node.trustDisk();
+      }
+    }
+  }
+}

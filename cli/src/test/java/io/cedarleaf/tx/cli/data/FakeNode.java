@@ -66,7 +66,8 @@ final class FakeNode extends CedartxGrpc.CedartxImplBase implements AutoCloseabl
 
   @Override
   public void close() {
-    server.close();
+    // Waiting would add Netty's quiet period of 2 s to every test.
+    var _ = server.closeAsync();
   }
 
   private Response.Builder buildResponse(Request request) {

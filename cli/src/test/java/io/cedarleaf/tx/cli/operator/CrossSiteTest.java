@@ -70,7 +70,7 @@ class CrossSiteTest {
     assertThat(sendPost(address, "/", LOCAL_HOST, "text/plain")).isEmpty();
   }
 
-  /** The body is an empty gRPC message. */
+  /** Sends an empty gRPC message, and returns the version and status of the response. */
   private static String sendPost(String address, String path, String headers, String contentType)
       throws IOException {
     int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
@@ -80,7 +80,7 @@ class CrossSiteTest {
           "POST %s HTTP/1.1\r\n%s\r\nContent-Type: %s\r\n".formatted(path, headers, contentType)
               + "Content-Length: 5\r\nConnection: close\r\n\r\n\0\0\0\0\0";
       socket.getOutputStream().write(request.getBytes(US_ASCII));
-      return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+      return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), US_ASCII);
     }
   }
 }

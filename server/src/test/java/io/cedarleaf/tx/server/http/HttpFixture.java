@@ -10,13 +10,18 @@ import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -79,15 +84,28 @@ final class HttpFixture implements AutoCloseable {
       String head = methodAndTarget + " HTTP/1.1\n" + headers + "\nConnection: close\n\n";
       socket.getOutputStream().write(head.replace("\n", "\r\n").getBytes(UTF_8));
       socket.getOutputStream().write(body);
-      String[] parts =
-          new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
-      return new Reply(Integer.parseInt(parts[0].substring(9, 12)), parts[0], parts[1]);
+      return readReply(new BufferedInputStream(socket.getInputStream()));
     }
+  }
+
+  /** Stops at the content length, because Armeria closes the connection only after 3 s. */
+  private static Reply readReply(InputStream input) throws IOException {
+    var data = new DataInputStream(input);
+    var head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append((char) data.readByte());
+    }
+    Matcher length = Pattern.compile("(?i)content-length: (\\d+)").matcher(head);
+    byte[] body =
+        length.find() ? data.readNBytes(Integer.parseInt(length.group(1))) : data.readAllBytes();
+    return new Reply(
+        Integer.parseInt(head.substring(9, 12)), head.toString().strip(), new String(body, UTF_8));
   }
 
   @Override
   public void close() {
-    server.close();
+    // Waiting would add Netty's quiet period of 2 s to every test.
+    var _ = server.closeAsync();
   }
 
   private void executeRequest(Request request, Consumer<Response> callback) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -31,6 +32,8 @@ import org.slf4j.LoggerFactory;
 /** All event loops of a node. */
 final class LoopGroup implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(LoopGroup.class);
+  private static final Pattern DAMAGED_BLOCK_MESSAGE =
+      Pattern.compile("checksum mismatch|CRC mismatch");
 
   private final NodeMetadata metadata;
   private final MapStore maps;
@@ -59,6 +62,9 @@ final class LoopGroup implements Closeable {
   /** Recovers all loops in parallel. A loop with a corrupt store starts empty. */
   void start() throws IOException {
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
+      if (directory.isLoopDamaged(loopIndex)) {
+        quarantineLoop(loopIndex, "loop " + loopIndex + " read a damaged block in its last run");
+      }
       threads.add(createThread(loopIndex));
     }
     List<CompletableFuture<Void>> starts = new ArrayList<>();
@@ -117,30 +123,66 @@ final class LoopGroup implements Closeable {
 
   private void rebuildLoop(int loopIndex, CompletionException failure) throws IOException {
     String problem = "cannot recover loop %d: %s".formatted(loopIndex, failure.getCause());
-    ClusterMap map = metadata.getClusterMap();
     if (Throwables.getCausalChain(failure).stream().noneMatch(LoopGroup::isCorruption)) {
       logger.error(problem, failure.getCause());
       throw new IOException(problem, failure);
     }
-    if (map.getMetadata().getNodeIdsCount() == 1) {
+    if (!hasOtherReplicas()) {
       throw new IOException(
           problem + "; the cluster has no other replica to rebuild from", failure);
     }
     threads.get(loopIndex).close();
-    Path quarantine = directory.quarantineLoopDirectory(loopIndex);
-    logger.error("{}. Moved its files to {}; rebuilding it from the peers", problem, quarantine);
+    quarantineLoop(loopIndex, problem);
     threads.set(loopIndex, createThread(loopIndex));
     startThread(loopIndex).join();
+  }
+
+  private void quarantineLoop(int loopIndex, String problem) throws IOException {
+    Path quarantine = directory.quarantineLoopDirectory(loopIndex);
+    logger.error("{}. Moved its files to {}; rebuilding it from the peers", problem, quarantine);
+  }
+
+  /** A damaged block would halt every later run too, so the next start must rebuild the loop. */
+  private void reportFatalError(int loopIndex, Throwable error) {
+    try {
+      if (hasOtherReplicas()
+          && Throwables.getCausalChain(error).stream().anyMatch(LoopGroup::isDamagedBlock)) {
+        directory.markLoopDamaged(loopIndex, error.toString());
+        logger.error(
+            "Loop {} has a damaged block; the next start rebuilds it from the peers", loopIndex);
+      }
+    } catch (IOException e) {
+      error.addSuppressed(e);
+    } finally {
+      fatalErrorHandler.accept(error);
+    }
+  }
+
+  private boolean hasOtherReplicas() {
+    ClusterMap map = maps.getMap();
+    return map.getMetadata().getNodeIdsCount() > 1
+        && map.getShardsList().stream().allMatch(shard -> shard.getNodeIdsCount() > 1);
   }
 
   private LoopThread createThread(int loopIndex) {
     var identity =
         new LoopIdentity(metadata.getNodeId(), loopIndex, metadata.getLoopCount(), incarnation);
-    return new LoopThread(identity, maps, threads::get, security, fatalErrorHandler);
+    return new LoopThread(
+        identity, maps, threads::get, security, error -> reportFatalError(loopIndex, error));
   }
 
   private CompletableFuture<Void> startThread(int loopIndex) throws IOException {
     return threads.get(loopIndex).start(directory.createLoopDirectory(loopIndex), resources);
+  }
+
+  /**
+   * RocksDB also reports malformed input as corruption. A bug of that kind would hit all replicas
+   * at once, and must not make them all discard their data.
+   */
+  private static boolean isDamagedBlock(Throwable error) {
+    return error instanceof RocksDBException
+        && isCorruption(error)
+        && DAMAGED_BLOCK_MESSAGE.matcher(String.valueOf(error.getMessage())).find();
   }
 
   private static boolean isCorruption(Throwable error) {

@@ -48,6 +48,8 @@ class OperatorTest {
     corruptLog(corrupted, 1);
     cluster.start();
     assertThat(corrupted.getLogFile()).content().contains("loop-0.corrupt-", "corrupt log");
+    assertThat(corrupted.getDataDirectory().resolve("loop-1/log"))
+        .isDirectoryContaining("glob:**.wal.corrupt");
 
     // Only the two rebuilt replicas remain, and one of them restarts.
     processes.getNode(2).kill();

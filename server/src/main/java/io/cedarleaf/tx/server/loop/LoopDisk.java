@@ -28,6 +28,8 @@ final class LoopDisk implements AutoCloseable {
   /** How long after a stall the disk counts as healthy again. */
   private static final long QUARANTINE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final String QUARANTINE_SUFFIX = ".corrupt";
+
   private final LoopContext context;
   private final WriteAheadLog log;
   private final LoopStore store;
@@ -39,7 +41,7 @@ final class LoopDisk implements AutoCloseable {
   private long loadWaitTicks;
 
   /**
-   * Blocks while the log is recovered. A corrupt log is deleted. That leaves the equivalent of an
+   * Blocks while the log is recovered. A corrupt log is set aside. That leaves the equivalent of an
    * old disk, from which each replica recovers through its peers; the store's checkpoints hold only
    * committed entries and stay valid.
    */
@@ -139,15 +141,25 @@ final class LoopDisk implements AutoCloseable {
       return WriteAheadLog.open(directory, options, context);
     } catch (CorruptLogException exception) {
       logger.warn(
-          "Deleting the corrupt log in {}; its replicas will be rebuilt from their peers: {}",
+          "Setting aside the corrupt log in {}; its replicas will be rebuilt from their peers: {}",
           directory,
           exception.getMessage());
       context.countEvent(LoopEvent.LOG_CORRUPTION_FOUND);
-      for (String name : directory.listFiles()) {
-        directory.deleteFile(name);
-      }
-      directory.sync();
+      quarantineLog(directory);
       return WriteAheadLog.open(directory, options, context);
     }
+  }
+
+  /** Keeps only the most recent corrupt log, which bounds the space that they take. */
+  private static void quarantineLog(LogDirectory directory) throws IOException {
+    for (String name : directory.listFiles()) {
+      if (name.endsWith(QUARANTINE_SUFFIX)) {
+        directory.deleteFile(name);
+      }
+    }
+    for (String name : directory.listFiles()) {
+      directory.renameFile(name, name + QUARANTINE_SUFFIX);
+    }
+    directory.sync();
   }
 }

@@ -5,6 +5,7 @@ info:
   description: All-or-nothing updates over sharded, replicated data. http-api.md explains the retry rules and lists the errors.
 servers:
   - url: http://localhost:7400
+security: [{}, {token: []}]
 paths:
   /v1/transactions/{id}/commit:
     parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout']
@@ -87,6 +88,8 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ClusterMap'}}}
         default: {$ref: '#/components/responses/Error'}
 components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Required over https by a node with a security directory.}
   parameters:
     id: {name: id, in: path, required: true, description: Up to 128 bytes of UTF-8., schema: {type: string, minLength: 1, maxLength: 128}}
     timeout: {name: timeout_millis, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 5000}}

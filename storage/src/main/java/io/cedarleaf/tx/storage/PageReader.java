@@ -51,11 +51,9 @@ final class PageReader {
         KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);
         remainingBytes -= record.getValue().size();
         row =
-            switch (type) {
-              case RecordKey.VALUE -> skipOlderRows(cursor, recordKey, cursor.next());
-              case RecordKey.LOG_ENTRY -> readLog(record, cursor, recordKey, row);
-              default -> cursor.seek(recordKey.createEnd());
-            };
+            type == RecordKey.LOG_ENTRY
+                ? readLog(record, cursor, recordKey, row)
+                : reader.skipKey(recordKey, row);
         page.addRecords(record);
       }
     }
@@ -103,11 +101,6 @@ final class PageReader {
       record.setCursor(encodeCursor(row));
       return row;
     }
-    return skipOlderRows(cursor, recordKey, row);
-  }
-
-  private static byte @Nullable [] skipOlderRows(
-      Cursor cursor, RecordKey recordKey, byte @Nullable [] row) {
     return row != null && recordKey.containsRow(row) ? cursor.seek(recordKey.createEnd()) : row;
   }
 

@@ -70,7 +70,7 @@ final class RecordReader {
       if (recordKey.getTimestamp(row) > snapshot) {
         return Optional.of(describeRow(recordKey.decodeKey(), recordKey, row).build());
       }
-      row = getCursor().seek(recordKey.createEnd());
+      row = skipKey(recordKey, row);
     }
     return Optional.empty();
   }
@@ -159,9 +159,21 @@ final class RecordReader {
         }
         result.addRecords(record);
       }
-      row = getCursor().seek(recordKey.createEnd());
+      row = skipKey(recordKey, row);
     }
     return Response.newBuilder().setReadResult(result).build();
+  }
+
+  /** Moves to the next key's first row. The cursor is at row if that is a value. */
+  byte @Nullable [] skipKey(RecordKey recordKey, byte[] row) {
+    // Most values have no older version, and a step costs a fraction of a seek.
+    if (recordKey.getType(row) == RecordKey.VALUE) {
+      byte[] nextRow = getCursor().next();
+      if (filterRow(recordKey, nextRow) == null) {
+        return nextRow;
+      }
+    }
+    return getCursor().seek(recordKey.createEnd());
   }
 
   /** Moves to the newest row at or below snapshot. Returns null if the key is absent there. */

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.kv.RocksResources;
@@ -17,6 +18,7 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
 
@@ -48,6 +50,7 @@ public final class StoreBenchmark {
         var loopStore = new LoopStore(RocksStore.open(directory, resources), environment)) {
       for (int group = 0; group < GROUP_COUNT; group++) {
         stores[group] = loopStore.openReplica(group);
+        environment.awaitResult(stores[group]::loadCheckpoint);
       }
       measureOperation("put final record", loopStore, this::putFinalRecord);
       try (var files = Files.list(directory)) {
@@ -75,12 +78,84 @@ public final class StoreBenchmark {
             user -> getStore(user).loadFinalRecord(generateId(), r -> Verify.verify(r.isEmpty())));
         measureOperation("read note", loopStore, this::readNote);
       }
+      measureOtherPaths(loopStore);
     }
   }
 
+  private void measureOtherPaths(LoopStore loopStore) {
+    ReplicaStore store = stores[0];
+    measureOperation(
+        "load missing final record, application's ID",
+        loopStore,
+        user ->
+            getStore(user)
+                .loadFinalRecord(
+                    TransactionIds.parseId("order-" + user), r -> Verify.verify(r.isEmpty())));
+
+    var append = createMutation("long-log/", 0, RecordKind.LOG);
+    append.addAppends(Append.newBuilder().setValue(generateValue(100)));
+    measureOperation(
+        "append to one log",
+        1_000_000,
+        loopStore,
+        _ -> store.applyMutation(append.build(), ++timestamp, generateId()));
+    var tail = ReadRequest.newBuilder().addKeys(append.getKey()).setEntryLimit(100);
+    measureOperation(
+        "read its last 100 entries",
+        10_000,
+        loopStore,
+        _ ->
+            store.readRecords(
+                tail.setSnapshot(timestamp).build(),
+                r -> Verify.verify(r.getReadResult().getRecords(0).getEntriesCount() == 100)));
+
+    var put = Mutation.newBuilder().setKind(RecordKind.VALUE).setValue(generateValue(100));
+    for (int item = 0; item < KEY_COUNT; item++) {
+      put.setKey(Steps.key("wide", "%06d".formatted(item)));
+      store.applyMutation(put.build(), timestamp, generateId());
+    }
+    flushStore(loopStore);
+    var scan = ScanRequest.newBuilder().setPartition("wide").setSnapshot(timestamp).setLimit(100);
+    measureOperation(
+        "scan 100 values",
+        10_000,
+        loopStore,
+        item ->
+            store.scanRecords(
+                scan.setPrefix("%04d".formatted(item / 100)).build(),
+                r -> Verify.verify(r.getReadResult().getRecordsCount() == 100)));
+
+    put.setValue(ByteString.copyFrom(randomBytes));
+    var keys = new ArrayList<Key>();
+    measureOperation(
+        "put 1 MiB",
+        2_000,
+        loopStore,
+        _ -> {
+          keys.add(createKey("large/", keys.size()));
+          store.applyMutation(put.setKey(keys.getLast()).build(), timestamp, generateId());
+        });
+    measureOperation(
+        "read 1 MiB",
+        2_000,
+        loopStore,
+        user ->
+            store.readRecords(
+                ReadRequest.newBuilder()
+                    .addKeys(keys.get(user % keys.size()))
+                    .setSnapshot(timestamp)
+                    .build(),
+                r -> Verify.verify(r.getSerializedSize() > randomBytes.length)));
+  }
+
   private void measureOperation(String name, LoopStore loopStore, IntConsumer operation) {
+    measureOperation(name, OPERATION_COUNT, loopStore, operation);
+  }
+
+  private void measureOperation(
+      String name, int operationCount, LoopStore loopStore, IntConsumer operation) {
     long startNanos = getCpuNanos();
-    for (int count = 1; count <= OPERATION_COUNT; count++) {
+    for (int count = 1; count <= operationCount; count++) {
       operation.accept(random.nextInt(KEY_COUNT));
       if (count % OPERATIONS_PER_TURN == 0) {
         environment.runUntilIdle();
@@ -92,8 +167,12 @@ public final class StoreBenchmark {
         }
       }
     }
+    flushStore(loopStore);
+    System.out.printf("%s: %.1f us%n", name, (getCpuNanos() - startNanos) / 1e3 / operationCount);
+  }
+
+  private void flushStore(LoopStore loopStore) {
     environment.<Boolean>awaitResult(done -> loopStore.flush(() -> done.accept(true)));
-    System.out.printf("%s: %.1f us%n", name, (getCpuNanos() - startNanos) / 1e3 / OPERATION_COUNT);
   }
 
   private void applySave(int user) {

@@ -34,10 +34,6 @@ final class ByteArena {
     return offset;
   }
 
-  byte getByte(int offset) {
-    return chunks.get(offset / CHUNK_BYTES)[offset % CHUNK_BYTES];
-  }
-
   /** Returns a view that is valid until clear. */
   ByteString getBytes(int offset, int length) {
     ByteString bytes = ByteString.EMPTY;

@@ -26,7 +26,6 @@ final class WriteBuffer {
 
   private static final int DELETED = -1;
   private static final int MAX_HEIGHT = 9;
-  private static final int PREFETCH_COUNT = 64;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final ByteArena values = new ByteArena();
@@ -39,17 +38,12 @@ final class WriteBuffer {
   private long[] slots = new long[64];
 
   private int listCount;
-  private final int[] prefetched = new int[PREFETCH_COUNT];
 
   /** Open cursors and views, which prevent reuse. Guarded by the {@link BufferedStore}. */
   int readerCount;
 
   synchronized void addWrites(List<Write> batch) {
-    long[] prefixes = new long[batch.size()];
-    Arrays.setAll(prefixes, index -> getPrefix(batch.get(index).key()));
-    for (int index = 0; index < prefixes.length; index++) {
-      prefetchLists(prefixes, index);
-      Write write = batch.get(index);
+    for (Write write : batch) {
       checkArgument(!(write instanceof Write.DeleteRange), "cannot buffer a range deletion");
       addRow(write.table(), write.key(), write instanceof Write.Put put ? put.value() : null);
     }
@@ -156,40 +150,12 @@ final class WriteBuffer {
 
   /** Returns the slot of a list, or the empty slot that it would take. */
   private int findSlot(int tableId, long prefix) {
-    int slot = getFirstSlot(prefix);
+    int mask = slots.length - 2;
+    int slot = (int) (mixBits(prefix) >>> Integer.SIZE) & mask;
     while (slots[slot + 1] != 0 && (slots[slot] != prefix || getTableId(slots, slot) != tableId)) {
-      slot = (slot + 2) & (slots.length - 2);
+      slot = (slot + 2) & mask;
     }
     return slot;
-  }
-
-  private int getFirstSlot(long prefix) {
-    return (int) (mixBits(prefix) >>> Integer.SIZE) & (slots.length - 2);
-  }
-
-  /**
-   * At every PREFETCH_COUNT-th index, loads the first rows of the next lists into the processor's
-   * cache. The loads of one pass are independent, so their misses overlap. The results are unused.
-   */
-  private void prefetchLists(long[] prefixes, int index) {
-    if (index % PREFETCH_COUNT != 0) {
-      return;
-    }
-    int count = Math.min(PREFETCH_COUNT, prefixes.length - index);
-    for (int offset = 0; offset < count; offset++) {
-      prefetched[offset] = (int) slots[getFirstSlot(prefixes[index + offset]) + 1];
-    }
-    for (int offset = 0; offset < count; offset++) {
-      prefetched[offset] = nodes[prefetched[offset]];
-    }
-    for (int offset = 0; offset < count; offset++) {
-      int node = prefetched[offset];
-      if (node != 0) {
-        prefetched[offset] =
-            keys[nodes[node + KEY_OFFSET]]
-                + (nodes[node + VALUE_LENGTH] > 0 ? values.getByte(nodes[node + VALUE_OFFSET]) : 0);
-      }
-    }
   }
 
   private void growSlots() {
@@ -281,7 +247,6 @@ final class WriteBuffer {
         if (node != 0) {
           node = nodes[node];
         } else if (prefixes != null && nextPrefixIndex < prefixes.length) {
-          prefetchLists(prefixes, nextPrefixIndex);
           node = nodes[findHead(prefixes[nextPrefixIndex++])];
         } else {
           return null;

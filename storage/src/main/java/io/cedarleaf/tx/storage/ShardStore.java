@@ -24,9 +24,9 @@ import java.util.function.Consumer;
  * write made before the call and possibly later ones, at one consistent point. Its callback runs in
  * a later task, in no particular order with other callbacks.
  *
- * <p>Writes are blind and idempotent. After a crash the store holds a prefix of them, and the log
- * is replayed from the newest checkpoint in that prefix. State rows change only as part of a
- * checkpoint, atomically with its applied index.
+ * <p>Writes are blind and idempotent. After a crash the store holds a checkpoint, all writes before
+ * it and some later ones, and the log is replayed from that checkpoint. State rows change only as
+ * part of a checkpoint, atomically with its applied index.
  */
 public interface ShardStore {
   /** One add to a counter. */

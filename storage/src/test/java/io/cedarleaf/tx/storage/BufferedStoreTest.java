@@ -152,7 +152,9 @@ class BufferedStoreTest {
     for (Table table : Table.values()) {
       byte[] key = generateKey();
       assertThat(view.getValue(table, key)).isEqualTo(expected.getValue(table, key));
-      assertThat(readRows(view, table, key)).isEqualTo(readRows(expected, table, key));
+      for (byte[] start : List.of(key, generateKey())) {
+        assertThat(readRows(view, table, start)).isEqualTo(readRows(expected, table, start));
+      }
     }
   }
 

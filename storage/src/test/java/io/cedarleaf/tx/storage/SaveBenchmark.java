@@ -50,7 +50,7 @@ public final class SaveBenchmark {
   private static final int COUNTER_COUNT = 25_000;
   private static final int SNAPSHOT_LIFETIME_SECONDS = 60;
   private static final long START_MILLIS = 1_800_000_000_000L;
-  private static final long MEMORY_BYTES = 1 << 30;
+  private static final long MEMORY_BYTES = Long.getLong("memoryMib", 1024) << 20;
 
   /** missRatio is the share of note and log heads that a leader does not have in memory. */
   private record Profile(

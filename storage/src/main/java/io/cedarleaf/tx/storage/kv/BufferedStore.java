@@ -142,7 +142,7 @@ public final class BufferedStore implements KeyValueStore {
 
   /** Ends a batch at the first change of the prefix after batchBytes. */
   private void drainTable(WriteBuffer buffer, Table table, long batchBytes) {
-    WriteBuffer.Cursor cursor = buffer.openOrderedCursor(table, buffer.getLimit());
+    WriteBuffer.Cursor cursor = buffer.openOrderedCursor(table, buffer.getLimit(), Long.MAX_VALUE);
     var batch = new ArrayList<Write>();
     long sizeBytes = 0;
     byte[] key = cursor.seek(new byte[0]);
@@ -231,7 +231,9 @@ public final class BufferedStore implements KeyValueStore {
         WriteBuffer.Cursor newer =
             endKey == null
                 ? layer.buffer().openPrefixCursor(table, layer.limit())
-                : layer.buffer().openOrderedCursor(table, layer.limit());
+                : layer
+                    .buffer()
+                    .openOrderedCursor(table, layer.limit(), WriteBuffer.getPrefix(endKey));
         cursor = new MergedCursor(newer, cursor, endKey);
       }
       return cursor;

@@ -165,8 +165,9 @@ public final class RocksStore implements KeyValueStore {
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
             // Flushes write small tables, since most bytes go to blob files.
-            .setLevel0FileNumCompactionTrigger(8)
-            .setMaxBytesForLevelBase(128 << 20)
+            .setLevel0FileNumCompactionTrigger(12)
+            .setLevel0SlowdownWritesTrigger(36)
+            .setLevel0StopWritesTrigger(48)
             .setMaxBytesForLevelMultiplier(5)
             // Above the size of a drain, which ends with a flush of its own.
             .setWriteBufferSize(256 << 20);
@@ -176,8 +177,7 @@ public final class RocksStore implements KeyValueStore {
             .useFixedLengthPrefixExtractor(Table.PREFIX_BYTES)
             .setEnableBlobFiles(true)
             .setMinBlobSize(MIN_BLOB_BYTES)
-            .setEnableBlobGarbageCollection(true)
-            .setBlobGarbageCollectionForceThreshold(0.5);
+            .setEnableBlobGarbageCollection(true);
   }
 
   private void checkFormatVersion() throws RocksDBException {

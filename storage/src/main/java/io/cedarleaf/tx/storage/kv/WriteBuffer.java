@@ -73,14 +73,12 @@ final class WriteBuffer {
 
   /** Opens a cursor that ends with the prefix of the seek key. */
   Cursor openPrefixCursor(Table table, int limit) {
-    return new Cursor(table, limit, null);
+    return new Cursor(table, limit, Long.MIN_VALUE);
   }
 
-  /** Opens a cursor over the whole table, which costs a sort of its prefixes. */
-  Cursor openOrderedCursor(Table table, int limit) {
-    long[] prefixes = copyPrefixes(table);
-    Arrays.sort(prefixes);
-    return new Cursor(table, limit, prefixes);
+  /** Opens a cursor that continues through lastPrefix. Its first seek sorts those prefixes. */
+  Cursor openOrderedCursor(Table table, int limit, long lastPrefix) {
+    return new Cursor(table, limit, lastPrefix);
   }
 
   /** Returns the first bytes of key, padded with zeros, as a number that sorts like them. */
@@ -169,11 +167,14 @@ final class WriteBuffer {
     }
   }
 
-  private synchronized long[] copyPrefixes(Table table) {
+  private synchronized long[] copyPrefixes(Table table, long first, long last) {
     long[] prefixes = new long[listCount];
     int count = 0;
     for (int slot = 0; slot < slots.length; slot += 2) {
-      if (slots[slot + 1] != 0 && getTableId(slots, slot) == table.getId()) {
+      if (slots[slot + 1] != 0
+          && getTableId(slots, slot) == table.getId()
+          && first <= slots[slot]
+          && slots[slot] <= last) {
         prefixes[count++] = slots[slot];
       }
     }
@@ -194,27 +195,34 @@ final class WriteBuffer {
     private final Table table;
     private final int limit;
 
-    /** Null in a prefix cursor. */
-    private final long @Nullable [] prefixes;
+    private final long lastPrefix;
 
+    /** The sorted prefixes above coveredPrefix, through lastPrefix. */
+    private long[] prefixes = {};
+
+    private long coveredPrefix;
     private int nextPrefixIndex;
     private int node;
     private byte @Nullable [] key;
     private @Nullable ByteString value;
 
-    private Cursor(Table table, int limit, long @Nullable [] prefixes) {
+    private Cursor(Table table, int limit, long lastPrefix) {
       this.table = table;
       this.limit = limit;
-      this.prefixes = prefixes;
+      this.lastPrefix = lastPrefix;
+      this.coveredPrefix = lastPrefix;
     }
 
     /** Moves to the first key at or after seekKey and returns it, or null at the end. */
     byte @Nullable [] seek(byte[] seekKey) {
       long prefix = getPrefix(seekKey);
-      if (prefixes != null) {
-        int index = Arrays.binarySearch(prefixes, prefix);
-        nextPrefixIndex = index >= 0 ? index + 1 : -index - 1;
+      if (prefix < coveredPrefix) {
+        coveredPrefix = prefix;
+        prefixes = copyPrefixes(table, prefix + 1, lastPrefix);
+        Arrays.sort(prefixes);
       }
+      int index = Arrays.binarySearch(prefixes, prefix);
+      nextPrefixIndex = index >= 0 ? index + 1 : -index - 1;
       synchronized (WriteBuffer.this) {
         int previous = findHead(prefix);
         for (int level = MAX_HEIGHT - 1; previous != 0 && level >= 0; level--) {
@@ -246,7 +254,7 @@ final class WriteBuffer {
       while (node == 0 || node >= limit || (key != null && compareKey(node, key) == 0)) {
         if (node != 0) {
           node = nodes[node];
-        } else if (prefixes != null && nextPrefixIndex < prefixes.length) {
+        } else if (nextPrefixIndex < prefixes.length) {
           node = nodes[findHead(prefixes[nextPrefixIndex++])];
         } else {
           return null;

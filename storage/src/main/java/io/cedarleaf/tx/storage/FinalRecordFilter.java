@@ -56,6 +56,7 @@ final class FinalRecordFilter {
   }
 
   private static int getSlot(TransactionId id) {
-    return (int) ((id.getHigh() ^ id.getLow()) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
+    long hash = (id.getHigh() ^ id.getLow()) * 0x9E3779B97F4A7C15L;
+    return (int) (hash >>> (Long.SIZE - SLOT_BITS));
   }
 }

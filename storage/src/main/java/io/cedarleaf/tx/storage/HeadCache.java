@@ -138,7 +138,7 @@ final class HeadCache {
   }
 
   private static long hashKey(byte[] key) {
-    return Arrays.hashCode(key) * 0x9E3779B97F4A7C15L >>> Integer.SIZE;
+    return (Arrays.hashCode(key) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE;
   }
 
   private static int getSegmentIndex(long hash) {

@@ -138,7 +138,7 @@ final class WriteBuffer {
     if (head == 0) {
       head = allocateNode(MAX_HEIGHT);
       slots[slot] = prefix;
-      slots[slot + 1] = (long) tableId << Integer.SIZE | head;
+      slots[slot + 1] = ((long) tableId << Integer.SIZE) | head;
       if (++listCount * 3 > slots.length) {
         growSlots();
       }
@@ -187,7 +187,7 @@ final class WriteBuffer {
 
   private static long mixBits(long bits) {
     long product = bits * HASH_MULTIPLIER;
-    return (product ^ product >>> Integer.SIZE) * HASH_MULTIPLIER;
+    return (product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER;
   }
 
   /** A position at the newest write of a key, which may be a delete. For one thread at a time. */

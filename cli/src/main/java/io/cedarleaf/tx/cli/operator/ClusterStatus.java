@@ -92,15 +92,20 @@ public record ClusterStatus(
   }
 
   public NodeSummary getNode(int nodeId) {
+    checkNodeId(nodeId);
+    return nodes.get(nodeId);
+  }
+
+  private void checkNodeId(int nodeId) {
     if (nodeId < 0 || nodeId >= nodes.size()) {
       throw new CommandException(
           "--node is %d; the IDs are 0 to %d".formatted(nodeId, nodes.size() - 1));
     }
-    return nodes.get(nodeId);
   }
 
   /** Returns why the cluster would stop serving without nodeId, or nothing if it would not. */
   public Optional<String> findStopHazard(int nodeId) {
+    checkNodeId(nodeId);
     List<GroupSummary> groups =
         listGroups().stream()
             .filter(

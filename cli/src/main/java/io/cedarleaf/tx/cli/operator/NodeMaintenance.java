@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 /** Drains or decommissions one node of a running cluster. Failures are CommandExceptions. */
 public final class NodeMaintenance {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_CHECK_COUNT = 8;
 
   private final AdminClient admin;
   private final List<String> endpoints;
@@ -30,16 +31,25 @@ public final class NodeMaintenance {
     this.progress = progress;
   }
 
+  /** Checks several times, because a replica knows no leader for a moment during a transfer. */
+  public Optional<String> findStopHazard() throws InterruptedException {
+    for (int checkCount = 1; ; checkCount++) {
+      Optional<String> hazard = admin.fetchClusterStatus(endpoints).findStopHazard(nodeId);
+      if (hazard.isEmpty() || checkCount == MAX_CHECK_COUNT) {
+        return hazard;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
   /** Moves all leaderships away. Unless force is set, refuses a node that is not safe to stop. */
   public void drainNode(boolean force, Duration timeout) throws InterruptedException {
-    ClusterStatus status = admin.fetchClusterStatus(endpoints);
-    String address = status.getNode(nodeId).address();
-    Optional<String> hazard = force ? Optional.empty() : status.findStopHazard(nodeId);
+    String address = fetchAddress();
+    Optional<String> hazard = force ? Optional.empty() : findStopHazard();
     if (hazard.isEmpty()) {
       admin.setDraining(address, true);
       // Of two drains that passed the first check at once, at least one sees the other here.
-      status = admin.fetchClusterStatus(endpoints);
-      hazard = force ? Optional.empty() : status.findStopHazard(nodeId);
+      hazard = force ? Optional.empty() : findStopHazard();
       hazard.ifPresent(_ -> admin.setDraining(address, false));
     }
     if (hazard.isPresent()) {
@@ -52,7 +62,7 @@ public final class NodeMaintenance {
   }
 
   public void cancelDrain() {
-    admin.setDraining(admin.fetchClusterStatus(endpoints).getNode(nodeId).address(), false);
+    admin.setDraining(fetchAddress(), false);
   }
 
   public void startDecommission() {
@@ -68,6 +78,10 @@ public final class NodeMaintenance {
         node -> node.state() == NodeState.DECOMMISSIONED,
         node -> "holds %d replicas".formatted(node.replicaCount()),
         timeout);
+  }
+
+  private String fetchAddress() {
+    return admin.fetchClusterStatus(endpoints).getNode(nodeId).address();
   }
 
   private void waitUntil(

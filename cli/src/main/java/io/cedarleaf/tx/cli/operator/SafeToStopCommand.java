@@ -30,10 +30,10 @@ final class SafeToStopCommand implements Callable<Integer> {
   @Mixin private OutputOptions output;
 
   @Override
-  public Integer call() {
-    ClusterStatus status =
-        new AdminClient(endpoints.loadCredentials()).fetchClusterStatus(endpoints.getEndpoints());
-    Optional<String> hazard = status.findStopHazard(status.getNode(nodeId).nodeId());
+  public Integer call() throws InterruptedException {
+    var admin = new AdminClient(endpoints.loadCredentials());
+    Optional<String> hazard =
+        new NodeMaintenance(admin, endpoints.getEndpoints(), nodeId, _ -> {}).findStopHazard();
     output.printResult(
         new Result(nodeId, hazard.isEmpty(), hazard.orElse(null)),
         hazard

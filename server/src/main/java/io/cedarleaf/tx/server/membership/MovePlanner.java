@@ -153,7 +153,8 @@ final class MovePlanner {
       return;
     }
     int targetId = chooseTarget(group, sourceId);
-    if (targetId != NO_NODE && incomingCounts[targetId] < MAX_INCOMING_MOVE_COUNT) {
+    // A running move cannot wait for the target's other moves, which may be waiting likewise.
+    if (targetId != NO_NODE && (counted || incomingCounts[targetId] < MAX_INCOMING_MOVE_COUNT)) {
       startMove(group, sourceId, targetId);
     }
   }

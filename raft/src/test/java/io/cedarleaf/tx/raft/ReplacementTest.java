@@ -1,0 +1,81 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.raft.proto.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The recovering state in a group whose voters are replaced. */
+class ReplacementTest {
+  @Test
+  void recoversALearnerWhileAVoterIsDead() {
+    var cluster = new TestCluster(4, 3, RaftOptions.DEFAULT, 1);
+    cluster.runTicks(20);
+    cluster.getNode(3).stop();
+    cluster.getNode(2).stop();
+    cluster.getNode(3).start();
+
+    replaceVoter(cluster, 2, 3);
+
+    assertThat(cluster.getNode(3).replica.isRecovering()).isFalse();
+    assertThat(cluster.getLeader().replica.getMembership().getVoterIdsList())
+        .containsExactly(0, 1, 3);
+  }
+
+  /** Node 2 still has the first membership, and its two peers have deleted their replicas since. */
+  @Test
+  void formsNoSecondGroupFromReplicasThatAreAddedAgain() {
+    var cluster = new TestCluster(6, 3, RaftOptions.DEFAULT, 1);
+    cluster.runTicks(20);
+    cluster.isolateNode(2);
+    replaceVoter(cluster, 2, 3);
+    replaceVoter(cluster, 1, 4);
+    replaceVoter(cluster, 0, 5);
+    cluster.runUntil(() -> cluster.getLeader() != null && cluster.getLeader().id > 2);
+    long index = cluster.commitValue();
+    long term = cluster.getLeader().replica.getTerm();
+
+    for (TestNode node : cluster.nodes.subList(0, 2)) {
+      node.restartWith(node.disk.createEmpty());
+      node.runTurn(raft -> raft.reportCommittedEntry(index, term));
+    }
+    cluster.blockedMessages = message -> (message.getSourceId() > 2) != (message.getTargetId() > 2);
+    cluster.runTicks(500);
+
+    assertThat(cluster.nodes.subList(0, 3)).noneMatch(TestNode::isLeader);
+  }
+
+  /** Node 3 answers the leader and holds its recovery entry, but waits for the term of node 4. */
+  @Test
+  void stepsDownIfTheMajorityDependsOnVotersThatCannotRecover() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.getNode(4).stop();
+    cluster.getNode(3).restartWith(cluster.getNode(3).disk);
+    cluster.runTicks(20);
+    cluster.commitValue();
+    cluster.getNode(2).stop();
+
+    cluster.runUntil(() -> cluster.getLeader() == null);
+    assertThat(cluster.getNode(3).replica.getAwaitedVoterIds()).containsExactly(4);
+  }
+
+  private static void replaceVoter(TestCluster cluster, int oldId, int newId) {
+    List<Integer> voterIds =
+        new ArrayList<>(cluster.getLeader().replica.getMembership().getVoterIdsList());
+    commitMembership(
+        cluster, Membership.newBuilder().addAllVoterIds(voterIds).addLearnerIds(newId));
+    voterIds.add(newId);
+    commitMembership(cluster, Membership.newBuilder().addAllVoterIds(voterIds));
+    voterIds.remove(Integer.valueOf(oldId));
+    commitMembership(cluster, Membership.newBuilder().addAllVoterIds(voterIds));
+  }
+
+  private static void commitMembership(TestCluster cluster, Membership.Builder membership) {
+    RaftReplica leader = cluster.getLeader().replica;
+    cluster.runUntil(() -> leader.proposeMembership(membership.build()));
+    long index = leader.getLastIndex();
+    cluster.runUntil(() -> leader.getCommitIndex() >= index);
+  }
+}

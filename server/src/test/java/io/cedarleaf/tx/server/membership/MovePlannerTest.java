@@ -1,0 +1,240 @@
+package io.cedarleaf.tx.server.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.Move;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.cluster.Placement;
+import io.cedarleaf.tx.server.proto.CommandRequest;
+import io.cedarleaf.tx.server.proto.MapChange;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the planner to its fixed point, with moves that end at once. */
+class MovePlannerTest {
+  private final BitSet deadIds = new BitSet();
+  private ClusterMap map;
+  private int moveCount;
+
+  @Test
+  void leavesANewClusterAlone() {
+    createCluster(12, 60, 1);
+    assertThat(planMoves()).isEqualTo(map);
+  }
+
+  @Test
+  void balancesAddedNodesWithoutNeedlessMoves() {
+    createCluster(12, 59, 1);
+    IntStream.range(12, 15).forEach(nodeId -> joinNode(describeNode(nodeId, 1)));
+    settleMap();
+
+    assertThat(countPerNode(nodeIds -> nodeIds)).containsOnly(12L);
+    assertThat(moveCount).isEqualTo(3 * 12);
+    assertThat(countPerNode(nodeIds -> nodeIds.subList(0, 1))).allMatch(n -> n >= 3 && n <= 5);
+    assertDistinct(NodeDescriptor::getZone);
+  }
+
+  @Test
+  void rebuildsAMachineWithSeveralNodesOnOtherMachines() {
+    createCluster(12, 60, 2);
+    deadIds.set(0, 2);
+    settleMap();
+
+    assertThat(listGroups()).allMatch(nodeIds -> nodeIds.stream().noneMatch(deadIds::get));
+    assertDistinct(NodeDescriptor::getMachineId);
+    assertDistinct(NodeDescriptor::getZone);
+  }
+
+  @Test
+  void restoresZoneDiversityWhenAZoneReturns() {
+    createCluster(6, 20, 1);
+    deadIds.set(0);
+    deadIds.set(3);
+    settleMap();
+    assertThat(listGroups()).allMatch(nodeIds -> nodeIds.stream().noneMatch(deadIds::get));
+
+    deadIds.clear();
+    settleMap();
+    assertDistinct(NodeDescriptor::getZone);
+  }
+
+  @Test
+  void raisesASingleNodeToThreeReplicas() {
+    createCluster(1, 4, 1);
+    IntStream.range(1, 3).forEach(nodeId -> joinNode(describeNode(nodeId, 1)));
+    settleMap();
+    assertThat(listGroups()).allMatch(nodeIds -> nodeIds.size() == 3);
+  }
+
+  @Test
+  void choosesAnotherTargetIfTheFirstDies() {
+    createCluster(3, 1, 1);
+    IntStream.range(3, 5).forEach(nodeId -> joinNode(describeNode(nodeId, 1)));
+    deadIds.set(0);
+    map = planMoves();
+    Move first = map.getShards(0).getMove();
+    assertThat(first.getAddedNodeIdsList()).containsExactly(3);
+
+    deadIds.set(3);
+    Move second = planMoves().getShards(0).getMove();
+    assertThat(second.getTargetNodeIdsList()).containsExactlyInAnyOrder(1, 2, 4);
+    assertThat(second.getAddedNodeIdsList()).containsExactly(3, 4);
+    assertThat(second.getEpoch()).isGreaterThan(first.getEpoch());
+  }
+
+  /** None of the running moves can end before its dead voter is replaced. */
+  @Test
+  void replacesADeadVoterWhileEveryTargetHasRunningMoves() {
+    createCluster(3, 3, 1);
+    IntStream.range(3, 5).forEach(nodeId -> joinNode(describeNode(nodeId, 1)));
+    assertThat(applyCommand(MembershipCommand.newBuilder().setDecommissionNodeId(2), 3)).isNull();
+    map = planMoves();
+    assertThat(listGroups()).allMatch(nodeIds -> nodeIds.size() == 4);
+
+    deadIds.set(0);
+    ClusterMap next = planMoves();
+    for (int group = 0; group <= 3; group++) {
+      assertThat(Sharding.getTargetNodes(next, group)).containsExactlyInAnyOrder(1, 3, 4);
+    }
+  }
+
+  @Test
+  void boundsMovesAndTheSizeOfChangesOnAThousandNodes() {
+    createCluster(999, 1_000, 1);
+    IntStream.range(0, 50).forEach(index -> deadIds.set(3 * index));
+    ClusterMap next = planMoves();
+    MapChange change = MapChanges.createChange(next, map.getVersion());
+
+    assertThat(change.getShardNumbersCount()).isEqualTo(map.getMoveSettings().getMaxMoveCount());
+    assertThat(change.getSerializedSize()).isLessThan(1_000);
+    settleMap();
+    assertThat(listGroups()).allMatch(nodeIds -> nodeIds.stream().noneMatch(deadIds::get));
+  }
+
+  @Test
+  void refusesToDecommissionANodeWithoutAReplacement() {
+    createCluster(3, 2, 1);
+    var decommission = MembershipCommand.newBuilder().setDecommissionNodeId(0);
+    assertThat(applyCommand(decommission, map.getVersion())).contains("3 replicas need 3");
+
+    joinNode(describeNode(3, 1));
+    assertThat(applyCommand(decommission, map.getVersion())).isNull();
+    settleMap();
+    assertThat(map.getNodes(0).getState()).isEqualTo(MemberState.DECOMMISSIONED);
+    assertThat(
+            applyCommand(MembershipCommand.newBuilder().setRecommissionNodeId(0), map.getVersion()))
+        .contains("is decommissioned");
+    joinNode(describeNode(0, 1));
+    assertThat(map.getNodes(4).getPeerAddress()).isEqualTo(map.getNodes(0).getPeerAddress());
+  }
+
+  @Test
+  void refusesALateCopyOfACommandThatWasUndone() {
+    createCluster(4, 2, 1);
+    var decommission = MembershipCommand.newBuilder().setDecommissionNodeId(0);
+    assertThat(applyCommand(decommission, 1)).isNull();
+    assertThat(applyCommand(MembershipCommand.newBuilder().setRecommissionNodeId(0), 2)).isNull();
+    assertThat(applyCommand(decommission, 1)).contains("changed while the command was in transit");
+  }
+
+  private void createCluster(int nodeCount, int shardCount, int nodesPerMachine) {
+    map =
+        Placement.createMap(
+            "test",
+            IntStream.range(0, nodeCount)
+                .mapToObj(id -> describeNode(id, nodesPerMachine))
+                .toList(),
+            shardCount);
+  }
+
+  private static NodeDescriptor describeNode(int nodeId, int nodesPerMachine) {
+    int machine = nodeId / nodesPerMachine;
+    return NodeDescriptor.newBuilder()
+        .setNodeId(nodeId)
+        .setClientAddress("node" + nodeId + ":1")
+        .setPeerAddress("node" + nodeId + ":2")
+        .setMachineId("machine" + machine)
+        .setZone("zone" + machine % 3)
+        .build();
+  }
+
+  private void joinNode(NodeDescriptor node) {
+    assertThat(applyCommand(MembershipCommand.newBuilder().setJoin(node), map.getVersion()))
+        .isNull();
+  }
+
+  private String applyCommand(MembershipCommand.Builder command, long baseVersion) {
+    var editor = new MapEditor(map);
+    String refusal =
+        new MembershipCommands(editor, createHealth())
+            .applyCommand(
+                CommandRequest.newBuilder()
+                    .setCommand(command)
+                    .setBaseVersion(baseVersion)
+                    .build());
+    map = editor.getMap();
+    return refusal;
+  }
+
+  private NodeHealth createHealth() {
+    var liveIds = new BitSet();
+    liveIds.set(0, map.getNodesCount());
+    liveIds.andNot(deadIds);
+    return new NodeHealth(liveIds, deadIds);
+  }
+
+  private ClusterMap planMoves() {
+    var editor = new MapEditor(map);
+    new MovePlanner(editor, createHealth()).planMoves();
+    return editor.getMap();
+  }
+
+  /** Also checks that one change brings the first map to the last. */
+  private void settleMap() {
+    ClusterMap first = map;
+    for (ClusterMap next = planMoves(); !next.equals(map); next = planMoves()) {
+      assertThat(next.getVersion()).as("version").isLessThan(1_000);
+      var editor = new MapEditor(next);
+      for (int group = 0; group <= next.getShardsCount(); group++) {
+        if (Sharding.getPlacement(next, group).hasMove()) {
+          moveCount++;
+          editor.putPlacement(
+              group,
+              GroupPlacement.newBuilder().addAllNodeIds(Sharding.getTargetNodes(next, group)));
+        }
+      }
+      map = editor.getMap();
+    }
+    assertThat(MapChanges.applyChange(first, MapChanges.createChange(map, first.getVersion())))
+        .isEqualTo(map);
+  }
+
+  private List<List<Integer>> listGroups() {
+    return IntStream.rangeClosed(0, map.getShardsCount())
+        .mapToObj(group -> Sharding.getReplicaNodes(map, group))
+        .toList();
+  }
+
+  private List<Long> countPerNode(UnaryOperator<List<Integer>> selector) {
+    return IntStream.range(0, map.getNodesCount())
+        .mapToObj(id -> listGroups().stream().map(selector).filter(ids -> ids.contains(id)).count())
+        .toList();
+  }
+
+  private void assertDistinct(Function<NodeDescriptor, String> attribute) {
+    for (List<Integer> nodeIds : listGroups()) {
+      assertThat(nodeIds.stream().map(map::getNodes).map(attribute))
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Joins, rebuilds, decommissions and drains of whole nodes. No test trusts a disk. */
+class MembershipTest {
+  private static final int SHARD_COUNT = 2;
+  private static final int VALUE_BYTES = 16 << 10;
+  private static final int BYTES_PER_SECOND = 1 << 20;
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final List<Key> writtenKeys = new ArrayList<>();
+  private SimulatedCluster cluster;
+  private SimulatedOperator operator;
+  private CedartxClient client;
+
+  @AfterEach
+  void checkData() {
+    CedartxClient reader = cluster.createClient();
+    for (Key key : writtenKeys) {
+      assertThat(cluster.waitFor(reader.read(List.of(key))).getRecords(0).getValue().size())
+          .isEqualTo(VALUE_BYTES);
+    }
+    cluster.checkHistory();
+  }
+
+  @Test
+  void survivesTheDestructionOfAllFoundersInTurn() {
+    startCluster(3, 3);
+    operator.joinSpareNodes();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      writeValues(4);
+      cluster.getNode(nodeId).destroy();
+      operator.waitUntilSettled();
+    }
+    // This client was configured with the founders' addresses alone.
+    writeValues(4);
+  }
+
+  @Test
+  void waitsForTheRebuildDelay() {
+    startCluster(4, 0);
+    changeSettings(MoveSettings.newBuilder().setRebuildDelayMillis(20_000));
+    cluster.getNode(0).kill();
+    cluster.runFor(SECOND.multipliedBy(18));
+    assertThat(listGroups(0)).isNotEmpty();
+    cluster.runFor(SECOND.multipliedBy(8));
+    assertThat(listGroups(0)).isEmpty();
+  }
+
+  @Test
+  void catchesUpANodeThatKnowsNoCurrentMember() {
+    startCluster(4, 3);
+    cluster.getNode(3).kill();
+    operator.joinSpareNodes();
+    IntStream.range(0, 3).forEach(this::decommissionNode);
+
+    cluster.getNode(3).start();
+    operator.waitUntilSettled();
+    assertThat(listGroups(3)).isNotEmpty();
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void stopsADecommissionedNodeThatReturnsWithAnOldDisk() {
+    startCluster(4, 0);
+    SimulatedNode node = cluster.getNode(0);
+    NodeDisk oldDisk = node.copyDisk();
+    decommissionNode(0);
+    cluster.waitUntil("node 0 has stopped", () -> !node.isRunning());
+
+    node.replaceDisk(oldDisk);
+    node.start();
+    assertThat(node.isRunning()).isTrue();
+    cluster.waitUntil("node 0 has stopped again", () -> !node.isRunning());
+    node.start();
+    assertThat(node.isRunning()).isFalse();
+  }
+
+  /** Node 0 has the first membership, and its two peers are new learners with empty logs. */
+  @Test
+  void formsNoSecondGroupFromReplicasThatAreAddedAgain() {
+    startCluster(3, 3);
+    cluster.getNode(0).kill();
+    operator.joinSpareNodes();
+    evictNode(0);
+    evictNode(1);
+    evictNode(2);
+    changeSettings(MoveSettings.newBuilder().setMaxMoveCount(0));
+    for (SimulatedNode node : cluster.getNodes().subList(1, 3)) {
+      node.start();
+      cluster.runFor(SECOND.multipliedBy(5));
+      assertThat(node.getReplicaStatuses()).isEmpty();
+    }
+    writeValues(2);
+
+    MessageRule partition =
+        cluster.getNetwork().dropMessages(MembershipTest::crossesBetweenFoundersAndOthers);
+    operator.decommissionNode(4);
+    operator.decommissionNode(5);
+    changeSettings(MoveSettings.newBuilder().setMaxMoveCount(16));
+    cluster.waitUntil(
+        "shard 0 adds nodes 1 and 2", () -> listGroups(1).contains(0) && listGroups(2).contains(0));
+    cluster.runFor(SECOND);
+    MessageRule staleMap =
+        cluster
+            .getNetwork()
+            .dropMessages(e -> e.targetId() == 0 && e.message() instanceof MembershipMessage);
+    cluster.getNode(0).start();
+    for (int checkCount = 0; checkCount < 200; checkCount++) {
+      cluster.runFor(Duration.ofMillis(50));
+      assertThat(cluster.getNode(0).getReplicaStatuses())
+          .isNotEmpty()
+          .allMatch(r -> r.getLeaderId() < 0);
+    }
+    partition.stop();
+    staleMap.stop();
+    operator.waitUntilSettled();
+  }
+
+  @Test
+  void finishesAMoveAcrossPowerCuts() {
+    startCluster(3, 1);
+    operator.joinSpareNodes();
+    operator.decommissionNode(0);
+    for (int round = 1; cluster.getNode(0).isMember(); round++) {
+      assertThat(round).isLessThan(100);
+      cluster.runFor(Duration.ofMillis(round * 37));
+      cluster.getMembers().forEach(SimulatedNode::cutPower);
+      cluster.getMembers().forEach(SimulatedNode::start);
+    }
+    operator.waitUntilSettled();
+  }
+
+  @Test
+  void limitsTheRateOfAMoveAndFreesTheOldReplica() {
+    startCluster(3, 1);
+    writeValues(10 * BYTES_PER_SECOND / VALUE_BYTES);
+    // The log is truncated after a flush, so that the new replica needs a snapshot.
+    cluster.runFor(SECOND.multipliedBy(35));
+    cluster.getNode(0).kill();
+    long startNanos = cluster.getEvents().getNowNanos();
+    operator.joinSpareNodes();
+    evictNode(0);
+    // At most two nodes send the 10 MiB.
+    assertThat(Duration.ofNanos(cluster.getEvents().getNowNanos() - startNanos))
+        .isBetween(SECOND.multipliedBy(5), SECOND.multipliedBy(16));
+
+    changeSettings(MoveSettings.newBuilder().setMaxMoveCount(0));
+    assertThat(hasRows(0)).isTrue();
+    cluster.getNode(0).start();
+    cluster.runFor(SECOND.multipliedBy(5));
+    assertThat(hasRows(0)).isFalse();
+  }
+
+  @Test
+  void drainsANodeUntilItRestarts() {
+    startCluster(3, 0);
+    SimulatedNode node = cluster.getNode(0);
+    node.setDraining(true);
+    cluster.runFor(SECOND.multipliedBy(10));
+    assertThat(node.getReplicaStatuses()).hasSize(3).noneMatch(ReplicaStatus::getServing);
+
+    node.kill();
+    node.start();
+    cluster.runFor(SECOND.multipliedBy(10));
+    assertThat(node.getReplicaStatuses()).anyMatch(ReplicaStatus::getServing);
+  }
+
+  @Test
+  void sendsTwoMessagesPerNodeAndHeartbeatWhenIdle() {
+    startCluster(24, 0);
+    operator.waitUntilSettled();
+    MessageRule rule =
+        cluster.getNetwork().copyMessages(Envelope.matching(MembershipMessage.class, _ -> true));
+    cluster.runFor(SECOND.multipliedBy(5));
+    assertThat(rule.getHeldMessages()).hasSizeBetween(23 * 18, 23 * 22);
+  }
+
+  private void startCluster(int founderCount, int spareCount) {
+    MoveSettings settings =
+        MoveSettings.newBuilder()
+            .setRebuildDelayMillis(2_000)
+            .setMaxMoveCount(16)
+            .setBytesPerSecond(BYTES_PER_SECOND)
+            .build();
+    cluster =
+        new SimulatedCluster(
+            ClusterConfig.create(founderCount, SHARD_COUNT).withMoves(spareCount, settings), 1);
+    operator = new SimulatedOperator(cluster);
+    client = cluster.createClient();
+    cluster.waitUntilReady();
+    writeValues(2);
+  }
+
+  private void writeValues(int count) {
+    for (int index = 0; index < count; index++) {
+      Key key =
+          Steps.key(cluster.findPartition("p", index % SHARD_COUNT), "item" + writtenKeys.size());
+      List<Step> steps =
+          List.of(Steps.put(key, ByteString.copyFrom(new byte[VALUE_BYTES]), Versions.ANY));
+      cluster.waitFor(client.commit(client.generateId(steps), steps));
+      writtenKeys.add(key);
+    }
+  }
+
+  private void changeSettings(MoveSettings.Builder settings) {
+    assertThat(operator.runCommand(MembershipCommand.newBuilder().setMoveSettings(settings)))
+        .isInstanceOf(CommandOutcome.Applied.class);
+  }
+
+  /** Repeats the command, which is refused until the metadata leader has heard from a new node. */
+  private void decommissionNode(int nodeId) {
+    cluster.waitUntil(
+        "the decommission is accepted",
+        () -> operator.decommissionNode(nodeId) instanceof CommandOutcome.Applied);
+    cluster.waitUntil("node " + nodeId + " has left", () -> !cluster.getNode(nodeId).isMember());
+  }
+
+  /** Keeps nodeId down until its replicas are rebuilt elsewhere. */
+  private void evictNode(int nodeId) {
+    cluster.getNode(nodeId).kill();
+    cluster.waitUntil("node " + nodeId + " has no replica", () -> listGroups(nodeId).isEmpty());
+  }
+
+  private List<Integer> listGroups(int nodeId) {
+    return SimulatedOperator.listGroups(cluster.getMap(), nodeId);
+  }
+
+  private boolean hasRows(int nodeId) {
+    try (KeyValueStore.View view =
+        cluster.getNode(nodeId).copyDisk().stores().getFirst().openSnapshot(new byte[] {1})) {
+      return Stream.of(Table.values())
+          .anyMatch(table -> view.getCursor(table).seek(new byte[0]) != null);
+    }
+  }
+
+  private static boolean crossesBetweenFoundersAndOthers(Envelope envelope) {
+    return (envelope.message() instanceof RaftMessage
+            || envelope.message() instanceof SnapshotMessage)
+        && (envelope.sourceId() < 3) != (envelope.targetId() < 3);
+  }
+}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,7 +75,7 @@ class CrossSiteTest {
   private static String sendPost(String address, String path, String headers, String contentType)
       throws IOException {
     int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
-    try (var socket = new Socket(Ports.HOST, port)) {
+    try (var socket = new Socket(InetAddress.ofLiteral(Ports.HOST), port)) {
       socket.setSoTimeout(30_000);
       String request =
           "POST %s HTTP/1.1\r\n%s\r\nContent-Type: %s\r\n".formatted(path, headers, contentType)

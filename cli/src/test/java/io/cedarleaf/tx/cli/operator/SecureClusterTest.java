@@ -238,6 +238,42 @@ class SecureClusterTest {
   }
 
   @Test
+  void backupAndMembershipCommandsNeedAdmin() {
+    String endpoints = "--endpoints=" + cluster.getEndpoint(0);
+    String writer = "--credentials=" + store.resolve("clients/write");
+    String admin = "--credentials=" + store.resolve("clients/admin");
+    for (String command :
+        List.of("cluster configure --rebuild-delay=1h", "backup " + directory.resolve("backup"))) {
+      Reply refused = runCommand(String.join(" ", command, endpoints, writer).split(" "));
+      assertThat(refused.text()).contains("needs admin");
+      Reply accepted = runCommand(String.join(" ", command, endpoints, admin).split(" "));
+      assertThat(accepted.status()).as(accepted.text()).isZero();
+    }
+  }
+
+  @Test
+  void nodeJoinsOverTls(@TempDir Path otherDirectory) throws Exception {
+    String[] start = {
+      "cluster",
+      "start",
+      "--data-directory=" + otherDirectory,
+      "--secure",
+      "--shards=1",
+      "--jvm-option=-Xmx512m",
+      "--base-port=" + LocalCluster.Settings.findFreeBasePort(1),
+      "--nodes=1"
+    };
+    try {
+      assertThat(runCommand(start).text()).contains("Started 1 of 1 nodes", "--credentials");
+      start[start.length - 1] = "--nodes=2";
+      assertThat(runCommand(start).text()).contains("Started 1 of 2 nodes");
+    } finally {
+      new LocalCluster(otherDirectory, LocalCluster.readSettings(otherDirectory).orElseThrow())
+          .kill();
+    }
+  }
+
+  @Test
   void keepsTokensOutOfLogsCommandLinesAndNodeFiles() throws Exception {
     String token = readToken("admin");
     assertThat(sendHttps(0, "GET", "/metrics", token).text()).doesNotContain(token);

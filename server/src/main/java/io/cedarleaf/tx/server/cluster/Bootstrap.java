@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Throwables;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.proto.PeerDescription;
@@ -33,6 +34,7 @@ public final class Bootstrap {
   private final IntFunction<CompletableFuture<PeerDescription>> describePeer;
   private final TreeMap<Integer, NodeDescriptor> nodesWithoutMap = new TreeMap<>();
   private int roundCount;
+  private String lastFailure = "none";
 
   /** describePeer asks the node with the given ID, and must complete or fail in bounded time. */
   public Bootstrap(
@@ -51,8 +53,9 @@ public final class Bootstrap {
       }
       if (roundCount % ROUNDS_PER_LOG_LINE == 0) {
         logger.info(
-            "Waiting for the cluster map; no answer yet from {}",
-            listSilentNodes().stream().limit(10).map(config.peers()::get).toList());
+            "Waiting for the cluster map; no answer yet from {}; last failure: {}",
+            listSilentNodes().stream().limit(10).map(config.peers()::get).toList(),
+            lastFailure);
       }
       Thread.sleep(ROUND_INTERVAL);
     }
@@ -68,6 +71,7 @@ public final class Bootstrap {
         description = answer.getValue().join();
       } catch (CompletionException e) {
         logger.debug("Node {} did not answer", answer.getKey(), e);
+        lastFailure = config.peers().get(answer.getKey()) + ": " + Throwables.getRootCause(e);
         continue;
       }
       if (description.hasClusterMap()) {

@@ -139,7 +139,7 @@ class BufferedStoreTest {
     for (int count = 0; count < 10; count++) {
       byte[] value = new byte[random.nextInt(4) == 0 ? 0 : random.nextInt(maxValueBytes)];
       random.nextBytes(value);
-      Table table = Table.values()[random.nextInt(Table.values().length)];
+      Table table = List.of(Table.values()).get(random.nextInt(Table.values().length));
       batch.add(
           random.nextInt(3) == 0
               ? new Write.Delete(table, generateKey())

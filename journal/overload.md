@@ -1,0 +1,42 @@
+# Overload
+
+## Problem
+
+At three times capacity, goodput should stay above 90% of capacity, with explicit refusals and bounded memory.
+
+## A fixed limit collapses
+
+These are single runs of `uniform` on one 8-core virtual machine, with 3 nodes on 7 cores.
+
+| Admission | Result |
+|---|---|
+| A fixed limit of 16,384 requests per loop | An offered 8,000 saves/s on cold nodes collapsed to 2,062-3,184/s in 5 of 10 runs, although closed-loop capacity was 11,777-18,460/s |
+| An adaptive limit (`ConcurrencyLimit`) behind a queue (`Admission`) | 0 of 8 runs collapsed. An offered 60,000/s gave 19,365/s, but oscillated between queueing and shedding |
+
+## The client's part
+
+Three changes to the client followed. Each has a unit test; their gains were not measured apart on a quiet machine.
+
+1. The window falls at most once per round trip. Before, late refusals of old requests lowered it every 100 ms.
+2. The window stays while it is reached. Before, it ended 2 s after the last refusal, and the whole excess returned.
+3. Retries after `OVERLOADED` use the resend budget, so a refused backlog is not sent twice more.
+
+On a busy machine, goodput was 0.60 of capacity without the third change and 1.28 with it. Those two runs prove nothing:
+other load changed the capacity itself by a factor of two within a run.
+
+## Result: a miss
+
+With all three, and 3 nodes pinned to 6 cores:
+
+| Capacity | Offered | Goodput over 15 s | Ratio | Third second | Not sent by the generator |
+|---|---|---|---|---|---|
+| 18,869/s | 56,606/s | 16,624/s | 0.88 | 6,000/s | 15,478 |
+| 19,258/s | 57,775/s | 16,113/s | 0.84 | 5,000/s | 25,467 |
+| 19,551/s | 58,652/s | 17,333/s | 0.89 | 5,000/s | 28,683 |
+
+The onset is the one loss that repeats. The queue tolerates a delay of 2 s, to absorb a failover, so about 100,000 requests
+accumulate and are then refused at once. That second costs about 5% of the run, and the backlog reaches the generator's
+limit of 100,000 saves in flight. Later seconds range from 9,000 to 24,000/s; the cause of that is not known.
+
+An earlier trigger was drafted: a queue delay that grows by 1 s while requests keep finishing, which a failover should not
+cause. It did not fire in a simulation with a slow disk, was not run on real processes, and is not in the code.

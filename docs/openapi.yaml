@@ -101,7 +101,7 @@ components:
       description: No durable answer by the deadline. Resend under the same ID, or ask for the status.
       content: {application/json: {schema: {oneOf: [$ref: '#/components/schemas/Outcome', $ref: '#/components/schemas/Error']}}}
     Error:
-      description: A refusal, which speaks only for this request. 429 carries Retry-After.
+      description: A refusal, which speaks only for this request. 429 carries Retry-After. 410 with the error EXPIRED is final; the ID is older than the retention period and will not apply, but may have applied before.
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   schemas:
     Int64: {type: [string, integer], pattern: '^-?[0-9]+$', description: A signed 64-bit integer.}

@@ -36,7 +36,7 @@ These three are arguments from the code, not measurements. The two rules about t
 
 ## Results
 
-`tools/mutations/run --jobs 12` caught all 72 patches, in 103 s on a busy 32-core machine. Each test also passed without its patch. Outcome retention is not built, so its rules have no patch. The fsync patches run against the in-memory directory that models power loss, so they do not cover the `force` calls of the real one.
+`tools/mutations/run --jobs 12` caught all 72 patches, in 103 s on a busy 32-core machine. Each test also passed without its patch. The six patches for retention, backup and restore came later, and a separate run caught each by an assertion. The fsync patches run against the in-memory directory that models power loss, so they do not cover the `force` calls of the real one.
 
 | Patch | Rule | Test | Result |
 |---|---|---|---|

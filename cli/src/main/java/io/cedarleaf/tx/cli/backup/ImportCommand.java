@@ -61,6 +61,9 @@ public final class ImportCommand implements Callable<Integer> {
       } else {
         importRecords(records, counts, progress);
       }
+      if (progress.getRecordCount() == 0) {
+        throw new CommandException("the input has no records; an export may have failed");
+      }
       output.printResult(
           new Report(
               progress.getRecordCount(),

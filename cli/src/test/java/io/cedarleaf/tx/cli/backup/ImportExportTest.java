@@ -142,6 +142,11 @@ class ImportExportTest {
   }
 
   @Test
+  void refusesEmptyInput() throws IOException {
+    runOn(cluster, "import", writeFile("\n")).assertFailure("has no records");
+  }
+
+  @Test
   void expiredIdReachesCommandLineClientAndHttp() throws Exception {
     String id = "00000000-0001-7000-8000-000000000000";
     runOn(cluster, "add", "expired", "--delta", "1", "--id", id).parseJson();

@@ -76,7 +76,7 @@ public final class CedartxClient implements AutoCloseable {
     return options.interceptor().intercept(request, dispatcher::submit);
   }
 
-  /** Returns a new ID whose home is the shard of partition, which should be the first written. */
+  /** Returns a new ID whose home is the shard of partition, which the transaction should write. */
   public TransactionId generateId(String partition) {
     synchronized (environment.random()) {
       return TransactionIds.generateId(

@@ -51,6 +51,7 @@ public final class SimulatedNetwork {
   private final EventQueue events;
   private final RandomGenerator random;
   private final long latencyNanos;
+  private long minLatencyNanos;
   private final Hosts hosts;
   private final List<MessageRule> rules = new ArrayList<>();
   private final long[][] lastArrivalNanos = new long[MAX_HOST_COUNT][MAX_HOST_COUNT];
@@ -61,7 +62,13 @@ public final class SimulatedNetwork {
     this.events = events;
     this.random = random;
     this.latencyNanos = latency.toNanos();
+    this.minLatencyNanos = latencyNanos / 10;
     this.hosts = hosts;
+  }
+
+  /** Gives every later packet the longest delay instead of a random one, for measurements. */
+  public void disableJitter() {
+    minLatencyNanos = latencyNanos - 1;
   }
 
   public void setConditions(Conditions replacement) {
@@ -183,7 +190,7 @@ public final class SimulatedNetwork {
     long arrivalNanos =
         Math.max(
             lastArrivalNanos[sourceId][targetId],
-            events.getNowNanos() + random.nextLong(latencyNanos / 10, latencyNanos));
+            events.getNowNanos() + random.nextLong(minLatencyNanos, latencyNanos));
     lastArrivalNanos[sourceId][targetId] = arrivalNanos;
     return arrivalNanos - events.getNowNanos();
   }

@@ -100,10 +100,12 @@ final class Saver {
       DataSet dataSet = context.dataSet();
       Key noteKey = dataSet.getNoteKey(userIndex);
       int counterIndex = profile.sampleCounterIndex(random);
+      Key counterKey = dataSet.getCounterKey(counterIndex);
+      Key homeKey = context.options().homeOnCounter ? counterKey : noteKey;
       // Not from the seed: a repeated run must not reuse IDs.
       id =
           TransactionIds.generateId(
-              noteKey.getPartition(), System.currentTimeMillis(), ThreadLocalRandom.current());
+              homeKey.getPartition(), System.currentTimeMillis(), ThreadLocalRandom.current());
       saveIndex = context.ledger().addSave(userIndex, counterIndex, id);
       long version = context.ledger().getNoteVersion(userIndex);
       put =
@@ -111,7 +113,7 @@ final class Saver {
               noteKey,
               dataSet.generateNote(userIndex, saveIndex),
               version == 0 ? Versions.ABSENT : Versions.ofTimestamp(version));
-      add = Steps.add(dataSet.getCounterKey(counterIndex), 1);
+      add = Steps.add(counterKey, 1);
       append =
           Steps.append(
               dataSet.getLogKey(userIndex), dataSet.generateLogEntry(userIndex, saveIndex));

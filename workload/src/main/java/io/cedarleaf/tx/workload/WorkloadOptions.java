@@ -28,6 +28,7 @@ public final class WorkloadOptions {
   int readRate;
   int userCount;
   boolean preload;
+  boolean homeOnCounter;
   long seed = 1;
   Duration duration = Duration.ofSeconds(30);
   Duration warmUp = Duration.ofSeconds(5);
@@ -86,6 +87,16 @@ public final class WorkloadOptions {
 
   public WorkloadOptions setPreload(boolean preload) {
     this.preload = preload;
+    return this;
+  }
+
+  /**
+   * Puts each save's status record on its counter's shard instead of its note's. The counter then
+   * holds no intents, so its readers depend on no other shard. Off by default, because a hot
+   * counter's shard then coordinates all saves that add to it. See journal/home-shard.md.
+   */
+  public WorkloadOptions setHomeOnCounter(boolean homeOnCounter) {
+    this.homeOnCounter = homeOnCounter;
     return this;
   }
 
@@ -152,6 +163,7 @@ public final class WorkloadOptions {
           rate == 0 && readRate == 0 && generatorCount == 1 && threadCount <= 1 && !preload,
           "profile contended takes a concurrency, and no rate, read rate, preload,"
               + " thread count or generator count");
+      checkArgument(!homeOnCounter, "profile contended has no counter to put the home on");
     } else {
       checkArgument(
           userCount / generatorCount >= Math.max(1, concurrency),

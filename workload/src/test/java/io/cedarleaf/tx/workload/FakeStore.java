@@ -2,6 +2,7 @@ package io.cedarleaf.tx.workload;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -96,6 +97,13 @@ final class FakeStore {
 
   synchronized int getStagedCount() {
     return stagedSteps.size();
+  }
+
+  synchronized long countHomeShards() {
+    return outcomes.keySet().stream()
+        .map(id -> Sharding.getHomeShard(id, SHARD_COUNT))
+        .distinct()
+        .count();
   }
 
   synchronized int getResendCount() {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the generator against a fake store. Open-loop runs send a fixed number of saves. */
 class GeneratorTest {
@@ -96,6 +97,16 @@ class GeneratorTest {
     assertThat(report.commitP50Ms()).isFinite();
     assertThat(report.commitP99Ms()).isInfinite();
     assertThat(report.firstFailure()).startsWith("save: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void putsHomeOnChosenShard(boolean homeOnCounter) throws Exception {
+    WorkloadOptions options = createOptions(Profile.HOT_COUNTER).setHomeOnCounter(homeOnCounter);
+    var store = new FakeStore(Fault.NONE);
+
+    assertThat(runWorkload(store, options).verified()).isTrue();
+    assertThat(store.countHomeShards()).isEqualTo(homeOnCounter ? 1 : FakeStore.SHARD_COUNT);
   }
 
   @Test

@@ -92,6 +92,14 @@ final class RunCommand implements Callable<Integer> {
               + " Default: 1,000 for hot-counter, otherwise 0.")
   private Optional<Integer> readRate;
 
+  // Off because it concentrates coordination on a hot counter's shard. See journal/home-shard.md.
+  @Option(
+      names = "--home-on-counter",
+      description =
+          "Put each save's status record on its counter's shard instead of its note's, so that"
+              + " readers of the counter depend on no other shard.")
+  private boolean homeOnCounter;
+
   @Option(
       names = "--threads",
       paramLabel = "N",
@@ -176,6 +184,7 @@ final class RunCommand implements Callable<Integer> {
             .setDuration(duration)
             .setWarmUp(warmUp)
             .setSeed(seed)
+            .setHomeOnCounter(homeOnCounter)
             .setGenerator(generatorIndex, generatorCount);
     rate.ifPresent(options::setRate);
     concurrency.ifPresent(options::setConcurrency);

@@ -234,7 +234,8 @@ final class Coordinator {
       callback.accept(Messages.EXPIRED);
       return;
     }
-    if (status.proposedFinish == null) {
+    // An inherited STAGING attempt may have been acknowledged, so its recovery decides first.
+    if (status.proposedFinish == null && (status.staging == null || status.commit != null)) {
       records.proposeAbort(status, 0, Messages.createAbort(reason).build());
     }
     records.waitForChange(

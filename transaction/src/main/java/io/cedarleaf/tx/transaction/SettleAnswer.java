@@ -35,10 +35,13 @@ final class SettleAnswer {
     // Pushes every live attempt above the waiting reads.
     leadership.raiseFloor(request.getReadTimestamp());
     pendingCount = request.getQueriesCount();
-    request.getQueriesList().forEach(this::answerQuery);
+    for (int index = 0; index < request.getQueriesCount(); index++) {
+      answerQuery(index);
+    }
   }
 
-  private void answerQuery(SettleQuery query) {
+  private void answerQuery(int queryIndex) {
+    SettleQuery query = request.getQueries(queryIndex);
     UUID id = Messages.toUuid(query.getId());
     StatusRecord status = records.findRecord(id);
     if (status != null
@@ -46,11 +49,17 @@ final class SettleAnswer {
         && namesIntent(status.proposedFinish.getParticipants(), query)) {
       leadership.context.countEvent(Event.SETTLE_WAITED_FOR_FLIP);
       long deadlineNanos = leadership.context.getDeadlineNanos(Limits.DEFAULT_TIMEOUT_MILLIS);
-      records.waitForChange(status, deadlineNanos, _ -> answerQuery(query));
+      records.waitForChange(status, deadlineNanos, _ -> answerQuery(queryIndex));
       return;
     }
     boolean live = status != null && status.commit != null && status.commit.keepAttempt(query);
-    if (!live) {
+    Staging staging = status == null ? null : status.staging;
+    if (staging != null && staging.intent.content.getAttempt().equals(query.getAttempt())) {
+      // Even an ended attempt can be committed by a recovery, until its record is removed.
+      if (staging.intent.content.getMinCommitTimestamp() <= request.getReadTimestamp()) {
+        answer.addUndecidedIndexes(queryIndex);
+      }
+    } else if (!live) {
       var resolution =
           Resolution.newBuilder()
               .setId(query.getId())

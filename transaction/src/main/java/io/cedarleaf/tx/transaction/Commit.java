@@ -18,7 +18,6 @@ import io.cedarleaf.tx.transaction.proto.IndexedStep;
 import io.cedarleaf.tx.transaction.proto.Participants;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.SettleQuery;
-import io.cedarleaf.tx.transaction.proto.StagingRecord;
 import io.cedarleaf.tx.transaction.proto.Validate;
 import io.cedarleaf.tx.transaction.proto.Validated;
 import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
@@ -59,9 +58,6 @@ final class Commit implements Validation.Listener {
   private boolean attemptLive;
   private final SortedMap<Integer, Validated> replies = new TreeMap<>();
   private @Nullable Validation homeValidation;
-
-  /** A refusal that waits until the STAGING record is removed. */
-  private @Nullable Response pendingRefusal;
 
   /** stepsByShard is taken over. responder gets a refusal; outcomes go to the record's requests. */
   Commit(
@@ -153,71 +149,20 @@ final class Commit implements Validation.Listener {
 
   /** An ended attempt is replaced only when every participant has answered, so it cannot spin. */
   private void advance() {
-    if (!isActive()) {
+    if (!isActive() || replies.size() < participantSteps.size()) {
       return;
     }
-    Staging staging = status.staging;
-    if (staging != null) {
-      if (attemptLive && hasAllReplies() && tick != 0 && staging.isDurable()) {
-        commitStaging(staging);
-      }
-    } else if (pendingRefusal != null) {
-      refuse(pendingRefusal);
-    } else if (!attemptLive) {
-      if (hasAllReplies()) {
-        startAttempt();
-      }
-    } else if (tick != 0 && homeValidation == null && (hasAllReplies() || attemptCount == 1)) {
-      // Only the first attempt is parallel. Later ones use the flip, which readers can push.
+    if (!attemptLive) {
+      startAttempt();
+    } else if (tick != 0 && homeValidation == null) {
       homeValidation = new Validation(coordinator.validator, createValidate(homeSteps), this);
       homeValidation.start();
     }
   }
 
-  private boolean hasAllReplies() {
-    return replies.size() == participantSteps.size();
-  }
-
-  /** The record holds the tick, so that a recovery computes the same commit timestamp. */
-  private void proposeStaging(Effects effects) {
-    Staging.proposeRecord(
-        coordinator,
-        status,
-        StagingRecord.newBuilder()
-            .setFingerprint(fingerprint)
-            .addAllShards(participantSteps.keySet())
-            .setIntent(
-                ValidatedIntent.newBuilder()
-                    .setId(status.id)
-                    .setAttempt(attempt)
-                    .setPriority(priority)
-                    .setMinCommitTimestamp(Math.max(tick, leadership.getFloor() + 1))
-                    .setEffects(effects))
-            .build(),
-        this::advance);
-  }
-
-  private void commitStaging(Staging staging) {
-    long commitTimestamp = staging.computeCommitTimestamp(replies);
-    if (commitTimestamp > tick && commitTimestamp % Timestamps.TICK_SPACING == 0) {
-      leadership.context.countEvent(Event.TICK_OFFSET_OVERFLOWED);
-      fetchTick();
-      return;
-    }
-    finished = true;
-    leadership.context.countEvent(Event.STAGING_COMMITTED);
-    // This acknowledges the commit one round before the COMMITTED record is durable.
-    status.finalRecord = staging.proposeCommit(replies);
-    coordinator.records.resumeRequests(status);
-  }
-
   @Override
   public void onPassed(Effects effects) {
     homeValidation = null;
-    if (!hasAllReplies()) {
-      proposeStaging(effects);
-      return;
-    }
     long commitTimestamp = Math.max(tick, leadership.getFloor() + 1);
     for (Validated reply : replies.values()) {
       commitTimestamp = Math.max(commitTimestamp, reply.getMinCommitTimestamp());
@@ -287,10 +232,7 @@ final class Commit implements Validation.Listener {
   }
 
   private void refuse(Response refusal) {
-    if (isActive() && status.staging != null) {
-      pendingRefusal = refusal;
-      dropStaging(status.staging);
-    } else if (isActive()) {
+    if (isActive()) {
       leadership.context.countEvent(Event.STEP_MISSING);
       cancel();
       status.commit = null;
@@ -305,31 +247,19 @@ final class Commit implements Validation.Listener {
     if (!attemptLive || !attempt.equals(query.getAttempt())) {
       return false;
     }
-    boolean canPush = !query.getBlocksWriter() && status.staging == null;
-    long graceNanos = ATTEMPT_GRACE_NANOS * attemptCount * (canPush ? READER_GRACE_FACTOR : 1);
+    long graceNanos =
+        ATTEMPT_GRACE_NANOS * attemptCount * (query.getBlocksWriter() ? 1 : READER_GRACE_FACTOR);
     if (!query.getBlocksOlderWriter()
         && !leadership.context.hasPassed(attemptStartNanos + graceNanos)) {
       return true;
     }
     leadership.context.countEvent(Event.ATTEMPT_ENDED);
-    if (status.staging != null) {
-      dropStaging(status.staging);
-      return false;
-    }
     // A failed home validation has yet to be reported. Another would only queue the rerun twice.
     if (homeValidation == null || homeValidation.isActive()) {
       leadership.context.defer(this::advance);
     }
     endAttempt();
     return false;
-  }
-
-  private void dropStaging(Staging staging) {
-    if (attemptLive) {
-      leadership.context.countEvent(Event.STAGING_DROPPED);
-      endAttempt();
-      staging.proposeDrop(this::advance);
-    }
   }
 
   private void endAttempt() {

@@ -234,8 +234,7 @@ final class Coordinator {
       callback.accept(Messages.EXPIRED);
       return;
     }
-    // An inherited STAGING attempt may have been acknowledged, so its recovery decides first.
-    if (status.proposedFinish == null && (status.staging == null || status.commit != null)) {
+    if (status.proposedFinish == null) {
       records.proposeAbort(status, 0, Messages.createAbort(reason).build());
     }
     records.waitForChange(

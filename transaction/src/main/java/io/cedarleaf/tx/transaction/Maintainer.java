@@ -149,9 +149,7 @@ final class Maintainer {
     }
     long snapshot = pin.getSnapshot();
     if (leadership.state.validatedIntents.getRows().values().stream()
-            .anyMatch(stored -> stored.getIntent().getMinCommitTimestamp() <= snapshot)
-        || leadership.state.stagingRecords.getRows().values().stream()
-            .anyMatch(staging -> staging.getIntent().getMinCommitTimestamp() <= snapshot)) {
+        .anyMatch(stored -> stored.getIntent().getMinCommitTimestamp() <= snapshot)) {
       responder.sendRefusal(
           RefusalCode.UNAVAILABLE,
           "shard %d has unsettled intents at or below the snapshot".formatted(leadership.shard));

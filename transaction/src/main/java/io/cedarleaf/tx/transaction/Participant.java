@@ -2,17 +2,14 @@ package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.transaction.proto.Attempt;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Effects;
-import io.cedarleaf.tx.transaction.proto.Fence;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.proto.Validate;
 import io.cedarleaf.tx.transaction.proto.Validated;
 import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,9 +22,6 @@ final class Participant {
 
   /** Validations that have neither made an intent nor reported a failure. */
   private final Map<UUID, RemoteValidation> validations = new LinkedHashMap<>();
-
-  /** The highest attempt of each home shard that this leader has proposed to fence. */
-  private final Map<Integer, Attempt> proposedFences = new HashMap<>();
 
   Participant(Validator validator) {
     this.validator = validator;
@@ -50,11 +44,6 @@ final class Participant {
     @Override
     public void onPassed(Effects effects) {
       validations.remove(id, this);
-      if (isFenced(request)) {
-        // Its coordinator has been deposed, and needs no reply.
-        leadership.context.countEvent(Event.VALIDATION_FENCED);
-        return;
-      }
       // A recent floor spares older reads from waiting for the intent.
       leadership.raiseFloor(leadership.ticks.getNewestTick());
       ValidatedIntent content =
@@ -122,31 +111,6 @@ final class Participant {
                   existing.createResolution().build(), () -> validate(request, responder)));
       leadership.proposals.flush();
     }
-  }
-
-  private boolean isFenced(Validate request) {
-    int homeShard = leadership.context.getHomeShard(request.getId());
-    Attempt proposed = proposedFences.get(homeShard);
-    return (proposed != null && Messages.ATTEMPT_ORDER.compare(request.getAttempt(), proposed) <= 0)
-        || leadership.state.isFenced(homeShard, request.getAttempt());
-  }
-
-  /** Replies whether the attempt's intent exists, once it can no longer be created. */
-  void fenceAttempt(Fence fence, Responder responder) {
-    proposedFences.merge(
-        fence.getHomeShard(),
-        fence.getAttempt(),
-        (first, second) -> Messages.ATTEMPT_ORDER.compare(first, second) > 0 ? first : second);
-    leadership.proposals.propose(
-        Command.newBuilder().setFence(fence),
-        _ -> {
-          Intent intent = validator.claims.findIntent(Messages.toUuid(fence.getId()));
-          if (intent != null && intent.content.getAttempt().equals(fence.getAttempt())) {
-            replyWhenApplied(intent, responder);
-          } else {
-            responder.sendDone();
-          }
-        });
   }
 
   private static void replyWhenApplied(Intent intent, Responder responder) {

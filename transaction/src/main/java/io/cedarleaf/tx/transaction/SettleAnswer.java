@@ -35,13 +35,10 @@ final class SettleAnswer {
     // Pushes every live attempt above the waiting reads.
     leadership.raiseFloor(request.getReadTimestamp());
     pendingCount = request.getQueriesCount();
-    for (int index = 0; index < request.getQueriesCount(); index++) {
-      answerQuery(index);
-    }
+    request.getQueriesList().forEach(this::answerQuery);
   }
 
-  private void answerQuery(int queryIndex) {
-    SettleQuery query = request.getQueries(queryIndex);
+  private void answerQuery(SettleQuery query) {
     UUID id = Messages.toUuid(query.getId());
     StatusRecord status = records.findRecord(id);
     if (status != null
@@ -49,17 +46,11 @@ final class SettleAnswer {
         && namesIntent(status.proposedFinish.getParticipants(), query)) {
       leadership.context.countEvent(Event.SETTLE_WAITED_FOR_FLIP);
       long deadlineNanos = leadership.context.getDeadlineNanos(Limits.DEFAULT_TIMEOUT_MILLIS);
-      records.waitForChange(status, deadlineNanos, _ -> answerQuery(queryIndex));
+      records.waitForChange(status, deadlineNanos, _ -> answerQuery(query));
       return;
     }
     boolean live = status != null && status.commit != null && status.commit.keepAttempt(query);
-    Staging staging = status == null ? null : status.staging;
-    if (staging != null && staging.intent.content.getAttempt().equals(query.getAttempt())) {
-      // Even an ended attempt can be committed by a recovery, until its record is removed.
-      if (staging.intent.content.getMinCommitTimestamp() <= request.getReadTimestamp()) {
-        answer.addUndecidedIndexes(queryIndex);
-      }
-    } else if (!live) {
+    if (!live) {
       var resolution =
           Resolution.newBuilder()
               .setId(query.getId())

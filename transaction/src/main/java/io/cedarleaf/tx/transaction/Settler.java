@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,15 +128,9 @@ final class Settler {
         proposeResolution(resolution, () -> {});
       }
     }
-    Set<Integer> undecidedIndexes = Set.copyOf(answer.getUndecidedIndexesList());
-    for (int index = 0; index < asked.size(); index++) {
-      Intent intent = asked.get(index);
+    for (Intent intent : asked) {
       intent.settling = false;
       if (intent.isReleased() || intent.resolving) {
-        continue;
-      }
-      if (undecidedIndexes.contains(index)) {
-        delayedIntents.add(intent);
         continue;
       }
       if (pushedTimestamp > intent.pushedTimestamp) {

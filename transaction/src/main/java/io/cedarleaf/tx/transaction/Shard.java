@@ -90,8 +90,7 @@ final class Shard implements GroupReplica {
   public void describe(ReplicaStatus.Builder status) {
     status
         .setServing(leader != null && leader.isServing())
-        .setValidatedIntentCount(
-            state.validatedIntents.getRows().size() + state.stagingRecords.getRows().size())
+        .setValidatedIntentCount(state.validatedIntents.getRows().size())
         .setStagedIntentCount(state.stagedIntents.getRows().size())
         .setOpenTransactionCount(state.openRecords.getRows().size());
   }

@@ -56,12 +56,6 @@ final class ShardLeader {
     }
     leadership
         .state
-        .stagingRecords
-        .getRows()
-        .values()
-        .forEach(inherited -> Staging.recoverAttempt(coordinator, inherited));
-    leadership
-        .state
         .unresolvedCommits
         .getRows()
         .forEach(
@@ -130,7 +124,6 @@ final class ShardLeader {
               AbortReason.ABORT_REASON_TIMED_OUT,
               Limits.DEFAULT_TIMEOUT_MILLIS,
               responder::sendResponse);
-      case FENCE -> participant.fenceAttempt(call.getFence(), responder);
       case PROBE -> responder.sendDone();
       case GET_TICK, BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());

@@ -10,17 +10,14 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.proto.Mutation;
-import io.cedarleaf.tx.transaction.proto.Attempt;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Effects;
-import io.cedarleaf.tx.transaction.proto.Fence;
 import io.cedarleaf.tx.transaction.proto.Finish;
 import io.cedarleaf.tx.transaction.proto.Fold;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.proto.Participants;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Stage;
-import io.cedarleaf.tx.transaction.proto.StagingRecord;
 import io.cedarleaf.tx.transaction.proto.StoredIntent;
 import java.util.List;
 import java.util.UUID;
@@ -40,17 +37,10 @@ final class ShardState {
   final CheckpointTable<Participants> unresolvedCommits =
       new CheckpointTable<>(4, Participants.parser());
 
-  final CheckpointTable<StagingRecord> stagingRecords =
-      new CheckpointTable<>(20, StagingRecord.parser());
-
-  /** The highest fenced attempt of each home shard. */
-  private final CheckpointTable<Attempt> fences = new CheckpointTable<>(21, Attempt.parser());
-
   final MaintenanceTable maintenance;
 
   private final List<CheckpointTable<?>> tables =
-      List.of(
-          validatedIntents, stagedIntents, openRecords, unresolvedCommits, stagingRecords, fences);
+      List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
   private final ShardStore store;
   private long horizon;
   private long newestCommitTimestamp;
@@ -77,21 +67,13 @@ final class ShardState {
 
   /** Returns whether id can never get a final record. It may have one already. */
   boolean isExpired(TransactionId id) {
-    return maintenance.isBelowOutcomeHorizon(id)
-        && openRecords.get(Messages.toUuid(id)) == null
-        && stagingRecords.get(Messages.toUuid(id)) == null;
-  }
-
-  boolean isFenced(int homeShard, Attempt attempt) {
-    Attempt fenced = fences.get(new UUID(0, homeShard));
-    return fenced != null && Messages.ATTEMPT_ORDER.compare(attempt, fenced) <= 0;
+    return maintenance.isBelowOutcomeHorizon(id) && openRecords.get(Messages.toUuid(id)) == null;
   }
 
   /** Returns false, and changes nothing, if command would create the record of an expired ID. */
   boolean applyCommand(long index, Command command) {
     // The horizon may have risen since the leader checked it, and a client may have seen EXPIRED.
     if ((command.hasFinish() && isExpired(command.getFinish().getId()))
-        || (command.hasStaging() && isExpired(command.getStaging().getIntent().getId()))
         || (command.hasOpen() && isExpired(command.getOpen().getId()))) {
       return false;
     }
@@ -106,18 +88,6 @@ final class ShardState {
                   .setIntent(command.getValidate())
                   .setLogIndex(index)
                   .build());
-      case STAGING -> {
-        maintenance.markWritten();
-        stagingRecords.put(
-            Messages.toUuid(command.getStaging().getIntent().getId()), command.getStaging());
-      }
-      case DROP_STAGING -> stagingRecords.remove(Messages.toUuid(command.getDropStaging()));
-      case FENCE -> {
-        Fence fence = command.getFence();
-        if (!isFenced(fence.getHomeShard(), fence.getAttempt())) {
-          fences.put(new UUID(0, fence.getHomeShard()), fence.getAttempt());
-        }
-      }
       case RESOLVE -> applyResolution(command.getResolve());
       case FINISH -> applyFinish(command.getFinish());
       case DROP_PARTICIPANTS ->
@@ -177,12 +147,7 @@ final class ShardState {
     verify(unresolvedCommits.get(id) == null, "transaction %s already has a final record", id);
     finishCount++;
     store.putFinalRecord(finish.getId(), finish.getFinalRecord());
-    StagingRecord staging = stagingRecords.remove(id);
-    Effects effects =
-        staging == null || finish.getFinalRecord().hasAbort()
-            ? finish.getEffects()
-            : staging.getIntent().getEffects();
-    applyEffects(effects, finish.getFinalRecord().getCommitTimestamp(), finish.getId());
+    applyEffects(finish.getEffects(), finish.getFinalRecord().getCommitTimestamp(), finish.getId());
     if (finish.hasParticipants()) {
       unresolvedCommits.put(id, finish.getParticipants());
     }

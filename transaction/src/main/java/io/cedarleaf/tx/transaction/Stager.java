@@ -195,24 +195,15 @@ final class Stager {
             records.loadRecord(
                 request.getId(),
                 deadlineNanos,
-                status -> inspectRecord(status, request, deadlineNanos, responder)));
-  }
-
-  private void inspectRecord(
-      StatusRecord status, InspectRequest request, long deadlineNanos, Responder responder) {
-    if (status.finalRecord != null) {
-      responder.sendResponse(Messages.createResponse(status.finalRecord));
-    } else if (status.staging != null && status.commit == null) {
-      // An earlier leader may have acknowledged the attempt.
-      records.waitForChange(
-          status,
-          deadlineNanos,
-          changed -> inspectRecord(changed, request, deadlineNanos, responder));
-    } else if (leadership.state.isExpired(status.id)) {
-      responder.sendResponse(Messages.EXPIRED);
-    } else {
-      describeRecord(status, request.getIncludeSteps(), deadlineNanos, responder);
-    }
+                status -> {
+                  if (status.finalRecord != null) {
+                    responder.sendResponse(Messages.createResponse(status.finalRecord));
+                  } else if (leadership.state.isExpired(status.id)) {
+                    responder.sendResponse(Messages.EXPIRED);
+                  } else {
+                    describeRecord(status, request.getIncludeSteps(), deadlineNanos, responder);
+                  }
+                }));
   }
 
   private void describeRecord(

@@ -24,7 +24,7 @@ final class StatusRecord {
 
   boolean loaded;
 
-  /** The applied final record, or that of a parallel commit whose intents are all durable. */
+  /** The applied final record. */
   @Nullable FinalRecord finalRecord;
 
   /** The final record that is proposed but not applied. */
@@ -33,9 +33,6 @@ final class StatusRecord {
   /** The commit request in progress, until it proposes a final record or is refused. */
   @Nullable Commit commit;
 
-  /** The STAGING record, from its proposal until the entry that removes it is applied. */
-  @Nullable Staging staging;
-
   StatusRecord(TransactionId id, UUID uuid) {
     this.id = id;
     this.uuid = uuid;
@@ -43,6 +40,6 @@ final class StatusRecord {
 
   /** Returns whether a commit is running or a final record is on its way. */
   boolean isBusy() {
-    return commit != null || proposedFinish != null || staging != null;
+    return commit != null || proposedFinish != null;
   }
 }

@@ -37,14 +37,6 @@ final class StatusTable {
     return records.get(id);
   }
 
-  /** Adds the record of a transaction that a new leader finds in the STAGING state. */
-  StatusRecord addStagingRecord(TransactionId id) {
-    var status = new StatusRecord(id, Messages.toUuid(id));
-    status.loaded = true;
-    records.put(status.uuid, status);
-    return status;
-  }
-
   /** Runs action once the record is loaded, unless deadlineNanos passes first. */
   void loadRecord(TransactionId id, long deadlineNanos, Consumer<StatusRecord> action) {
     UUID uuid = Messages.toUuid(id);
@@ -113,9 +105,6 @@ final class StatusTable {
           status.proposedFinish = null;
           status.finalRecord = finish.getFinalRecord();
           onApplied.run();
-          if (status.staging != null) {
-            status.staging.releaseIntent();
-          }
           resumeRequests(status);
         },
         () -> {

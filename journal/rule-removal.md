@@ -56,7 +56,7 @@ These three are arguments from the code, not measurements. The two rules about t
 | raft-recovering-vote | The vote of a recovering replica counts only if all voters grant theirs. | `RecoveryTest#doesNotCountTheVoteOfARecoveringReplica` | caught by an invariant |
 | raft-recovery-entry-is-committed | A replica recovers only after the others have committed its recovery entry. | `RecoveryTest#staysRecoveringUntilTheOthersCommitANewEntry` | caught by an assertion |
 | raft-recovery-entry-is-new | A replica recovers through an entry that the leader proposed after seeing its nonce. | `RecoveryTest#staysRecoveringUntilTheOthersCommitANewEntry` | caught by an assertion |
-| raft-terms-of-all-voters | A replica recovers only after it has learned the term of every other voter. | `RecoveryTest#learnsTheTermOfEveryVoterBeforeItRecovers` | caught by an assertion |
+| raft-terms-of-all-voters | A voter recovers only after it has learned the term of every other voter. | `RecoveryTest#learnsTheTermOfEveryVoterBeforeItRecovers` | caught by an assertion |
 | raft-truncated-write | A completed write of replaced entries does not make their replacements durable. | `ReplicationTest#doesNotAcknowledgeAReplacementThroughAnEarlierWrite` | caught by an assertion |
 | storage-directory-fsync | The write-ahead log syncs its directory after it names a new segment. | `WriteAheadLogTest#recoversEverySyncedChangeAfterCrashes` | caught by an assertion |
 | storage-log-fsync | The write-ahead log syncs a frame before it reports it durable. | `WriteAheadLogTest#recoversEverySyncedChangeAfterCrashes` | caught by an invariant |

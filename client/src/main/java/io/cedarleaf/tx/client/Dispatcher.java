@@ -42,10 +42,6 @@ final class Dispatcher implements Transport.Listener {
   /** A request_id is the call's sequence number followed by this many bits of its send count. */
   private static final int SEND_COUNT_BITS = 16;
 
-  /** Its request_id of 0 belongs to no call. */
-  private static final Request PROBE =
-      Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance()).build();
-
   private final ClientOptions options;
   private final ClientEnvironment environment;
   private final long startNanos;
@@ -384,7 +380,9 @@ final class Dispatcher implements Transport.Listener {
       node.silent = true;
       node.silentSinceNanos = nowNanos;
     }
-    enqueueRequest(node, PROBE);
+    // The request_id of 0 belongs to no call.
+    var mapRequest = ClusterMapRequest.newBuilder().setKnownVersion(router.getMapVersion());
+    enqueueRequest(node, Request.newBuilder().setGetClusterMap(mapRequest).build());
   }
 
   private void enqueueRequest(Node node, Request request) {

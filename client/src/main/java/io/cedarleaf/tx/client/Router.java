@@ -43,6 +43,10 @@ final class Router {
     return nodesByEndpoint.values().stream().allMatch(node -> node.accessDenied);
   }
 
+  long getMapVersion() {
+    return map.getVersion();
+  }
+
   /** Adopts newMap if it is newer. Returns false if it describes another cluster. */
   boolean updateMap(ClusterMap newMap) {
     if (!replicas.isEmpty() && !newMap.getClusterId().equals(map.getClusterId())) {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
@@ -58,6 +61,45 @@ class MembershipTest {
     }
     // This client was configured with the founders' addresses alone.
     writeValues(4);
+  }
+
+  /** Simulated time has no CPU contention, so only the protocol's own pauses can lower the rate. */
+  @Test
+  void keepsThroughputWhileAQuarterMoreNodesJoin() {
+    startCluster(8, 2, 24);
+    operator.waitUntilSettled();
+    int rate = 400;
+    int[] commitCounts = new int[20];
+    long startNanos = cluster.getEvents().getNowNanos() + SECOND.toNanos();
+    for (int index = 0; index < rate * (commitCounts.length + 1); index++) {
+      List<Step> steps =
+          List.of(
+              Steps.add(Steps.key("a" + index, ""), 1), Steps.add(Steps.key("b" + index, ""), 1));
+      Runnable countCommit =
+          () -> {
+            long second =
+                Math.floorDiv(cluster.getEvents().getNowNanos() - startNanos, SECOND.toNanos());
+            if (second >= 0 && second < commitCounts.length) {
+              commitCounts[(int) second]++;
+            }
+          };
+      cluster
+          .getEvents()
+          .schedule(
+              index * SECOND.toNanos() / rate,
+              () -> {
+                var _ = client.commit(client.generateId(steps), steps).thenRun(countCommit);
+              });
+    }
+    operator.joinSpareNodes();
+    operator.waitUntilSettled();
+    assertThat(cluster.getEvents().getNowNanos() - startNanos)
+        .isLessThan(SECOND.toNanos() * commitCounts.length);
+    cluster.runFor(SECOND.multipliedBy(commitCounts.length));
+
+    assertThat(listGroups(9)).as("a quarter of the 25 replicas in its zone").hasSizeBetween(6, 7);
+    assertThat(IntStream.of(commitCounts).min().orElseThrow())
+        .isGreaterThanOrEqualTo(rate * 95 / 100);
   }
 
   @Test
@@ -148,7 +190,7 @@ class MembershipTest {
     operator.decommissionNode(0);
     for (int round = 1; cluster.getNode(0).isMember(); round++) {
       assertThat(round).isLessThan(100);
-      cluster.runFor(Duration.ofMillis(round * 37));
+      cluster.runFor(Duration.ofMillis(round * 37L));
       cluster.getMembers().forEach(SimulatedNode::cutPower);
       cluster.getMembers().forEach(SimulatedNode::start);
     }
@@ -191,6 +233,24 @@ class MembershipTest {
   }
 
   @Test
+  void omitsTheMapForAClientThatHasIt() {
+    startCluster(3, 0);
+    var request = Request.newBuilder();
+    assertThat(
+            cluster
+                .waitFor(
+                    cluster.sendRequest(
+                        0,
+                        request.setGetClusterMap(ClusterMapRequest.getDefaultInstance()).build()))
+                .getClusterMap())
+        .isEqualTo(cluster.getMap());
+    request.getGetClusterMapBuilder().setKnownVersion(cluster.getMap().getVersion());
+    ClusterMap answer = cluster.waitFor(cluster.sendRequest(0, request.build())).getClusterMap();
+    assertThat(answer.getClusterId()).isEqualTo(cluster.getMap().getClusterId());
+    assertThat(answer.getNodesList()).isEmpty();
+  }
+
+  @Test
   void sendsTwoMessagesPerNodeAndHeartbeatWhenIdle() {
     startCluster(24, 0);
     operator.waitUntilSettled();
@@ -201,6 +261,10 @@ class MembershipTest {
   }
 
   private void startCluster(int founderCount, int spareCount) {
+    startCluster(founderCount, spareCount, SHARD_COUNT);
+  }
+
+  private void startCluster(int founderCount, int spareCount, int shardCount) {
     MoveSettings settings =
         MoveSettings.newBuilder()
             .setRebuildDelayMillis(2_000)
@@ -209,7 +273,7 @@ class MembershipTest {
             .build();
     cluster =
         new SimulatedCluster(
-            ClusterConfig.create(founderCount, SHARD_COUNT).withMoves(spareCount, settings), 1);
+            ClusterConfig.create(founderCount, shardCount).withMoves(spareCount, settings), 1);
     operator = new SimulatedOperator(cluster);
     client = cluster.createClient();
     cluster.waitUntilReady();

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -44,7 +45,15 @@ final class Gateway {
       return;
     }
     if (request.hasGetClusterMap()) {
-      callback.accept(immediate.setClusterMap(context.map).build());
+      ClusterMap map = context.map;
+      if (map.getVersion() <= request.getGetClusterMap().getKnownVersion()) {
+        map =
+            ClusterMap.newBuilder()
+                .setClusterId(map.getClusterId())
+                .setVersion(map.getVersion())
+                .build();
+      }
+      callback.accept(immediate.setClusterMap(map).build());
       return;
     }
     admission.addRequest(new ClientRequest(context, request, callback));

@@ -36,7 +36,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Start a temporary cluster, change its membership under load, and verify every record.")
 public final class DrillCommand implements Callable<Integer> {
-  private static final Duration WARM_UP = Duration.ofSeconds(15);
+  /** Outlasts the first truncation of the logs, so that new replicas need snapshots. */
+  private static final Duration WARM_UP = Duration.ofSeconds(35);
 
   /** The load runs undisturbed for this long after the warm-up, for comparison. */
   private static final int BASELINE_SECONDS = 5;

@@ -208,7 +208,7 @@ public final class LocalCluster {
     options.add("--peer-address=" + peerAddresses.get(nodeId));
     options.add("--peer-bind-address=" + getPeerBindAddresses().get(nodeId));
     List<String> peers = new ArrayList<>(peerAddresses);
-    if (nodeId < settings.founderCount()) {
+    if (!usesJoin(nodeId)) {
       options.add("--peers=" + String.join(",", peers.subList(0, settings.founderCount())));
     } else {
       peers.remove(nodeId);
@@ -276,8 +276,13 @@ public final class LocalCluster {
     }
   }
 
+  /** A single founder with an empty disk would otherwise found a second cluster. */
+  private boolean usesJoin(int nodeId) {
+    return nodeId >= settings.founderCount() || (settings.founderCount() == 1 && nodes.size() > 1);
+  }
+
   private boolean needsJoin(int nodeId) {
-    return nodeId >= settings.founderCount()
+    return usesJoin(nodeId)
         && !Files.exists(getNode(nodeId).getDataDirectory().resolve("node.meta"));
   }
 

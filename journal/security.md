@@ -18,6 +18,20 @@ below were rejected by reasoning; only the chosen design was built.
 Without a security directory, neither the TLS handler, the decorator nor the authorizing dispatcher
 is installed.
 
+**Measurements.** The command is in docs/security.md. The three variants ran in alternation on one
+32-core machine, and every run verified. "Before" is the parent of the commit that added TLS to nodes.
+
+| Variant | Server CPU per save, µs | Commit p50, ms | Commit p99, ms |
+|---|---|---|---|
+| Before | 1,066, 927, 954 | 34.6, 12.8, 8.9 | unbounded, 41.4, 35.3 |
+| Plaintext | 901, 952, 945 | 14.1, 11.3, 9.6 | 49.0, 31.4, 33.0 |
+| TLS | 881, 971, 958 | 18.3, 11.2, 14.1 | 54.9, 35.6, 43.4 |
+
+The first "before" run reached only 17,215 saves/s and failed 27,548 saves; the cause was not
+investigated. Plaintext is no slower than before. TLS had the higher p99 in all three pairs, by 4 to
+10 ms. At about 950 µs per save, the rest of the path hides the CPU cost of TLS, so measure again
+once that has shrunk.
+
 **Wrong guesses.** The check against DNS rebinding refused every host name on loopback, which would
 also have refused TLS clients of a machine whose name resolves to loopback; with TLS the certificate
 does that job. Slow HTTP tests were blamed on closing the server (2 s), but each request also waited

@@ -128,7 +128,10 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
         .setNodeId(current.getNodeId())
         .putEventCounts(
             "frame_dropped",
-            current.getThreads().stream().mapToLong(LoopThread::getDroppedFrameCount).sum());
+            current.getThreads().stream().mapToLong(LoopThread::getDroppedFrameCount).sum())
+        .putEventCounts(
+            "byte_sent",
+            current.getThreads().stream().mapToLong(LoopThread::getSentByteCount).sum());
     return current.queryLoops(AdminService::readLoopStatus).thenApply(l -> mergeStatus(status, l));
   }
 

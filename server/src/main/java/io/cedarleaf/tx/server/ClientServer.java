@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.cedarleaf.tx.server.http.HttpApi;
+import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -27,7 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The client port: gRPC, HTTP/JSON, health checks and metrics. */
+/** The client port: gRPC, HTTP/JSON, health checks, metrics and the status page. */
 final class ClientServer implements AutoCloseable {
   private static final int STREAM_WINDOW_BYTES = 8 << 20;
   private static final int MAX_STREAMS_PER_CONNECTION = 4_096;
@@ -40,7 +41,7 @@ final class ClientServer implements AutoCloseable {
       int threadCount,
       RequestDispatcher dispatcher,
       AdminService admin,
-      NodeMetrics metrics) {
+      NodeMonitor monitor) {
     GrpcService grpc =
         GrpcService.builder()
             .addService(new DataService(dispatcher))
@@ -62,15 +63,8 @@ final class ClientServer implements AutoCloseable {
                 "/readyz",
                 (_, _) ->
                     HttpResponse.of(
-                        admin.checkReadiness().thenApply(ClientServer::formatReadiness)))
-            .service(
-                "/metrics",
-                (context, _) ->
-                    HttpResponse.of(
-                        admin
-                            .collectStatus()
-                            .thenApplyAsync(metrics::formatMetrics, context.blockingTaskExecutor())
-                            .thenApply(ClientServer::createMetricsResponse)));
+                        admin.checkReadiness().thenApply(ClientServer::formatReadiness)));
+    monitor.registerRoutes(builder);
     // A stream has no limit on its bytes or duration; each of its messages and requests has one.
     grpc.routes()
         .forEach(
@@ -110,10 +104,6 @@ final class ClientServer implements AutoCloseable {
             HttpStatus.SERVICE_UNAVAILABLE,
             MediaType.PLAIN_TEXT_UTF_8,
             "not ready; run 'cedartx status' for the cause\n");
-  }
-
-  private static HttpResponse createMetricsResponse(byte[] text) {
-    return HttpResponse.of(HttpStatus.OK, MediaType.parse(NodeMetrics.CONTENT_TYPE), text);
   }
 
   private static final class DataService extends CedartxGrpc.CedartxImplBase {

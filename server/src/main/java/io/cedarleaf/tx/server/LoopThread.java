@@ -55,6 +55,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final Map<Integer, PeerLink> links = new HashMap<>();
   private final AtomicInteger queuedSiblingFrameCount = new AtomicInteger();
   private final LongAdder droppedFrameCount = new LongAdder();
+  private final LongAdder sentByteCount = new LongAdder();
   private @Nullable NodeLoop loop;
   private volatile boolean stopped;
 
@@ -105,6 +106,10 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     var result = new CompletableFuture<T>();
     runOnLoop(target -> result.complete(query.apply(target)));
     return result;
+  }
+
+  long getSentByteCount() {
+    return sentByteCount.sum();
   }
 
   long getDroppedFrameCount() {
@@ -200,6 +205,8 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     if (nodeId >= maps.getMap().getNodesCount()
         || !links.computeIfAbsent(nodeId, this::createLink).sendFrame(frame)) {
       droppedFrameCount.increment();
+    } else {
+      sentByteCount.add(frame.getSerializedSize());
     }
   }
 

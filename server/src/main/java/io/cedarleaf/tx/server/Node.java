@@ -14,6 +14,8 @@ import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.DecommissionedException;
 import io.cedarleaf.tx.server.cluster.Joiner;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.monitoring.NodeMonitor;
+import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.server.security.NodeSecurity;
@@ -38,7 +40,7 @@ public final class Node implements Closeable {
   private final NodeConfig config;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Closer resources = Closer.create();
-  private final NodeMetrics metrics = new NodeMetrics();
+  private final RequestMetrics metrics = new RequestMetrics();
   private final RequestDispatcher dispatcher = new RequestDispatcher(metrics);
   private final AdminService admin;
   private final CountDownLatch decommissioned = new CountDownLatch(1);
@@ -102,9 +104,13 @@ public final class Node implements Closeable {
     resources.register(peerServer::close);
     // A node that has a map must never answer that it has none.
     stored.ifPresent(known -> peerServer.publishMap(known.getClusterMap(), known.getNodeId()));
+    var monitor =
+        new NodeMonitor(
+            metrics, admin::collectStatus, config.dataDirectory(), peerServer, security);
+    peerServer.serveReports(monitor::collectReport);
     var clientServer =
         new ClientServer(
-            config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, metrics);
+            config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, monitor);
     resources.register(clientServer::close);
     listen(config.client(), clientServer::start);
     listen(config.peer(), () -> peerServer.bind(config.peer().resolveBindAddress()));

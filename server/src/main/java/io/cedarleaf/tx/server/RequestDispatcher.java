@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.transaction.TransactionService;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,10 +30,10 @@ final class RequestDispatcher implements RequestExecutor {
 
   private record Routing(List<LoopQueue> queues, int shardCount) {}
 
-  private final NodeMetrics metrics;
+  private final RequestMetrics metrics;
   private volatile Routing routing = new Routing(List.of(), 0);
 
-  RequestDispatcher(NodeMetrics metrics) {
+  RequestDispatcher(RequestMetrics metrics) {
     this.metrics = metrics;
   }
 

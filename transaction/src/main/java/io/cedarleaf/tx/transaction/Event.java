@@ -1,9 +1,17 @@
 package io.cedarleaf.tx.transaction;
 
+import io.cedarleaf.tx.api.proto.AbortReason;
+
 /** Protocol events, counted for metrics and to show that a test reached a rare path. */
 enum Event {
   COMMITTED,
   ABORTED_CONFLICT,
+  ABORTED_WRONG_KIND,
+  ABORTED_UNAVAILABLE,
+  ABORTED_SNAPSHOT_EXPIRED,
+  ABORTED_COUNTER_OVERFLOW,
+  ABORTED_REQUESTED,
+  ABORTED_TIMED_OUT,
   ABORTED_OTHER,
   ATTEMPT_STARTED,
   ATTEMPT_ENDED,
@@ -31,5 +39,18 @@ enum Event {
   TICK_OFFSET_OVERFLOWED,
   CALL_RESENT,
   OVERLOADED,
-  REQUEST_TIMED_OUT
+  REQUEST_TIMED_OUT;
+
+  static Event ofAbort(AbortReason reason) {
+    return switch (reason) {
+      case ABORT_REASON_CONFLICT -> ABORTED_CONFLICT;
+      case ABORT_REASON_WRONG_KIND -> ABORTED_WRONG_KIND;
+      case ABORT_REASON_UNAVAILABLE -> ABORTED_UNAVAILABLE;
+      case ABORT_REASON_SNAPSHOT_EXPIRED -> ABORTED_SNAPSHOT_EXPIRED;
+      case ABORT_REASON_COUNTER_OVERFLOW -> ABORTED_COUNTER_OVERFLOW;
+      case ABORT_REASON_REQUESTED -> ABORTED_REQUESTED;
+      case ABORT_REASON_TIMED_OUT -> ABORTED_TIMED_OUT;
+      case ABORT_REASON_UNSPECIFIED, UNRECOGNIZED -> ABORTED_OTHER;
+    };
+  }
 }

@@ -91,6 +91,7 @@ final class Shard implements GroupReplica {
     status
         .setServing(leader != null && leader.isServing())
         .setValidatedIntentCount(state.validatedIntents.getRows().size())
+        .setOldestIntentAgeMillis(leader == null ? 0 : leader.getOldestIntentAgeMillis())
         .setStagedIntentCount(state.stagedIntents.getRows().size())
         .setOpenTransactionCount(state.openRecords.getRows().size());
   }

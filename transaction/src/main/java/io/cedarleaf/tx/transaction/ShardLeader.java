@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import com.google.common.base.VerifyException;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
@@ -63,6 +64,13 @@ final class ShardLeader {
               leadership.context.countEvent(Event.RESOLUTION_RESUMED);
               records.resolveParticipants(Messages.toTransactionId(id), participants);
             });
+  }
+
+  long getOldestIntentAgeMillis() {
+    Intent oldest = Iterables.getFirst(validator.claims.getIntents(), null);
+    return oldest == null
+        ? 0
+        : (leadership.context.getNowNanos() - oldest.createdNanos) / 1_000_000;
   }
 
   void stop() {

@@ -133,8 +133,7 @@ final class StatusTable {
         status,
         Finish.newBuilder().setFinalRecord(finalRecord),
         () -> {
-          leadership.context.countEvent(
-              abort.getConflictsCount() > 0 ? Event.ABORTED_CONFLICT : Event.ABORTED_OTHER);
+          leadership.context.countEvent(Event.ofAbort(abort.getReason()));
           Call call =
               Call.newBuilder()
                   .setResolve(Resolution.newBuilder().setId(status.id).setIsFinal(true))

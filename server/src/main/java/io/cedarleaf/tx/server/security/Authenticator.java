@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 /** Authenticates each call on the client port once, and checks the right that its route needs. */
 final class Authenticator implements DecoratingHttpServiceFunction {
   private static final String SCHEME = "Bearer ";
-  private static final Set<String> PUBLIC_ROUTES = Set.of("/livez", "/readyz");
+  private static final Set<String> PUBLIC_ROUTES =
+      Set.of("/livez", "/readyz", "/", "/status", "/status/*");
 
   /** Every other route needs ADMIN. The data routes also authorize each of their requests. */
   private static final Set<String> READ_ROUTES =
       Set.of(
           "/metrics",
+          "/status.json",
           "/v1/*",
           "/" + CedartxGrpc.getExecuteMethod().getFullMethodName(),
           "/" + CedartxGrpc.getExecuteStreamMethod().getFullMethodName(),

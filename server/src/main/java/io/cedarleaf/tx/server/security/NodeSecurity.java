@@ -99,6 +99,10 @@ public final class NodeSecurity implements PeerSecurity, Closeable {
         .decorator(authenticator);
   }
 
+  public Instant getCertificateExpiry() {
+    return getIdentity().getExpiry();
+  }
+
   @Override
   public void secureAccepted(Channel channel) {
     peerChannels.add(channel);

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
+import io.cedarleaf.tx.server.proto.NodeReport;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,8 @@ public final class PeerServer implements AutoCloseable {
   private volatile JoinHandler joinHandler =
       (_, callback) -> callback.accept(new CommandOutcome.Unknown("the node is starting"));
 
+  private volatile Supplier<CompletableFuture<NodeReport>> reportCollector = CompletableFuture::new;
+
   public PeerServer(PeerDescription description, PeerSecurity security) {
     this.security = security;
     this.description = description;
@@ -93,6 +97,20 @@ public final class PeerServer implements AutoCloseable {
     description = description.toBuilder().setNode(map.getNodes(nodeId)).setClusterMap(map).build();
   }
 
+  /** Returns the last published map, or an empty one. */
+  public ClusterMap getPublishedMap() {
+    return description.getClusterMap();
+  }
+
+  public int getNodeId() {
+    return description.getNode().getNodeId();
+  }
+
+  /** Answers requestReport of other nodes with the results of collector. */
+  public void serveReports(Supplier<CompletableFuture<NodeReport>> collector) {
+    reportCollector = collector;
+  }
+
   public void acceptJoins(JoinHandler handler) {
     joinHandler = handler;
   }
@@ -110,6 +128,12 @@ public final class PeerServer implements AutoCloseable {
   /** Asks the node at address to add node to its cluster. The answer has the map or a refusal. */
   public CompletableFuture<PeerDescription> requestJoin(String address, NodeDescriptor node) {
     return requestDescription(address, Hello.newBuilder().setJoiningNode(node));
+  }
+
+  /** Asks the node at address for its part of the status page. */
+  public CompletableFuture<NodeReport> requestReport(String address) {
+    return requestDescription(address, Hello.newBuilder().setRequestsReport(true))
+        .thenApply(PeerDescription::getReport);
   }
 
   private CompletableFuture<PeerDescription> requestDescription(
@@ -235,11 +259,20 @@ public final class PeerServer implements AutoCloseable {
         joinHandler.addNode(
             hello.getJoiningNode(),
             outcome -> acceptor.execute(() -> writeMessage(createJoinReply(outcome))));
+      } else if (hello.getClusterId().isEmpty() && hello.getRequestsReport()) {
+        var _ = reportCollector.get().thenAcceptAsync(this::sendReport, acceptor);
       } else if (hello.getClusterId().isEmpty()) {
         writeMessage(HelloReply.newBuilder().setDescription(description).build());
       } else {
         moveToLoop(new Source(hello.getSourceNodeId(), hello.getSourceLoopIndex()));
       }
+    }
+
+    private void sendReport(NodeReport report) {
+      writeMessage(
+          HelloReply.newBuilder()
+              .setDescription(PeerDescription.newBuilder().setReport(report))
+              .build());
     }
 
     private void moveToLoop(Source newSource) {

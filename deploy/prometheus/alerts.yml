@@ -1,0 +1,95 @@
+# docs/monitoring.md says what to do for each alert.
+groups:
+  - name: cedartx
+    rules:
+      - alert: CedartxShardUnavailable
+        expr: |
+          max by (job) (cedartx_shards) + 1
+            - sum by (job) (max by (job, group) (cedartx_replica_serving)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} Raft groups have no serving leader"}
+      - alert: CedartxClusterDown
+        expr: max by (job) (up{job=~"cedartx.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node answers"}
+      - alert: CedartxDiskFull
+        expr: cedartx_disk_available_bytes / cedartx_disk_size_bytes < 0.05
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has less than 5% of its disk left"}
+      - alert: CedartxCommitsFailing
+        expr: |
+          (
+              sum by (job) (rate(cedartx_aborts_total{reason="unavailable"}[2m]))
+            + sum by (job) (rate(cedartx_refusals_total{code="unavailable"}[2m]))
+            + sum by (job) (rate(cedartx_unknown_outcomes_total[2m]))
+          ) > 0.01 * sum by (job) (rate(cedartx_request_duration_seconds_count{request="commit"}[2m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanize }} requests a second are unavailable or unknown"}
+      - alert: CedartxNodeDown
+        expr: up{job=~"cedartx.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: CedartxNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"cedartx.*"}[30m]) >= 3
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} restarted {{ $value }} times in 30 minutes"}
+      - alert: CedartxReplicaRecovering
+        expr: sum by (job, instance) (cedartx_replica_recovering) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} cannot vote"}
+      - alert: CedartxReplicaLagging
+        expr: |
+          # Nodes are scraped at different times, so the comparison is with an earlier commit index.
+          count by (job, instance) (
+            cedartx_replica_applied_index
+            < on (job, group) group_left
+            max by (job, group) (cedartx_replica_commit_index offset 1m)
+          )
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} are over a minute behind"}
+      - alert: CedartxLeadersChanging
+        expr: |
+          sum by (job) (increase(cedartx_events_total{event="leadership_started"}[5m]))
+            > max by (job) (cedartx_shards)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize }} leader changes in 5 minutes"}
+      - alert: CedartxCommitLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(cedartx_request_duration_seconds_bucket{request="commit"}[5m]))) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Commit p99 is {{ $value | humanizeDuration }}"}
+      - alert: CedartxOverloaded
+        expr: sum by (job, instance) (rate(cedartx_refusals_total{code="overloaded"}[2m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second"}
+      - alert: CedartxConflictsHigh
+        expr: |
+          sum by (job) (rate(cedartx_aborts_total{reason="conflict"}[5m]))
+            > 1 + 0.2 * sum by (job) (rate(cedartx_commits_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize }} transactions a second abort with a conflict"}
+      - alert: CedartxIntentsOld
+        expr: max by (job, instance) (cedartx_replica_oldest_intent_age_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has held an intent for {{ $value | humanizeDuration }}"}
+      - alert: CedartxDiskLow
+        expr: cedartx_disk_available_bytes / cedartx_disk_size_bytes < 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has less than 20% of its disk left"}
+      - alert: CedartxCertificateExpiring
+        expr: cedartx_certificate_expiry_seconds - time() < 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"}

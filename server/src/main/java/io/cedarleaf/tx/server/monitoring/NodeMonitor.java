@@ -1,0 +1,103 @@
+package io.cedarleaf.tx.server.monitoring;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Suppliers;
+import com.linecorp.armeria.common.CommonPools;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.server.proto.DiskUsage;
+import io.cedarleaf.tx.server.proto.NodeReport;
+import io.cedarleaf.tx.server.security.NodeSecurity;
+import io.cedarleaf.tx.server.transport.PeerServer;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the state of one node: to Prometheus, to the status page and to other nodes. */
+public final class NodeMonitor {
+  private static final Duration DISK_USAGE_LIFETIME = Duration.ofSeconds(5);
+
+  private final RequestMetrics requests;
+  private final Supplier<CompletableFuture<NodeStatus>> statusCollector;
+  private final Supplier<DiskUsage> diskUsage;
+  private final PeerServer peers;
+  private final @Nullable NodeSecurity security;
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final long startTimeMillis = System.currentTimeMillis();
+  private final long startNanos = System.nanoTime();
+
+  public NodeMonitor(
+      RequestMetrics requests,
+      Supplier<CompletableFuture<NodeStatus>> statusCollector,
+      Path dataDirectory,
+      PeerServer peers,
+      @Nullable NodeSecurity security) {
+    this.requests = requests;
+    this.statusCollector = statusCollector;
+    this.peers = peers;
+    this.security = security;
+    diskUsage =
+        Suppliers.memoizeWithExpiration(
+                () -> DiskMeter.measureUsage(dataDirectory), DISK_USAGE_LIFETIME)
+            ::get;
+    JvmMetrics.builder().register(registry);
+    requests.registerMetrics(registry);
+  }
+
+  /** Adds /metrics and the status page. */
+  public void registerRoutes(ServerBuilder builder) {
+    builder.service(
+        "/metrics", (_, _) -> HttpResponse.of(collectReport().thenApply(this::formatMetrics)));
+    StatusPage.registerRoutes(builder, new ClusterReporter(this, peers));
+  }
+
+  /** Completes on a thread that may block, never on an event loop. */
+  public CompletableFuture<NodeReport> collectReport() {
+    return statusCollector
+        .get()
+        .thenApplyAsync(this::createReport, CommonPools.blockingTaskExecutor());
+  }
+
+  private NodeReport createReport(NodeStatus status) {
+    var report =
+        NodeReport.newBuilder()
+            .setClusterId(peers.getPublishedMap().getClusterId())
+            .setStartTimeMillis(startTimeMillis)
+            .setUptimeMillis(NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+            .setStatus(status);
+    requests.fillReport(report);
+    return report.setDisk(diskUsage.get()).build();
+  }
+
+  private HttpResponse formatMetrics(NodeReport report) {
+    PrometheusRegistry reportRegistry =
+        ReportMetrics.createRegistry(
+            report,
+            peers.getPublishedMap(),
+            security == null ? null : security.getCertificateExpiry());
+    var output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+      writer.write(output, reportRegistry.scrape());
+      writer.write(output, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return HttpResponse.of(
+        HttpStatus.OK,
+        MediaType.parse(PrometheusTextFormatWriter.CONTENT_TYPE),
+        output.toByteArray());
+  }
+}

@@ -1,0 +1,128 @@
+package io.cedarleaf.tx.server.monitoring;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.server.proto.DiskUsage;
+import io.cedarleaf.tx.server.proto.NodeReport;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Converts one report to Prometheus metrics, so that a removed replica leaves no series behind. */
+final class ReportMetrics {
+  private static final String ABORT_PREFIX = "aborted_";
+
+  private record ReplicaGauge(String name, String help, ToDoubleFunction<ReplicaStatus> accessor) {}
+
+  private static final List<ReplicaGauge> REPLICA_GAUGES =
+      List.of(
+          new ReplicaGauge(
+              "serving", "1 if the replica leads and accepts requests", r -> toBit(r.getServing())),
+          new ReplicaGauge(
+              "recovering", "1 if the replica may not vote yet", r -> toBit(r.getRecovering())),
+          new ReplicaGauge(
+              "has_leader", "1 if the replica knows a leader", r -> toBit(r.getLeaderId() >= 0)),
+          new ReplicaGauge("term", "Raft term", ReplicaStatus::getTerm),
+          new ReplicaGauge(
+              "commit_index", "Highest committed log index", ReplicaStatus::getCommitIndex),
+          new ReplicaGauge(
+              "applied_index", "Highest applied log index", ReplicaStatus::getAppliedIndex),
+          new ReplicaGauge(
+              "validated_intents",
+              "Unresolved validated intents",
+              ReplicaStatus::getValidatedIntentCount),
+          new ReplicaGauge(
+              "oldest_intent_age_seconds",
+              "For how long this leader has held its oldest validated intent",
+              r -> r.getOldestIntentAgeMillis() / 1e3),
+          new ReplicaGauge("staged_intents", "Staged intents", ReplicaStatus::getStagedIntentCount),
+          new ReplicaGauge(
+              "open_transactions",
+              "Open transaction records",
+              ReplicaStatus::getOpenTransactionCount));
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+
+  private ReportMetrics() {}
+
+  static PrometheusRegistry createRegistry(
+      NodeReport report, ClusterMap map, @Nullable Instant certificateExpiry) {
+    var metrics = new ReportMetrics();
+    metrics.addEvents(report.getStatus().getEventCountsMap());
+    metrics.addReplicas(report.getStatus().getReplicasList());
+    metrics.addDisk(report.getDisk());
+    metrics.createGauge("shards", "Shards in the cluster").set(map.getShardsCount());
+    if (certificateExpiry != null) {
+      metrics
+          .createGauge("certificate_expiry_seconds", "Unix time at which the certificate expires")
+          .set((double) certificateExpiry.getEpochSecond());
+    }
+    return metrics.registry;
+  }
+
+  private void addEvents(Map<String, Long> counts) {
+    Counter events = createCounter("events", "Protocol events", "event");
+    Counter aborts = createCounter("aborts", "Transactions that this node aborted", "reason");
+    Map<String, Counter> ownCounters =
+        Map.of(
+            "committed", createCounter("commits", "Transactions that this node committed"),
+            "frame_sent", createCounter("sent_frames", "Frames sent to other nodes"),
+            "byte_sent", createCounter("sent_bytes", "Bytes of frames sent to other nodes"));
+    counts.forEach(
+        (name, count) -> {
+          Counter ownCounter = ownCounters.get(name);
+          if (ownCounter != null) {
+            ownCounter.inc(count);
+          } else if (name.startsWith(ABORT_PREFIX)) {
+            aborts.labelValues(name.substring(ABORT_PREFIX.length())).inc(count);
+          } else {
+            events.labelValues(name).inc(count);
+          }
+        });
+  }
+
+  private void addReplicas(List<ReplicaStatus> replicas) {
+    for (ReplicaGauge type : REPLICA_GAUGES) {
+      Gauge gauge = createGauge("replica_" + type.name(), type.help(), "group");
+      for (ReplicaStatus replica : replicas) {
+        gauge
+            .labelValues(Integer.toString(replica.getGroup()))
+            .set(type.accessor().applyAsDouble(replica));
+      }
+    }
+  }
+
+  private void addDisk(DiskUsage disk) {
+    createGauge("log_bytes", "Size of the write-ahead logs").set((double) disk.getLogBytes());
+    createGauge("store_bytes", "Size of the RocksDB files").set((double) disk.getStoreBytes());
+    createGauge("disk_available_bytes", "Usable space on the data directory's file system")
+        .set((double) disk.getAvailableBytes());
+    createGauge("disk_size_bytes", "Size of the data directory's file system")
+        .set((double) disk.getTotalBytes());
+  }
+
+  private Gauge createGauge(String name, String help, String... labelNames) {
+    return Gauge.builder()
+        .name("cedartx_" + name)
+        .help(help)
+        .labelNames(labelNames)
+        .register(registry);
+  }
+
+  private Counter createCounter(String name, String help, String... labelNames) {
+    return Counter.builder()
+        .name("cedartx_" + name)
+        .help(help)
+        .labelNames(labelNames)
+        .register(registry);
+  }
+
+  private static int toBit(boolean value) {
+    return value ? 1 : 0;
+  }
+}

@@ -1,0 +1,114 @@
+package io.cedarleaf.tx.server.monitoring;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ticker;
+import com.google.common.primitives.Longs;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.server.proto.NodeReport;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Measures the client requests that one node receives. Thread-safe. */
+public final class RequestMetrics {
+  static final double[] LATENCY_BOUNDS_SECONDS = {
+    0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5,
+    1, 2.5, 5, 10
+  };
+
+  private final HotKeySampler hotKeys = new HotKeySampler(Ticker.systemTicker());
+  private final Map<Request.BodyCase, DistributionDataPoint> latenciesByType =
+      new EnumMap<>(Request.BodyCase.class);
+  private final Histogram latencies =
+      Histogram.builder()
+          .name("cedartx_request_duration_seconds")
+          .help("Time from the arrival of a client request to its response")
+          .labelNames("request")
+          .classicOnly()
+          .classicUpperBounds(LATENCY_BOUNDS_SECONDS)
+          .withoutExemplars()
+          .build();
+  private final Counter refusals =
+      Counter.builder()
+          .name("cedartx_refusals")
+          .help("Requests that were refused")
+          .labelNames("code")
+          .withoutExemplars()
+          .build();
+  private final Counter unknownOutcomes =
+      Counter.builder()
+          .name("cedartx_unknown_outcomes")
+          .help("Requests that were answered with the outcome UNKNOWN")
+          .withoutExemplars()
+          .build();
+
+  public RequestMetrics() {
+    // rate() misses the first increment of a series that did not exist before it.
+    for (Request.BodyCase type : Request.BodyCase.values()) {
+      if (type != Request.BodyCase.BODY_NOT_SET) {
+        latenciesByType.put(type, latencies.labelValues(formatLabel(type)));
+      }
+    }
+    for (RefusalCode code : RefusalCode.values()) {
+      if (code != RefusalCode.UNRECOGNIZED && code != RefusalCode.REFUSAL_CODE_UNSPECIFIED) {
+        refusals.initLabelValues(formatLabel(code));
+      }
+    }
+  }
+
+  /** Refusals have no latency: an overloaded node refuses quickly, and would appear fast. */
+  public void recordRequest(Request request, Response response, long latencyNanos) {
+    if (response.hasRefusal()) {
+      refusals.labelValues(formatLabel(response.getRefusal().getCode())).inc();
+      return;
+    }
+    requireNonNull(latenciesByType.get(request.getBodyCase())).observe(latencyNanos / 1e9);
+    if (response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN) {
+      unknownOutcomes.inc();
+    }
+    if (ThreadLocalRandom.current().nextInt(HotKeySampler.SAMPLE_PERIOD) == 0) {
+      hotKeys.addRequest(request, response);
+    }
+  }
+
+  void registerMetrics(PrometheusRegistry registry) {
+    registry.register(latencies);
+    registry.register(refusals);
+    registry.register(unknownOutcomes);
+  }
+
+  void fillReport(NodeReport.Builder report) {
+    long[] commitCounts = new long[LATENCY_BOUNDS_SECONDS.length + 1];
+    long[] readCounts = commitCounts.clone();
+    for (var point : latencies.collect().getDataPoints()) {
+      for (int bucket = 0; bucket < commitCounts.length; bucket++) {
+        long count = point.getClassicBuckets().getCount(bucket);
+        switch (point.getLabels().getValue(0)) {
+          case "commit" -> commitCounts[bucket] += count;
+          case "read", "scan" -> readCounts[bucket] += count;
+          default -> {}
+        }
+      }
+    }
+    for (var point : refusals.collect().getDataPoints()) {
+      report.putRefusalCounts(point.getLabels().getValue(0), (long) point.getValue());
+    }
+    report
+        .addAllCommitLatencyCounts(Longs.asList(commitCounts))
+        .addAllReadLatencyCounts(Longs.asList(readCounts))
+        .addAllHotKeys(hotKeys.getHotKeys());
+  }
+
+  static String formatLabel(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,143 @@
+// Derives what the page shows from ClusterReport messages. 64-bit integers arrive as strings.
+
+const ABORT_PREFIX = "aborted_";
+
+const sumValues = (values) => values.reduce((sum, value) => sum + Number(value), 0);
+const findMaximum = (values) => values.reduce((max, value) => Math.max(max, Number(value)), 0);
+
+/** Returns the nodes, the Raft groups (the oracle last) and the intents of one report. */
+export function summarizeCluster(report) {
+  const reports = new Map(report.nodes.map((node) => [node.status.nodeId, node]));
+  const placements = [...report.map.shards, report.map.metadata];
+  const groups = placements.map((placement, index) => summarizeGroup(placement, index, reports));
+  const replicas = groups.flatMap((group) => group.replicas);
+  const leaders = groups.flatMap((group) => (group.leader ? [group.leader.status] : []));
+  return {
+    groups,
+    nodes: report.map.nodes
+      .filter((node) => node.state !== "DECOMMISSIONED")
+      .map((node) =>
+        summarizeNode(
+          node,
+          reports.get(node.nodeId),
+          replicas.filter((replica) => replica.nodeId === node.nodeId),
+        ),
+      ),
+    maxLag: findMaximum(replicas.map((replica) => replica.lag ?? 0)),
+    validatedIntentCount: sumValues(leaders.map((leader) => leader.validatedIntentCount)),
+    stagedIntentCount: sumValues(leaders.map((leader) => leader.stagedIntentCount)),
+    oldestIntentAgeMillis: findMaximum(leaders.map((leader) => leader.oldestIntentAgeMillis)),
+  };
+}
+
+function summarizeGroup(placement, index, reports) {
+  const replicas = [...placement.nodeIds, ...(placement.move?.addedNodeIds ?? [])].map(
+    (nodeId) => ({
+      nodeId,
+      status: reports.get(nodeId)?.status.replicas.find((replica) => replica.group === index),
+    }),
+  );
+  // A leader that was cut off may not have noticed yet that a later term has begun.
+  const [leader] = replicas
+    .filter((replica) => replica.status?.serving)
+    .sort((left, right) => right.status.term - left.status.term);
+  const commitIndex = findMaximum(replicas.map((replica) => replica.status?.commitIndex ?? 0));
+  for (const replica of replicas) {
+    if (!replica.status) {
+      replica.role = reports.has(replica.nodeId) ? "starting" : "down";
+    } else {
+      replica.role =
+        replica === leader ? "leader" : replica.status.recovering ? "recovering" : "follower";
+      replica.lag = commitIndex - replica.status.appliedIndex;
+    }
+  }
+  const complete = replicas.every((replica) => replica.status && !replica.status.recovering);
+  return {
+    index,
+    replicas,
+    leader,
+    health: !leader ? "failed" : complete ? "healthy" : "degraded",
+  };
+}
+
+function summarizeNode(descriptor, report, replicas) {
+  const countRole = (role) => replicas.filter((replica) => replica.role === role).length;
+  let state = "up";
+  if (!report) state = "down";
+  else if (replicas.length > 0 && report.status.replicas.length === 0) state = "starting";
+  else if (countRole("recovering") > 0) state = "recovering";
+  else if (descriptor.state === "DECOMMISSIONING") state = "decommissioning";
+  else if (report.status.draining) state = "draining";
+  return {
+    ...descriptor,
+    state,
+    disk: report?.disk,
+    replicaCount: replicas.length,
+    leaderCount: countRole("leader"),
+    maxLag: report && findMaximum(replicas.map((replica) => replica.lag ?? 0)),
+  };
+}
+
+/** Returns the rates per second between two reports, over the processes that are in both. */
+export function computeRates(previous, current) {
+  const previousNodes = new Map(previous.nodes.map((node) => [node.status.nodeId, node]));
+  const [events, refusals, commitBuckets, readBuckets] = [{}, {}, [], []];
+  for (const node of current.nodes) {
+    const earlier = previousNodes.get(node.status.nodeId);
+    if (earlier?.startTimeMillis !== node.startTimeMillis) continue;
+    const seconds = (node.uptimeMillis - earlier.uptimeMillis) / 1000;
+    const addRates = (rates, getCounts) => {
+      for (const [name, count] of Object.entries(getCounts(node))) {
+        rates[name] = (rates[name] ?? 0) + (count - (getCounts(earlier)[name] ?? 0)) / seconds;
+      }
+    };
+    addRates(events, (report) => report.status.eventCounts);
+    addRates(refusals, (report) => report.refusalCounts);
+    addRates(commitBuckets, (report) => report.commitLatencyCounts);
+    addRates(readBuckets, (report) => report.readLatencyCounts);
+  }
+  const aborts = Object.entries(events)
+    .filter(([name]) => name.startsWith(ABORT_PREFIX))
+    .map(([name, rate]) => [name.slice(ABORT_PREFIX.length), rate]);
+  const bounds = current.latencyBoundsSeconds;
+  return {
+    commits: events.committed ?? 0,
+    reads: sumValues(readBuckets),
+    aborts: Object.fromEntries(aborts),
+    refusals,
+    latencyMillis: {
+      "commit p50": estimateQuantileMillis(0.5, commitBuckets, bounds),
+      "commit p99": estimateQuantileMillis(0.99, commitBuckets, bounds),
+      "read p50": estimateQuantileMillis(0.5, readBuckets, bounds),
+      "read p99": estimateQuantileMillis(0.99, readBuckets, bounds),
+    },
+  };
+}
+
+/** Interpolates within a bucket, as Prometheus does. Returns null for an empty histogram. */
+function estimateQuantileMillis(quantile, buckets, boundsSeconds) {
+  let rank = quantile * sumValues(buckets);
+  if (rank === 0) return null;
+  for (const [index, upperBound] of boundsSeconds.entries()) {
+    if (rank <= buckets[index]) {
+      const lowerBound = boundsSeconds[index - 1] ?? 0;
+      return 1000 * (lowerBound + ((upperBound - lowerBound) * rank) / buckets[index]);
+    }
+    rank -= buckets[index];
+  }
+  return 1000 * boundsSeconds.at(-1);
+}
+
+/** Merges the nodes' samples by key, and returns the hottest keys first. */
+export function mergeHotKeys(report) {
+  const rows = new Map();
+  for (const { key, access, rate } of report.nodes.flatMap((node) => node.hotKeys)) {
+    const identity = JSON.stringify([key.partition, key.item]);
+    const row = rows.get(identity) ?? { ...key, READ: 0, WRITE: 0, CONFLICT: 0 };
+    row[access] += rate;
+    rows.set(identity, row);
+  }
+  return [...rows.values()].sort(
+    (left, right) => right.READ + right.WRITE - left.READ - left.WRITE,
+  );
+}

@@ -1,0 +1,203 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { drawDelayMillis } from "./backoff.js";
+import { Dispatcher } from "./dispatcher.js";
+import { Endpoint } from "./endpoint.js";
+import { ConflictError, createOutcomeError, RefusalError } from "./errors.js";
+import { Transaction } from "./transaction.js";
+import type {
+  CommitStep,
+  Committed,
+  FinalOutcome,
+  Key,
+  Outcome,
+  ReadOptions,
+  ReadResult,
+  ScanOptions,
+  Step,
+} from "./types.js";
+
+const INITIAL_RERUN_BACKOFF_MILLIS = 2;
+const MAX_TIMER_MILLIS = 2 ** 31 - 1;
+
+export interface ClientOptions {
+  /** URLs of nodes of one cluster. HOST:PORT means https with a token, and http without. */
+  endpoints: readonly string[];
+  token?: string;
+  /** The deadline of a request, resends included. Default: 10,000. */
+  timeoutMillis?: number;
+  /** How long run starts reruns. Default: 30,000. */
+  runTimeoutMillis?: number;
+  /** Further requests fail with OVERLOADED. Each uses a connection. Default: 1,000. */
+  maxOutstandingRequests?: number;
+  /** Replaces the global fetch, for example to trust a certificate authority. */
+  fetch?: typeof fetch;
+}
+
+/** A client of one cluster. Use one per process; it needs no closing. */
+export class CedartxClient {
+  readonly #dispatcher: Dispatcher;
+  readonly #runTimeoutMillis: number;
+
+  constructor(options: ClientOptions) {
+    const {
+      endpoints,
+      timeoutMillis = 10_000,
+      runTimeoutMillis = 30_000,
+      maxOutstandingRequests = 1000,
+    } = options;
+    const token = options.token?.trim();
+    const limits = {
+      "endpoints.length": endpoints.length,
+      timeoutMillis,
+      runTimeoutMillis,
+      maxOutstandingRequests,
+    };
+    for (const [name, value] of Object.entries(limits)) {
+      if (!(value >= 1 && value <= MAX_TIMER_MILLIS)) {
+        throw new RangeError(`${name}=${value} must be between 1 and ${MAX_TIMER_MILLIS}`);
+      }
+    }
+    // fetch would quote an invalid header value in its error.
+    if (token !== undefined && !/^[!-~]+$/.test(token))
+      throw new RangeError("token must be printable ASCII");
+    this.#runTimeoutMillis = runTimeoutMillis;
+    this.#dispatcher = new Dispatcher(
+      endpoints.map(
+        (endpoint) =>
+          new Endpoint(parseOrigin(endpoint, token !== undefined), options.fetch ?? fetch),
+      ),
+      {
+        timeoutMillis,
+        maxOutstandingRequests,
+        headers: {
+          "content-type": "application/json",
+          ...(token && { authorization: `Bearer ${token}` }),
+        },
+      },
+    );
+  }
+
+  /**
+   * Runs body and commits. After a conflict, runs it again under a new ID, so body must have no
+   * other side effects. Throws the last ConflictError after runTimeoutMillis.
+   */
+  async run<Result>(body: (transaction: Transaction) => Result | Promise<Result>): Promise<Result> {
+    const deadlineMillis = performance.now() + this.#runTimeoutMillis;
+    let priority: string | undefined;
+    for (let conflictCount = 0; ; conflictCount++) {
+      const transaction = new Transaction(this, priority);
+      let result: Result;
+      try {
+        result = await body(transaction);
+      } catch (error) {
+        transaction.discard();
+        throw error;
+      }
+      try {
+        await transaction.commit();
+        return result;
+      } catch (error) {
+        if (!(error instanceof ConflictError)) throw error;
+        priority ??= error.outcome.priority;
+        const retryAfterMicros = error.outcome.retry_after_micros;
+        const delayMillis = retryAfterMicros
+          ? retryAfterMicros / 1000
+          : drawDelayMillis(INITIAL_RERUN_BACKOFF_MILLIS, conflictCount);
+        if (performance.now() + delayMillis > deadlineMillis) throw error;
+        await sleep(delayMillis);
+      }
+    }
+  }
+
+  /** Starts a transaction whose commit reports a conflict instead of rerunning. */
+  begin(): Transaction {
+    return new Transaction(this);
+  }
+
+  /** Continues a staged transaction, in any process. */
+  async resume(id: string): Promise<Transaction> {
+    const outcome = await this.inspect(id, { includeSteps: true });
+    if (outcome.status === "COMMITTED" || outcome.status === "ABORTED")
+      throw createOutcomeError(id, outcome);
+    return Transaction.restore(this, id, outcome.status === "OPEN" ? outcome.staged_steps : []);
+  }
+
+  /** Commits steps at most once per id. Throws AbortedError if the transaction aborts. */
+  async commit(id: string, steps: readonly CommitStep[], priority?: string): Promise<Committed> {
+    const outcome = await this.#decideOutcome(id, "commit", { steps, priority });
+    if (outcome.status !== "COMMITTED") throw createOutcomeError(id, outcome);
+    return outcome;
+  }
+
+  /** Stages step durably, and returns the digest that the commit lists at index. */
+  async stage(id: string, index: number, step: Step, lifetimeSeconds = 0): Promise<string> {
+    const reply = await this.#dispatcher.executeRequest<{ digest: string } | FinalOutcome>({
+      method: "PUT",
+      path: `${formatPath(id)}/steps/${index}`,
+      query: { lifetime_seconds: String(lifetimeSeconds) },
+      body: step,
+    });
+    if ("status" in reply) throw createOutcomeError(id, reply);
+    return reply.digest;
+  }
+
+  /** Returns the final outcome: waits briefly for a running commit, then aborts the transaction. */
+  async getStatus(id: string): Promise<FinalOutcome> {
+    return this.#decideOutcome(id, "status");
+  }
+
+  /** Aborts the transaction unless it has committed. */
+  async abort(id: string): Promise<FinalOutcome> {
+    return this.#decideOutcome(id, "abort");
+  }
+
+  /** Returns the status record, and changes nothing. */
+  async inspect(id: string, { includeSteps = false } = {}): Promise<Outcome> {
+    return this.#dispatcher.executeRequest({
+      method: "GET",
+      path: formatPath(id),
+      query: { include_steps: String(includeSteps) },
+    });
+  }
+
+  /** Reads keys at one snapshot. */
+  async read(keys: readonly Key[], options: ReadOptions = {}): Promise<ReadResult> {
+    const body = { ...options, keys: keys.map(({ partition, item }) => ({ partition, item })) };
+    return this.#dispatcher.executeRequest({ method: "POST", path: "/v1/read", body });
+  }
+
+  /** Returns one page of the items of partition. */
+  async scan(partition: string, options: ScanOptions = {}): Promise<ReadResult> {
+    return this.#dispatcher.executeRequest({
+      method: "POST",
+      path: "/v1/scan",
+      body: { ...options, partition },
+    });
+  }
+
+  #decideOutcome(id: string, action: string, body?: object): Promise<FinalOutcome> {
+    return this.#dispatcher.executeRequest({
+      method: "POST",
+      path: `${formatPath(id)}/${action}`,
+      body,
+      decidedId: id,
+    });
+  }
+}
+
+function parseOrigin(endpoint: string, hasToken: boolean): string {
+  const scheme = hasToken ? "https" : "http";
+  const text = endpoint.includes("://") ? endpoint : `${scheme}://${endpoint}`;
+  const url = URL.canParse(text) ? new URL(text) : undefined;
+  if (!url || !["https:", `${scheme}:`].includes(url.protocol) || url.pathname !== "/") {
+    throw new RangeError(`endpoint=${endpoint} must be HOST:PORT or ${scheme}://HOST:PORT`);
+  }
+  return url.origin;
+}
+
+function formatPath(id: string): string {
+  // URL parsing removes a dot segment, which would select another route.
+  if (/^\.{0,2}$/.test(id))
+    throw new RefusalError("INVALID_ARGUMENT", `id="${id}" is not a valid path segment`);
+  return `/v1/transactions/${encodeURIComponent(id)}`;
+}

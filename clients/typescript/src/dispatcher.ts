@@ -1,0 +1,222 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { drawDelayMillis } from "./backoff.js";
+import type { Endpoint } from "./endpoint.js";
+import { applyDoubt, RefusalError } from "./errors.js";
+
+const INITIAL_BACKOFF_MILLIS = 25;
+const AVAILABILITY_POLL_MILLIS = 10;
+const MIN_RESEND_DELAY_MILLIS = 600;
+const MAX_REPLY_MARGIN_MILLIS = 250;
+const MAX_SERVER_TIMEOUT_MILLIS = 60_000;
+const MAX_OVERLOAD_RETRY_COUNT = 2;
+const MAX_RESEND_BUDGET = 100;
+const RESEND_BUDGET_PER_COMPLETION = 0.1;
+const TRANSFER_BYTES_PER_MILLI = 10_000;
+const MAX_REPORTED_FAILURE_COUNT = 3;
+const MAX_QUOTED_LENGTH = 200;
+
+export interface Request {
+  method: "GET" | "POST" | "PUT";
+  path: string;
+  query?: Record<string, string>;
+  body?: object;
+  /** The transaction whose outcome this request may decide. */
+  decidedId?: string;
+}
+
+export interface DispatcherOptions {
+  timeoutMillis: number;
+  maxOutstandingRequests: number;
+  headers: Record<string, string>;
+}
+
+/** An answer, or a failure. inDoubt means that the failed send may still take effect. */
+type SendResult = { answer: object } | { refusal: RefusalError; inDoubt: boolean };
+
+/** Sends requests, and resends them until they have an answer or reach their deadline. */
+export class Dispatcher {
+  readonly #endpoints: readonly Endpoint[];
+  readonly #options: DispatcherOptions;
+  #nextEndpointIndex = 0;
+  #outstandingCount = 0;
+  #resendBudget = MAX_RESEND_BUDGET;
+
+  constructor(endpoints: readonly Endpoint[], options: DispatcherOptions) {
+    this.#endpoints = endpoints;
+    this.#options = options;
+  }
+
+  /** Returns the reply's JSON, or throws RefusalError or UnknownOutcomeError. */
+  async executeRequest<Reply>(request: Request): Promise<Reply> {
+    const { maxOutstandingRequests } = this.#options;
+    if (this.#outstandingCount >= maxOutstandingRequests) {
+      throw new RefusalError(
+        "OVERLOADED",
+        `the client is at maxOutstandingRequests=${maxOutstandingRequests}`,
+      );
+    }
+    this.#outstandingCount++;
+    try {
+      const answer = await this.#sendUntilAnswered(request);
+      this.#resendBudget = Math.min(
+        MAX_RESEND_BUDGET,
+        this.#resendBudget + RESEND_BUDGET_PER_COMPLETION,
+      );
+      return answer as Reply;
+    } finally {
+      this.#outstandingCount--;
+    }
+  }
+
+  async #sendUntilAnswered(request: Request): Promise<object> {
+    const { timeoutMillis } = this.#options;
+    const deadlineMillis = performance.now() + timeoutMillis;
+    const marginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 5);
+    // Serialized once: every send must carry the same steps, even if the caller changes its objects.
+    const body = request.body && JSON.stringify(request.body, formatBigInt);
+    const denyingEndpoints = new Set<Endpoint>();
+    let doubtfulId: string | undefined;
+    let overloadCount = 0;
+    let endpoint: Endpoint | undefined;
+    for (let retryCount = 0; ; retryCount++) {
+      endpoint = await this.#waitForEndpoint(endpoint, deadlineMillis - marginMillis);
+      const result = endpoint
+        ? await this.#sendOnce(endpoint, request, body, deadlineMillis, marginMillis)
+        : { refusal: this.#createUnavailableError(), inDoubt: false };
+      if ("answer" in result) return result.answer;
+
+      const { refusal } = result;
+      if (result.inDoubt) doubtfulId = request.decidedId;
+      let retryable = result.inDoubt || refusal.code === "UNAVAILABLE";
+      if (refusal.code === "OVERLOADED") {
+        retryable =
+          doubtfulId !== undefined ||
+          (overloadCount++ < MAX_OVERLOAD_RETRY_COUNT && this.#acquireResend());
+      } else if (refusal.code === "UNAUTHENTICATED" && endpoint) {
+        // A new token reaches the nodes one at a time.
+        denyingEndpoints.add(endpoint);
+        retryable = this.#endpoints.some(
+          (other) => other.available && !denyingEndpoints.has(other),
+        );
+      }
+      const delayMillis = drawDelayMillis(INITIAL_BACKOFF_MILLIS, retryCount);
+      // A send that has no time to be answered would only turn a refusal into an unknown outcome.
+      if (!retryable || performance.now() + delayMillis + marginMillis >= deadlineMillis) {
+        throw doubtfulId === undefined ? refusal : applyDoubt(doubtfulId, refusal);
+      }
+      await sleep(delayMillis);
+    }
+  }
+
+  /** Returns the next available endpoint after previous, or undefined at deadlineMillis. */
+  async #waitForEndpoint(
+    previous: Endpoint | undefined,
+    deadlineMillis: number,
+  ): Promise<Endpoint | undefined> {
+    const endpoints = this.#endpoints;
+    const startIndex = previous
+      ? endpoints.indexOf(previous) + 1
+      : this.#nextEndpointIndex++ % endpoints.length;
+    const candidates = [...endpoints.slice(startIndex), ...endpoints.slice(0, startIndex)];
+    for (;;) {
+      candidates
+        .filter((endpoint) => !endpoint.available)
+        .forEach((endpoint) => void endpoint.sendProbe());
+      const available = candidates.find((endpoint) => endpoint.available);
+      if (available || performance.now() >= deadlineMillis) return available;
+      await sleep(AVAILABILITY_POLL_MILLIS);
+    }
+  }
+
+  async #sendOnce(
+    endpoint: Endpoint,
+    request: Request,
+    body: string | undefined,
+    deadlineMillis: number,
+    marginMillis: number,
+  ): Promise<SendResult> {
+    const remainingMillis = deadlineMillis - performance.now();
+    const serverMillis = Math.max(
+      1,
+      Math.min(MAX_SERVER_TIMEOUT_MILLIS, Math.floor(remainingMillis - marginMillis)),
+    );
+    const query = new URLSearchParams({ ...request.query, timeout_millis: String(serverMillis) });
+    // A node that answers probes may still have lost the request, or be cut off from its peers.
+    const resendDelayMillis =
+      Math.max(this.#options.timeoutMillis / 3, MIN_RESEND_DELAY_MILLIS) +
+      (body?.length ?? 0) / TRANSFER_BYTES_PER_MILLI;
+    const controller = new AbortController();
+    const deadlineTimer = setTimeout(() => {
+      controller.abort();
+    }, remainingMillis);
+    const resendTimer = setTimeout(() => {
+      const hasTime = deadlineMillis - performance.now() >= resendDelayMillis / 2;
+      if (hasTime && this.#acquireResend()) controller.abort();
+    }, resendDelayMillis);
+    const response = await endpoint.sendRequest(
+      `${request.path}?${query.toString()}`,
+      { method: request.method, headers: this.#options.headers, body },
+      controller,
+    );
+    clearTimeout(deadlineTimer);
+    clearTimeout(resendTimer);
+    return response
+      ? classifyResponse(response.code, response.text)
+      : { refusal: this.#createUnavailableError(), inDoubt: true };
+  }
+
+  #acquireResend(): boolean {
+    if (this.#resendBudget < 1) return false;
+    this.#resendBudget--;
+    return true;
+  }
+
+  #createUnavailableError(): RefusalError {
+    const failures = this.#endpoints
+      .filter((endpoint) => !endpoint.available)
+      .slice(0, MAX_REPORTED_FAILURE_COUNT);
+    return new RefusalError(
+      "UNAVAILABLE",
+      [
+        `no answer within timeoutMillis=${this.#options.timeoutMillis}`,
+        ...failures.map((endpoint) => endpoint.lastFailure),
+      ].join("; "),
+    );
+  }
+}
+
+function formatBigInt(name: string, value: unknown): unknown {
+  if (typeof value === "number" && !Number.isSafeInteger(value)) {
+    throw new RefusalError(
+      "INVALID_ARGUMENT",
+      `${name}=${value} is not a safe integer; pass a bigint`,
+    );
+  }
+  return typeof value === "bigint" ? value.toString() : value;
+}
+
+/** Only a reply of a node proves anything. A proxy's error page leaves the send in doubt. */
+function classifyResponse(code: number, text: string): SendResult {
+  const reply = parseObject(text);
+  if (typeof reply.error === "string" && typeof reply.message === "string") {
+    const refusal = new RefusalError(reply.error, reply.message);
+    return { refusal, inDoubt: code >= 500 && reply.error !== "UNAVAILABLE" };
+  }
+  const hasAnswer = "status" in reply || "digest" in reply || "records" in reply;
+  if ((code === 200 || code === 409) && hasAnswer) return { answer: reply };
+  return {
+    refusal: new RefusalError(
+      "UNAVAILABLE",
+      `HTTP ${code}: ${text.slice(0, MAX_QUOTED_LENGTH).trim()}`,
+    ),
+    inDoubt: true,
+  };
+}
+
+function parseObject(text: string): Record<string, unknown> {
+  try {
+    return { ...(JSON.parse(text) as object) };
+  } catch {
+    return {};
+  }
+}

@@ -1,0 +1,33 @@
+import { randomBytes } from "node:crypto";
+import type { CommitStep } from "./types.js";
+
+const SLOT_MASK = 0xffff;
+const CRC32C_POLYNOMIAL = 0x82f63b78;
+
+/** Returns a version 7 UUID whose home is the shard of the first write, which saves a round trip. */
+export function generateId(steps: readonly CommitStep[] = []): string {
+  const inlineSteps = steps.filter((step) => "op" in step);
+  const first = inlineSteps.find((step) => !step.op.startsWith("check")) ?? inlineSteps[0];
+  const bytes = randomBytes(16);
+  bytes.writeUIntBE(Date.now(), 0, 6);
+  bytes.writeUInt8(0x70 | (bytes.readUInt8(6) & 0x0f), 6);
+  bytes.writeUInt8(0x80 | (bytes.readUInt8(8) & 0x3f), 8);
+  if (first) {
+    // An ID's slot is its last 16 bits plus the checksum of the rest, with two zero bytes inserted.
+    const hashed = Buffer.concat([bytes.subarray(0, 8), Buffer.alloc(2), bytes.subarray(8, 14)]);
+    const offset = computeCrc32c(Buffer.from(first.partition)) - computeCrc32c(hashed);
+    bytes.writeUInt16BE(offset & SLOT_MASK, 14);
+  }
+  return bytes.toString("hex").replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+function computeCrc32c(bytes: Uint8Array): number {
+  let checksum = ~0;
+  for (const byte of bytes) {
+    checksum ^= byte;
+    for (let bit = 0; bit < 8; bit++) {
+      checksum = (checksum >>> 1) ^ (checksum & 1 ? CRC32C_POLYNOMIAL : 0);
+    }
+  }
+  return ~checksum;
+}

@@ -1,0 +1,156 @@
+import { RefusalError } from "./errors.js";
+import type {
+  Key,
+  KeyRecord,
+  KeyStep,
+  RangeStep,
+  ReadResult,
+  Step,
+  Value,
+  Version,
+} from "./types.js";
+
+interface KeyState {
+  key: Required<Key>;
+  steps: { index: number; step: KeyStep }[];
+  readVersion?: Version;
+  needsCheck?: boolean;
+}
+
+/** The steps of one transaction, and the reads that must become conditions. */
+export class StepBuffer {
+  readonly steps: Step[] = [];
+  readonly #keys = new Map<string, KeyState>();
+  readonly #ranges: RangeStep[] = [];
+  #addedRangeCount = 0;
+
+  addStep(step: Step): void {
+    if (step.op !== "check_range")
+      this.#getState(step).steps.push({ index: this.steps.length, step });
+    this.steps.push(step);
+  }
+
+  /** Returns the condition for a put or delete that states none. */
+  getExpectedVersion(key: Key): Version {
+    const state = this.#getState(key);
+    const range = this.#ranges.find((candidate) => isInRange(state.key, candidate));
+    const version =
+      state.readVersion ?? getConditions(state)[0] ?? (range && formatAbsentSince(range.snapshot));
+    if (version === undefined) {
+      throw new RefusalError(
+        "INVALID_ARGUMENT",
+        `partition=${key.partition} item=${state.key.item} has no validated read in this transaction; read it or pass expectedVersion`,
+      );
+    }
+    return version;
+  }
+
+  /** Returns the records of a read as the first stepCount steps change them. */
+  applyRead(result: ReadResult, stepCount: number, validated: boolean): KeyRecord[] {
+    return result.records.map((record) => {
+      const state = this.#getState(record);
+      const steps = getSteps(state, stepCount);
+      // A read of the transaction's own put or delete does not depend on the stored record.
+      if (validated && !steps.some((step) => step.op === "put" || step.op === "delete")) {
+        state.readVersion = record.version;
+        state.needsCheck = true;
+      }
+      return steps.reduce(applyStep, record);
+    });
+  }
+
+  /** Returns the records of a scan of range as the first stepCount steps change them. */
+  applyScan(
+    range: RangeStep,
+    stored: KeyRecord[],
+    stepCount: number,
+    validated: boolean,
+  ): KeyRecord[] {
+    const records = new Map<KeyState, KeyRecord>();
+    for (const state of this.#keys.values()) {
+      if (isInRange(state.key, range)) {
+        records.set(state, {
+          ...state.key,
+          kind: "absent",
+          version: formatAbsentSince(range.snapshot),
+        });
+      }
+    }
+    for (const record of stored) {
+      const state = this.#getState(record);
+      records.set(state, record);
+      if (validated) state.readVersion = record.version;
+    }
+    if (validated) this.#ranges.push(range);
+    return [...records]
+      .map(([state, record]) => getSteps(state, stepCount).reduce(applyStep, record))
+      .filter((record) => record.kind !== "absent")
+      .sort((left, right) => Buffer.compare(Buffer.from(left.item), Buffer.from(right.item)));
+  }
+
+  /** Adds a step for each read and scan that no step has as its condition yet. */
+  addReadConditions(): void {
+    for (const state of this.#keys.values()) {
+      const { key, needsCheck, readVersion } = state;
+      if (needsCheck && readVersion !== undefined && !getConditions(state).includes(readVersion)) {
+        this.addStep({ op: "check", ...key, expected_version: readVersion });
+      }
+    }
+    this.steps.push(...this.#ranges.slice(this.#addedRangeCount));
+    this.#addedRangeCount = this.#ranges.length;
+  }
+
+  #getState({ partition, item = "" }: Key): KeyState {
+    const identity = JSON.stringify([partition, item]);
+    const state = this.#keys.get(identity) ?? { key: { partition, item }, steps: [] };
+    this.#keys.set(identity, state);
+    return state;
+  }
+}
+
+function formatAbsentSince(snapshot: string): Version {
+  return `absent@${snapshot}`;
+}
+
+function isInRange(key: Required<Key>, range: RangeStep): boolean {
+  return key.partition === range.partition && key.item.startsWith(range.prefix ?? "");
+}
+
+function getSteps(state: KeyState, stepCount: number): KeyStep[] {
+  return state.steps.filter(({ index }) => index < stepCount).map(({ step }) => step);
+}
+
+function getConditions(state: KeyState): Version[] {
+  return state.steps.flatMap(({ step }) =>
+    "expected_version" in step ? [step.expected_version] : [],
+  );
+}
+
+/** Returns record after step. The version stays that of the snapshot. */
+function applyStep(record: KeyRecord, step: KeyStep): KeyRecord {
+  const base = { partition: record.partition, item: record.item, version: record.version };
+  switch (step.op) {
+    case "put":
+      return { ...base, kind: "value", ...extractValue(step) };
+    case "delete":
+      return { ...base, kind: "absent" };
+    case "add":
+      return {
+        ...base,
+        kind: "counter",
+        value: String(BigInt(record.kind === "counter" ? record.value : 0) + BigInt(step.delta)),
+      };
+    case "append":
+      return record.kind === "log"
+        ? { ...record, entries: [...record.entries, extractValue(step)] }
+        : { ...base, kind: "log", entries: [extractValue(step)] };
+    case "check":
+      return record;
+  }
+}
+
+function extractValue(source: Value): Value {
+  return source.value === undefined
+    ? { value_base64: source.value_base64 }
+    : { value: source.value };
+}

@@ -1,0 +1,268 @@
+import { isUtf8 } from "node:buffer";
+import type { CedartxClient } from "./client.js";
+import { applyDoubt, CedartxError, RefusalError } from "./errors.js";
+import { generateId } from "./ids.js";
+import { StepBuffer } from "./step-buffer.js";
+import type {
+  CommitStep,
+  Committed,
+  FinalOutcome,
+  Int64,
+  Key,
+  KeyRecord,
+  RangeStep,
+  ReadResult,
+  StagedStep,
+  Step,
+  Value,
+  Version,
+} from "./types.js";
+
+const MAX_SCAN_RECORD_COUNT = 10_000;
+const MAX_CONCURRENT_STAGE_COUNT = 16;
+
+/**
+ * Reads at one snapshot and buffers writes until stage or commit. Every read becomes a condition of
+ * the commit, unless validated is false, and shows the writes made before that read was called.
+ */
+export class Transaction {
+  readonly #client: CedartxClient;
+  readonly #priority: string | undefined;
+  readonly #buffer = new StepBuffer();
+  readonly #digests = new Map<number, string>();
+  #id: string | undefined;
+  /** Yields undefined until a read has succeeded. */
+  #snapshot: Promise<string | undefined> = Promise.resolve(undefined);
+  #pendingReadCount = 0;
+  #startedStaging = false;
+  #finished = false;
+  #commitSteps: CommitStep[] | undefined;
+  /** Calls of commit that have not been definitely refused, and so may take effect. */
+  #unrefusedCommitCount = 0;
+
+  /** @internal */
+  constructor(client: CedartxClient, priority?: string) {
+    this.#client = client;
+    this.#priority = priority;
+  }
+
+  /** @internal Throws STEP_MISSING if stagedSteps is empty or has a gap. */
+  static restore(client: CedartxClient, id: string, stagedSteps: StagedStep[]): Transaction {
+    const transaction = new Transaction(client);
+    transaction.#id = id;
+    for (let index = 0; index < Math.max(1, stagedSteps.length); index++) {
+      const staged = stagedSteps[index];
+      if (staged?.step_index !== index || !staged.step) {
+        throw new RefusalError(
+          "STEP_MISSING",
+          `transaction ${id} has no staged step at index ${index}`,
+        );
+      }
+      transaction.#digests.set(index, staged.digest);
+      transaction.#buffer.addStep(staged.step);
+    }
+    return transaction;
+  }
+
+  /** Returns the ID. The first call chooses it, so call this after the first write. */
+  getId(): string {
+    return (this.#id ??= generateId(this.#buffer.steps));
+  }
+
+  async read(key: Key, options?: { validated?: boolean }): Promise<KeyRecord> {
+    const [record] = await this.readMany([key], options);
+    if (!record) throw new CedartxError(`the reply has no record for partition=${key.partition}`);
+    return record;
+  }
+
+  async readMany(keys: readonly Key[], { validated = true } = {}): Promise<KeyRecord[]> {
+    const stepCount = this.#buffer.steps.length;
+    return this.#readAtSnapshot(
+      (snapshot) => this.#client.read(keys, { snapshot }),
+      (result) => this.#buffer.applyRead(result, stepCount, validated),
+    );
+  }
+
+  /** Reads all items of partition that start with prefix. The condition also covers new items. */
+  async scan(partition: string, prefix = "", { validated = true } = {}): Promise<KeyRecord[]> {
+    const stepCount = this.#buffer.steps.length;
+    return this.#readAtSnapshot(
+      (snapshot) => this.#scanPages(partition, prefix, snapshot),
+      ({ snapshot, records }) => {
+        const range: RangeStep = { op: "check_range", partition, prefix, snapshot };
+        return this.#buffer.applyScan(range, records, stepCount, validated);
+      },
+    );
+  }
+
+  /** expectedVersion defaults to the version that this transaction has read. */
+  put(
+    key: Key,
+    value: string | Uint8Array,
+    expectedVersion = this.#buffer.getExpectedVersion(key),
+  ): void {
+    this.#addStep({
+      op: "put",
+      ...copyKey(key),
+      ...encodeValue(value),
+      expected_version: expectedVersion,
+    });
+  }
+
+  delete(key: Key, expectedVersion = this.#buffer.getExpectedVersion(key)): void {
+    this.#addStep({ op: "delete", ...copyKey(key), expected_version: expectedVersion });
+  }
+
+  /** Adds delta to a counter. Concurrent adds do not conflict. */
+  add(key: Key, delta: Int64): void {
+    this.#addStep({ op: "add", ...copyKey(key), delta });
+  }
+
+  /** Appends value to a log. Concurrent appends do not conflict. */
+  append(key: Key, value: string | Uint8Array): void {
+    this.#addStep({ op: "append", ...copyKey(key), ...encodeValue(value) });
+  }
+
+  check(key: Key, expectedVersion: Version): void {
+    this.#addStep({ op: "check", ...copyKey(key), expected_version: expectedVersion });
+  }
+
+  /** Makes the writes and read conditions so far durable, and returns the ID for resume. */
+  async stage(lifetimeSeconds?: number): Promise<string> {
+    this.#checkReadsComplete();
+    this.#buffer.addReadConditions();
+    this.#startedStaging = true;
+    const id = this.getId();
+    const pending = [...this.#buffer.steps.entries()].filter(
+      ([index]) => !this.#digests.has(index),
+    );
+    // The last step goes first. An interruption then leaves a gap, which resume detects, instead of
+    // a prefix that looks like a whole transaction but lacks some writes or conditions.
+    let batch = pending.splice(-1);
+    for (; batch.length > 0; batch = pending.splice(0, MAX_CONCURRENT_STAGE_COUNT)) {
+      await Promise.all(
+        batch.map(async ([index, step]) => {
+          this.#digests.set(index, await this.#client.stage(id, index, step, lifetimeSeconds));
+        }),
+      );
+    }
+    return id;
+  }
+
+  /**
+   * Commits. Calling it again resends the same commit. A transaction that has only read sends
+   * nothing, and reports its snapshot as the commit timestamp.
+   */
+  async commit(): Promise<Committed> {
+    const steps = (this.#commitSteps ??= this.#finishSteps());
+    if (steps.length === 0)
+      return { status: "COMMITTED", commit_timestamp: (await this.#snapshot) ?? "0" };
+    const id = this.getId();
+    this.#unrefusedCommitCount++;
+    try {
+      return await this.#client.commit(id, steps, this.#priority);
+    } catch (error) {
+      throw error instanceof RefusalError && --this.#unrefusedCommitCount > 0
+        ? applyDoubt(id, error)
+        : error;
+    }
+  }
+
+  /** Aborts the transaction unless it has committed. */
+  async abort(): Promise<FinalOutcome> {
+    this.#finished = true;
+    return this.#client.abort(this.getId());
+  }
+
+  /** @internal Releases the staged steps. If the abort fails, they expire. */
+  discard(): void {
+    if (this.#startedStaging && !this.#finished) this.abort().catch(() => undefined);
+  }
+
+  #finishSteps(): CommitStep[] {
+    this.#checkReadsComplete();
+    if (this.#buffer.steps.length > 0) this.#buffer.addReadConditions();
+    this.#finished = true;
+    return this.#buffer.steps.map((step, index) => {
+      const staged = this.#digests.get(index);
+      return staged === undefined ? step : { staged };
+    });
+  }
+
+  #addStep(step: Step): void {
+    this.#checkOpen();
+    this.#buffer.addStep(step);
+  }
+
+  #checkOpen(): void {
+    if (this.#finished) throw new CedartxError("commit or abort has already been called");
+  }
+
+  #checkReadsComplete(): void {
+    this.#checkOpen();
+    if (this.#pendingReadCount > 0)
+      throw new CedartxError(
+        `${this.#pendingReadCount} reads have not completed; await them first`,
+      );
+  }
+
+  /** Runs fetchResult once the snapshot is known, or lets it take one, and then runs trackResult. */
+  async #readAtSnapshot(
+    fetchResult: (snapshot: string | undefined) => Promise<ReadResult>,
+    trackResult: (result: ReadResult) => KeyRecord[],
+  ): Promise<KeyRecord[]> {
+    this.#checkOpen();
+    const result = this.#snapshot.then(fetchResult);
+    this.#snapshot = this.#snapshot.then(
+      (known) =>
+        known ??
+        result.then(
+          ({ snapshot }) => snapshot,
+          () => undefined,
+        ),
+    );
+    this.#pendingReadCount++;
+    try {
+      return trackResult(await result);
+    } finally {
+      this.#pendingReadCount--;
+    }
+  }
+
+  async #scanPages(
+    partition: string,
+    prefix: string,
+    snapshot: string | undefined,
+  ): Promise<ReadResult> {
+    let page = await this.#client.scan(partition, { prefix, snapshot });
+    const { records } = page;
+    while (page.cursor !== undefined && records.length <= MAX_SCAN_RECORD_COUNT) {
+      page = await this.#client.scan(partition, {
+        prefix,
+        snapshot: page.snapshot,
+        cursor: page.cursor,
+      });
+      records.push(...page.records);
+    }
+    if (records.length > MAX_SCAN_RECORD_COUNT) {
+      throw new RefusalError(
+        "LIMIT_EXCEEDED",
+        `a scan in a transaction exceeds ${MAX_SCAN_RECORD_COUNT} records`,
+      );
+    }
+    return { snapshot: page.snapshot, records };
+  }
+}
+
+/** key may be a record, whose other fields a node would refuse. */
+function copyKey({ partition, item }: Key): Key {
+  return { partition, item };
+}
+
+/** Chooses the field as a node does, so that a read of an own write has the stored form. */
+function encodeValue(value: string | Uint8Array): Value {
+  if (typeof value === "string") return { value };
+  return isUtf8(value)
+    ? { value: Buffer.from(value).toString() }
+    : { value_base64: Buffer.from(value).toString("base64") };
+}

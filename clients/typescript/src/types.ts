@@ -1,0 +1,106 @@
+// The JSON of the HTTP interface, under the same field names. Replies hold 64-bit integers as
+// decimal strings.
+
+export interface Key {
+  partition: string;
+  /** Empty if omitted. */
+  item?: string;
+}
+
+/** A version that a read returned, "absent" or "any". */
+export type Version = string;
+
+/** A number must be a safe integer. */
+export type Int64 = bigint | number | string;
+
+/** Text, or bytes that are not UTF-8. */
+export type Value =
+  { value: string; value_base64?: never } | { value_base64: string; value?: never };
+
+export type KeyStep = Key &
+  (
+    | ({ op: "put"; expected_version: Version } & Value)
+    | { op: "delete" | "check"; expected_version: Version }
+    | { op: "add"; delta: Int64 }
+    | ({ op: "append" } & Value)
+  );
+
+export interface RangeStep {
+  op: "check_range";
+  partition: string;
+  prefix?: string;
+  snapshot: string;
+}
+
+export type Step = KeyStep | RangeStep;
+
+/** A step, or the digest of the step that was staged at the same index. */
+export type CommitStep = Step | { staged: string };
+
+/** A transaction's own appends have only a value. */
+export type LogEntry = Value & {
+  commit_timestamp?: string;
+  transaction_id?: string;
+  step_index?: number;
+};
+
+export type KeyRecord = Required<Key> & { version: Version } & (
+    | { kind: "absent" }
+    | ({ kind: "value" } & Value)
+    | { kind: "counter"; value: string }
+    | { kind: "log"; entries: LogEntry[]; cursor?: string }
+  );
+
+export interface ReadOptions {
+  snapshot?: string;
+  entry_limit?: number;
+  cursor?: string;
+  allow_stale?: boolean;
+}
+
+export interface ScanOptions {
+  prefix?: string;
+  limit?: number;
+  cursor?: string;
+  snapshot?: string;
+}
+
+export interface ReadResult {
+  snapshot: string;
+  records: KeyRecord[];
+  /** Set if a scan has more records. */
+  cursor?: string;
+}
+
+export interface Committed {
+  status: "COMMITTED";
+  commit_timestamp: string;
+}
+
+export interface Aborted {
+  status: "ABORTED";
+  reason:
+    | "CONFLICT"
+    | "WRONG_KIND"
+    | "UNAVAILABLE"
+    | "SNAPSHOT_EXPIRED"
+    | "COUNTER_OVERFLOW"
+    | "REQUESTED"
+    | "TIMED_OUT";
+  conflicts: (Required<Key> & { expected_version: Version; current_version: Version })[];
+  message?: string;
+  priority?: string;
+  retry_after_micros?: number;
+}
+
+export type FinalOutcome = Committed | Aborted;
+
+export interface StagedStep extends Required<Key> {
+  step_index: number;
+  digest: string;
+  /** Set with includeSteps, unless the step never reached its shard. */
+  step?: Step;
+}
+
+export type Outcome =
+  FinalOutcome | { status: "OPEN"; staged_steps: StagedStep[] } | { status: "NOT_FOUND" };

@@ -1,0 +1,154 @@
+# For "promtool test rules".
+rule_files: [../deploy/prometheus/alerts.yml]
+tests:
+  - name: a healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'process_start_time_seconds{job="cedartx",instance="a"}', values: 5x40 }
+      - { series: 'cedartx_shards{job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'cedartx_replica_serving{group="0",job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'cedartx_replica_serving{group="1",job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'cedartx_disk_available_bytes{job="cedartx",instance="a"}', values: 50x40 }
+      - { series: 'cedartx_disk_size_bytes{job="cedartx",instance="a"}', values: 100x40 }
+      - {
+          series: 'cedartx_aborts_total{reason="unavailable",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - {
+          series: 'cedartx_refusals_total{code="unavailable",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - { series: 'cedartx_unknown_outcomes_total{job="cedartx",instance="a"}', values: 0+1x40 }
+      - {
+          series: 'cedartx_request_duration_seconds_count{request="commit",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - { series: 'cedartx_replica_recovering{group="0",job="cedartx",instance="a"}', values: 0x40 }
+      - {
+          series: 'cedartx_replica_commit_index{group="0",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - {
+          series: 'cedartx_replica_applied_index{group="0",job="cedartx",instance="a"}',
+          values: 0+990x40,
+        }
+      - {
+          series: 'cedartx_events_total{event="leadership_started",job="cedartx",instance="a"}',
+          values: 2x40,
+        }
+      - {
+          series: 'cedartx_request_duration_seconds_bucket{request="commit",le="0.025",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - {
+          series: 'cedartx_request_duration_seconds_bucket{request="commit",le="0.05",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - {
+          series: 'cedartx_request_duration_seconds_bucket{request="commit",le="+Inf",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - {
+          series: 'cedartx_refusals_total{code="overloaded",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - {
+          series: 'cedartx_aborts_total{reason="conflict",job="cedartx",instance="a"}',
+          values: 0+10x40,
+        }
+      - { series: 'cedartx_commits_total{job="cedartx",instance="a"}', values: 0+1000x40 }
+      - {
+          series: 'cedartx_replica_oldest_intent_age_seconds{group="0",job="cedartx",instance="a"}',
+          values: 0.01x40,
+        }
+      - {
+          series: 'cedartx_certificate_expiry_seconds{job="cedartx",instance="a"}',
+          values: 31536000x40,
+        }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="cedartx",instance="a"}', values: 0x40 }
+      - { series: 'process_start_time_seconds{job="cedartx",instance="a"}', values: 0+60x40 }
+      - { series: 'cedartx_shards{job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'cedartx_replica_serving{group="0",job="cedartx",instance="a"}', values: 0x40 }
+      - { series: 'cedartx_replica_serving{group="1",job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'cedartx_disk_available_bytes{job="cedartx",instance="a"}', values: 4x40 }
+      - { series: 'cedartx_disk_size_bytes{job="cedartx",instance="a"}', values: 100x40 }
+      - {
+          series: 'cedartx_aborts_total{reason="unavailable",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - {
+          series: 'cedartx_refusals_total{code="unavailable",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - { series: 'cedartx_unknown_outcomes_total{job="cedartx",instance="a"}', values: 0+50x40 }
+      - {
+          series: 'cedartx_request_duration_seconds_count{request="commit",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - { series: 'cedartx_replica_recovering{group="0",job="cedartx",instance="a"}', values: 1x40 }
+      - {
+          series: 'cedartx_replica_commit_index{group="0",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - {
+          series: 'cedartx_replica_applied_index{group="0",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - {
+          series: 'cedartx_events_total{event="leadership_started",job="cedartx",instance="a"}',
+          values: 0+5x40,
+        }
+      - {
+          series: 'cedartx_request_duration_seconds_bucket{request="commit",le="0.025",job="cedartx",instance="a"}',
+          values: 0+900x40,
+        }
+      - {
+          series: 'cedartx_request_duration_seconds_bucket{request="commit",le="0.05",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - {
+          series: 'cedartx_request_duration_seconds_bucket{request="commit",le="+Inf",job="cedartx",instance="a"}',
+          values: 0+1000x40,
+        }
+      - {
+          series: 'cedartx_refusals_total{code="overloaded",job="cedartx",instance="a"}',
+          values: 0+600x40,
+        }
+      - {
+          series: 'cedartx_aborts_total{reason="conflict",job="cedartx",instance="a"}',
+          values: 0+600x40,
+        }
+      - { series: 'cedartx_commits_total{job="cedartx",instance="a"}', values: 0+1000x40 }
+      - {
+          series: 'cedartx_replica_oldest_intent_age_seconds{group="0",job="cedartx",instance="a"}',
+          values: 0+60x40,
+        }
+      - {
+          series: 'cedartx_certificate_expiry_seconds{job="cedartx",instance="a"}',
+          values: 86400x40,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxShardUnavailable"}', value: 1 }
+          - { labels: '{alertname="CedartxClusterDown"}', value: 1 }
+          - { labels: '{alertname="CedartxDiskFull"}', value: 1 }
+          - { labels: '{alertname="CedartxCommitsFailing"}', value: 1 }
+          - { labels: '{alertname="CedartxNodeDown"}', value: 1 }
+          - { labels: '{alertname="CedartxNodeRestarting"}', value: 1 }
+          - { labels: '{alertname="CedartxReplicaRecovering"}', value: 1 }
+          - { labels: '{alertname="CedartxReplicaLagging"}', value: 1 }
+          - { labels: '{alertname="CedartxLeadersChanging"}', value: 1 }
+          - { labels: '{alertname="CedartxCommitLatencyHigh"}', value: 1 }
+          - { labels: '{alertname="CedartxOverloaded"}', value: 1 }
+          - { labels: '{alertname="CedartxConflictsHigh"}', value: 1 }
+          - { labels: '{alertname="CedartxIntentsOld"}', value: 1 }
+          - { labels: '{alertname="CedartxDiskLow"}', value: 1 }
+          - { labels: '{alertname="CedartxCertificateExpiring"}', value: 1 }

@@ -1,0 +1,175 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import {
+  AbortedError,
+  generateId,
+  type ClientOptions,
+  type Key,
+  type Step,
+  UnknownOutcomeError,
+} from "../clients/typescript/src/index.js";
+import { createClient, createKey, restartNodes, signalNode, waitUntil } from "./cluster.js";
+
+type Fault = (send: () => Promise<Response>, signal: AbortSignal) => Promise<Response>;
+
+const client = createClient();
+const createSteps = (key: Key): Step[] => [{ op: "add", ...key, delta: 1 }];
+
+const deliverReply: Fault = (send) => send();
+const loseReply: Fault = async (send) => {
+  await (await send()).text();
+  throw new TypeError("connection reset");
+};
+const withholdReply: Fault = async (send, signal) => {
+  await Promise.all([send().then((response) => response.text()), once(signal, "abort")]);
+  throw new TypeError("aborted");
+};
+const replaceReply: Fault = async (send) => {
+  await (await send()).text();
+  return new Response("<h1>Too Many Requests</h1>", { status: 429 });
+};
+const createRefusal =
+  (status: number, error: string): Fault =>
+  () =>
+    Promise.resolve(Response.json({ error, message: "injected" }, { status }));
+
+/** Applies one fault to each send of a commit, and the last one to all further sends. */
+function createFaultyClient(faults: Fault[], options: Partial<ClientOptions> = {}) {
+  const sends: string[] = [];
+  const faultyClient = createClient({
+    ...options,
+    fetch: (url, request) => {
+      const send = () => fetch(url, request);
+      if (typeof url !== "string" || !url.includes("/commit") || !request?.signal) return send();
+      const fault = faults[Math.min(sends.push(url), faults.length) - 1] ?? deliverReply;
+      return fault(send, request.signal);
+    },
+  });
+  return { faultyClient, sends };
+}
+
+async function readCounter(key: Key): Promise<number> {
+  const [record] = (await client.read([key])).records;
+  return record?.kind === "counter" ? Number(record.value) : 0;
+}
+
+for (const [name, fault] of Object.entries({ loseReply, withholdReply, replaceReply })) {
+  test(`after ${name}, the resend returns the outcome and the commit applies once`, async () => {
+    const key = createKey();
+    const { faultyClient, sends } = createFaultyClient([fault, deliverReply]);
+    await faultyClient.run((transaction) => {
+      transaction.add(key, 1);
+    });
+    assert.equal(sends.length, 2);
+    assert.equal(await readCounter(key), 1);
+  });
+}
+
+test("a refusal after a lost reply is an unknown outcome, which run does not rerun", async () => {
+  const key = createKey();
+  const { faultyClient } = createFaultyClient([loseReply, createRefusal(403, "PERMISSION_DENIED")]);
+  const error = await faultyClient
+    .run((transaction) => {
+      transaction.add(key, 1);
+    })
+    .catch((cause: unknown) => cause);
+  assert.ok(error instanceof UnknownOutcomeError);
+  assert.equal((await client.getStatus(error.transactionId)).status, "COMMITTED");
+  assert.equal(await readCounter(key), 1);
+});
+
+test("a transaction remembers its doubt across calls of commit", async () => {
+  const key = createKey();
+  const refusal = createRefusal(403, "PERMISSION_DENIED");
+  const transaction = createFaultyClient([
+    refusal,
+    loseReply,
+    refusal,
+    refusal,
+    deliverReply,
+  ]).faultyClient.begin();
+  transaction.add(key, 1);
+  await assert.rejects(transaction.commit(), { code: "PERMISSION_DENIED" });
+  await assert.rejects(transaction.commit(), UnknownOutcomeError);
+  await assert.rejects(transaction.commit(), UnknownOutcomeError);
+  await transaction.commit();
+  assert.equal(await readCounter(key), 1);
+});
+
+test("OVERLOADED is retried twice, or without limit while the outcome is unknown", async () => {
+  const key = createKey();
+  const overload = createRefusal(429, "OVERLOADED");
+  const refused = createFaultyClient([overload]);
+  await assert.rejects(refused.faultyClient.commit(generateId(), createSteps(key)), {
+    code: "OVERLOADED",
+  });
+  assert.equal(refused.sends.length, 3);
+
+  const doubtful = createFaultyClient([
+    loseReply,
+    overload,
+    overload,
+    overload,
+    overload,
+    deliverReply,
+  ]);
+  await doubtful.faultyClient.commit(generateId(), createSteps(key));
+  assert.equal(await readCounter(key), 1);
+});
+
+test("at the deadline, only a commit with an unanswered send has an unknown outcome", async () => {
+  const unknown: Fault = () =>
+    Promise.resolve(Response.json({ status: "UNKNOWN" }, { status: 503 }));
+  const commitWith = (fault: Fault) =>
+    createFaultyClient([fault], { timeoutMillis: 1500 }).faultyClient.commit(
+      generateId(),
+      createSteps(createKey()),
+    );
+  await Promise.all([
+    assert.rejects(commitWith(createRefusal(503, "UNAVAILABLE")), { code: "UNAVAILABLE" }),
+    ...[unknown, withholdReply, createRefusal(500, "INTERNAL")].map((fault) =>
+      assert.rejects(commitWith(fault), UnknownOutcomeError),
+    ),
+  ]);
+});
+
+for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
+  test(`every save applies exactly once while a node gets ${signal}`, async (context) => {
+    const counters = [createKey(), createKey(), createKey()];
+    const workerCount = 16;
+    let commitCount = 0;
+    let stopped = false;
+    const runWorker = async () => {
+      while (!stopped) {
+        try {
+          await client.run((transaction) => {
+            counters.forEach((key) => {
+              transaction.add(key, 1);
+            });
+          });
+          commitCount++;
+        } catch (error) {
+          // A transaction may abort if a shard is unavailable; any other error fails the test.
+          if (!(error instanceof AbortedError)) throw error;
+        }
+      }
+    };
+    const workers = Promise.all(Array.from({ length: workerCount }, runWorker));
+    const injectFault = async () => {
+      await waitUntil("the load runs", () => commitCount > 100);
+      signalNode(0, signal);
+      context.after(async () => {
+        if (signal === "SIGSTOP") signalNode(0, "SIGCONT");
+        await restartNodes();
+      });
+      const expectedCount = commitCount + 10 * workerCount;
+      await waitUntil("commits resume", () => commitCount > expectedCount);
+    };
+    await Promise.all([workers, injectFault().finally(() => (stopped = true))]);
+    assert.deepEqual(
+      await Promise.all(counters.map(readCounter)),
+      counters.map(() => commitCount),
+    );
+  });
+}

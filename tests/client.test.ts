@@ -1,0 +1,194 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Validator } from "@seriousme/openapi-schema-validator";
+import {
+  AlreadyCommittedError,
+  CedartxClient,
+  ConflictError,
+  generateId,
+  type Key,
+  type KeyRecord,
+  type Step,
+} from "../clients/typescript/src/index.js";
+import { createClient, createKey, fetchText, getAddress, readToken, waitUntil } from "./cluster.js";
+import { checkExchange } from "./openapi.js";
+
+const exchanges: Parameters<typeof checkExchange>[] = [];
+const client = createClient({
+  fetch: async (url, request) => {
+    const response = await fetch(url, request);
+    if (response.url.includes("/v1/")) {
+      exchanges.push([response.url, request ?? {}, response.status, await response.clone().text()]);
+    }
+    return response;
+  },
+});
+
+const getValue = (record?: KeyRecord) => (record && "value" in record ? record.value : undefined);
+const readValue = async (key: Key) => getValue((await client.read([key])).records[0]);
+
+test("a save applies once under its ID, and other steps under that ID are refused", async () => {
+  const [note, counter, log] = [createKey(), createKey(), createKey()];
+  const steps: Step[] = [
+    { op: "put", ...note, value: "täxt", expected_version: "absent" },
+    { op: "add", ...counter, delta: 2n ** 60n + 1n },
+    { op: "append", ...log, value_base64: "/w==" },
+  ];
+  const id = `save/${generateId()} ?#%`;
+  const outcome = await client.commit(id, steps);
+  assert.deepEqual(await client.commit(id, steps), outcome);
+  assert.deepEqual(await client.getStatus(id), outcome);
+  assert.deepEqual(await client.abort(id), outcome);
+  await assert.rejects(client.commit(id, steps.slice(1)), { code: "ID_REUSED" });
+  await assert.rejects(client.resume(id), AlreadyCommittedError);
+
+  const { records } = await client.read([note, counter, log]);
+  assert.deepEqual(records.map(getValue), ["täxt", "1152921504606846977", undefined]);
+  assert.ok(records[2]?.kind === "log");
+  assert.deepEqual(
+    records[2].entries.map((entry) => entry.value_base64),
+    ["/w=="],
+  );
+});
+
+test("a generated ID has its home on the shard of the first write", async () => {
+  const key = { partition: `nöte/${generateId()}` };
+  const step: Step = { op: "add", ...key, delta: 1 };
+  const ids = Array.from({ length: 10 }, () =>
+    generateId([{ op: "check", ...createKey(), expected_version: "absent" }, step]),
+  );
+  await Promise.all(ids.map((id) => client.stage(id, 0, step)));
+
+  // A home shard holds the open record, and a key's shard holds the staged intent.
+  await waitUntil("one shard has all open records", async () =>
+    /^cedartx_replica_open_transactions\S+ 10\.0$/m.test(await fetchText(0, "/metrics")),
+  );
+  const metrics = await fetchText(0, "/metrics");
+  const findGroups = (name: string) =>
+    [...metrics.matchAll(new RegExp(`^cedartx_replica_${name}(\\S+) [1-9]`, "gm"))].map(
+      (match) => match[1],
+    );
+  assert.deepEqual(
+    findGroups("staged_intents").filter(
+      (group) => !findGroups("open_transactions").includes(group),
+    ),
+    [],
+  );
+  ids.forEach((id) => {
+    assert.match(id, /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/);
+  });
+  await Promise.all(ids.map((id) => client.abort(id)));
+});
+
+test("run reruns after conflicts and loses no update", async () => {
+  const key = createKey();
+  let runCount = 0;
+  await Promise.all(
+    Array.from({ length: 20 }, () =>
+      client.run(async (transaction) => {
+        runCount++;
+        transaction.put(key, String(Number(getValue(await transaction.read(key)) ?? 0) + 1));
+      }),
+    ),
+  );
+  assert.equal(await readValue(key), "20");
+  assert.ok(runCount > 20);
+});
+
+test("reads share a snapshot, and reads and scans become conditions", async () => {
+  const [first, second] = [createKey(), createKey()];
+  const [reader, scanner, unvalidated] = [client.begin(), client.begin(), client.begin()];
+  await reader.read(first);
+  await scanner.scan(second.partition);
+  await unvalidated.read(first, { validated: false });
+  await client.run((transaction) => {
+    transaction.put(first, "new", "absent");
+    transaction.put({ ...second, item: "phantom" }, "new", "absent");
+  });
+  assert.deepEqual(await reader.scan(second.partition, "", { validated: false }), []);
+
+  for (const transaction of [reader, scanner, unvalidated]) transaction.add(createKey(), 1);
+  await assert.rejects(reader.commit(), ConflictError);
+  await assert.rejects(scanner.commit(), ConflictError);
+  assert.equal((await unvalidated.commit()).status, "COMMITTED");
+});
+
+test("a scan spans pages and shows the transaction's own writes", async () => {
+  const { partition } = createKey();
+  await client.run((transaction) => {
+    for (let index = 1000; index < 2100; index++)
+      transaction.put({ partition, item: `n${index}` }, "old", "absent");
+  });
+  const ownView = await client.run(async (transaction) => {
+    assert.equal((await transaction.scan(partition)).length, 1100);
+    transaction.delete({ partition, item: "n1000" });
+    transaction.put({ partition, item: "b" }, new TextEncoder().encode("new"));
+    transaction.add({ partition, item: "a" }, 5);
+    return transaction.scan(partition);
+  });
+  const stored = await client.scan(partition, { limit: 3 });
+  assert.deepEqual(stored.records.map(getValue), ["5", "new", "old"]);
+  assert.deepEqual(
+    ownView.slice(0, 3).map((record) => [record.item, getValue(record)]),
+    stored.records.map((record) => [record.item, getValue(record)]),
+  );
+});
+
+test("another client resumes a staged transaction, unless a step is missing", async () => {
+  const [note, counter] = [createKey(), createKey()];
+  const transaction = client.begin();
+  await Promise.all([transaction.read(note), transaction.scan(counter.partition)]);
+  transaction.put(note, "staged");
+  const id = await transaction.stage();
+  assert.equal((await client.inspect(id, { includeSteps: true })).status, "OPEN");
+  assert.equal(await readValue(note), undefined);
+
+  const resumed = await createClient().resume(id);
+  resumed.add(counter, 1);
+  await resumed.commit();
+  assert.deepEqual([await readValue(note), await readValue(counter)], ["staged", "1"]);
+
+  const incompleteId = generateId();
+  await client.stage(incompleteId, 1, { op: "add", ...counter, delta: 1 });
+  await assert.rejects(client.resume(incompleteId), { code: "STEP_MISSING" });
+  assert.equal((await client.abort(incompleteId)).status, "ABORTED");
+});
+
+test("invalid input and credentials are refused with their cause", async () => {
+  const key = createKey();
+  const steps: Step[] = [{ op: "add", ...key, delta: 1 }];
+  const commitAs = (token: string) => createClient({ token }).commit(generateId(), steps);
+  await assert.rejects(commitAs("wrong"), { code: "UNAUTHENTICATED" });
+  await assert.rejects(commitAs(readToken("reader")), { code: "PERMISSION_DENIED" });
+  await assert.rejects(client.read([{ partition: "" }]), { code: "INVALID_ARGUMENT" });
+  await assert.rejects(client.inspect(".."), { code: "INVALID_ARGUMENT" });
+  await assert.rejects(
+    client.commit(generateId(), [{ op: "add", ...key, delta: 2 ** 60 }]),
+    /delta=.* safe integer/,
+  );
+  assert.throws(() => {
+    client.begin().put(key, "blind");
+  }, /no validated read/);
+  assert.throws(
+    () => new CedartxClient({ endpoints: [`http://${getAddress(0)}`], token: "secret" }),
+    /https/,
+  );
+  assert.equal(await readValue(key), undefined);
+});
+
+test("docs/openapi.yaml is valid and describes the exchanges of the tests above", async () => {
+  assert.deepEqual(await new Validator().validate("docs/openapi.yaml"), { valid: true });
+  exchanges.push([
+    `https://${getAddress(0)}/v1/cluster`,
+    {},
+    200,
+    await fetchText(0, "/v1/cluster"),
+  ]);
+  assert.deepEqual(
+    new Set(exchanges.map((exchange) => exchange[2])),
+    new Set([200, 400, 409, 422]),
+  );
+  exchanges.forEach((exchange) => {
+    checkExchange(...exchange);
+  });
+});

@@ -87,6 +87,30 @@ paths:
           description: The cluster map.
           content: {application/json: {schema: {$ref: '#/components/schemas/ClusterMap'}}}
         default: {$ref: '#/components/responses/Error'}
+  /livez:
+    get:
+      operationId: checkLiveness
+      summary: Answers while the process runs.
+      security: []
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        default: {$ref: '#/components/responses/Error'}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Answers 200 once every replica on the node has recovered and knows its leader.
+      security: []
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        '503': {$ref: '#/components/responses/Text'}
+        default: {$ref: '#/components/responses/Error'}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns the metrics of this node in the Prometheus text format.
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: Required over https by a node with a security directory.}
@@ -94,6 +118,9 @@ components:
     id: {name: id, in: path, required: true, description: Up to 128 bytes of UTF-8., schema: {type: string, minLength: 1, maxLength: 128}}
     timeout: {name: timeout_millis, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 5000}}
   responses:
+    Text:
+      description: Plain text.
+      content: {text/plain: {schema: {type: string}}}
     Outcome:
       description: The transaction's status record.
       content: {application/json: {schema: {$ref: '#/components/schemas/Outcome'}}}
@@ -178,11 +205,13 @@ components:
           type: array
           items:
             type: object
+            required: [partition, item, expected_version, current_version]
             properties: {partition: {type: string}, item: {type: string}, expected_version: {type: string}, current_version: {type: string}}
         staged_steps:
           type: array
           items:
             type: object
+            required: [step_index, digest, partition, item]
             properties: {step_index: {type: integer}, digest: {type: string}, partition: {type: string}, item: {type: string}, step: {$ref: '#/components/schemas/Step'}}
         priority: {$ref: '#/components/schemas/Decimal'}
         retry_after_micros: {type: integer}
@@ -217,6 +246,7 @@ components:
         cursor: {type: string, description: Set if the log has older entries.}
     ClusterMap:
       type: object
+      required: [cluster_id, version, nodes, shards, metadata]
       properties:
         cluster_id: {type: string}
         version: {$ref: '#/components/schemas/Decimal'}

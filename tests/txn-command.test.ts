@@ -1,15 +1,22 @@
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { AbortedError, generateId, type Step } from "../clients/typescript/src/index.js";
 import { createClient, createKey, endpoints, fetchText, waitUntil } from "./cluster.js";
 
 const client = createClient();
 
-function explainId(id: string): string {
-  return spawnSync("bin/cedartx", ["txn", id, `--endpoints=${endpoints.join()}`], {
-    encoding: "utf8",
-  }).stdout;
+/** The exit code depends on the outcome, so only the output is checked. */
+function explainId(id: string): Promise<string> {
+  return new Promise((resolve) => {
+    execFile(
+      "bin/cedartx",
+      ["txn", id, `--endpoints=${endpoints.join()}`],
+      (_, output, errorOutput) => {
+        resolve(output + errorOutput);
+      },
+    );
+  });
 }
 
 async function abortSteps(...steps: Step[]): Promise<string> {
@@ -34,33 +41,44 @@ test("cedartx txn explains each outcome, and the metrics count each abort reason
   await client.stage(openId, 0, add);
   await client.getStatus(requestedId);
 
-  assert.match(explainId(committedId), /^COMMITTED .*commit_timestamp=\d+/);
-  assert.match(explainId(openId), new RegExp(`^OPEN .*staged.*${key.partition}`, "s"));
-  assert.match(explainId(generateId()), /^NOT_FOUND .*--status/s);
-  assert.match(explainId(requestedId), /reason=REQUESTED.*status query/s);
-  assert.match(
-    explainId(await abortSteps(put)),
-    new RegExp(`reason=CONFLICT.*${note.partition}.*current_version=\\d+`, "s"),
-  );
-  assert.match(
-    explainId(await abortSteps(add)),
-    new RegExp(`reason=COUNTER_OVERFLOW.*${key.partition}`, "s"),
-  );
-  assert.match(
-    explainId(await abortSteps({ op: "append", ...key, value: "text" })),
-    new RegExp(`reason=WRONG_KIND.*${key.partition}`, "s"),
-  );
   await waitUntil(
     "the staged step expires",
     async () => (await client.inspect(expiredId)).status === "ABORTED",
   );
-  assert.match(explainId(expiredId), /reason=TIMED_OUT.*expired/s);
+
+  const expectedPatterns = {
+    [committedId]: "^COMMITTED .*commit_timestamp=[1-9]",
+    [openId]: `^OPEN .*staged.*${key.partition}`,
+    [generateId()]: "^NOT_FOUND .*--status",
+    [requestedId]: "reason=REQUESTED.*status query",
+    [expiredId]: "reason=TIMED_OUT.*expired",
+    [await abortSteps(put)]: `reason=CONFLICT.*${note.partition}.*current_version=[1-9]`,
+    [await abortSteps(add)]: `reason=COUNTER_OVERFLOW.*${key.partition}`,
+    [await abortSteps({ op: "append", ...key, value: "text" })]:
+      `reason=WRONG_KIND.*${key.partition}`,
+    [await abortSteps(
+      { ...add, ...createKey() },
+      { op: "check_range", ...createKey(), snapshot: "1" },
+    )]: "reason=SNAPSHOT_EXPIRED.*too old",
+  };
+  await Promise.all(
+    Object.entries(expectedPatterns).map(async ([id, pattern]) => {
+      assert.match(await explainId(id), new RegExp(pattern, "s"));
+    }),
+  );
   await client.abort(openId);
 
   const metrics = (
     await Promise.all([0, 1, 2].map((nodeId) => fetchText(nodeId, "/metrics")))
   ).join("");
-  for (const reason of ["requested", "conflict", "counter_overflow", "wrong_kind", "timed_out"]) {
+  for (const reason of [
+    "requested",
+    "conflict",
+    "counter_overflow",
+    "wrong_kind",
+    "timed_out",
+    "snapshot_expired",
+  ]) {
     assert.match(metrics, new RegExp(`^cedartx_aborts_total{reason="${reason}"} [1-9]`, "m"));
   }
 });

@@ -7,16 +7,24 @@ const MIN_SPAN_SECONDS = 60;
 const MAX_SPAN_SECONDS = 600;
 const formatTime = uPlot.fmtDate("{HH}:{mm}:{ss}");
 
-/** A time series plot. A series appears with its first value above zero. */
+const LINEAR_SCALE = { range: (_, __, max) => [0, Math.max(1, 1.1 * max)] };
+const LOGARITHMIC_SCALE = {
+  distr: 3,
+  range: (_, min, max) => uPlot.rangeLog(min ?? 1, max ?? 10, 10, true),
+};
+
+/** A time series plot. A series appears with its first value. */
 export class Chart {
   #plot;
   #columns = [[]];
   #labels = [];
 
-  constructor(parent, title) {
+  constructor(parent, title, logarithmic) {
     const container = createElement("div");
     parent.append(createElement("section", "", createElement("h2", "", title), container));
     const grid = { stroke: "#e8ebef", width: 1 };
+    const filterTicks = (_, ticks) =>
+      ticks.map((tick) => (!logarithmic || Number.isInteger(Math.log10(tick)) ? tick : null));
     const options = {
       width: container.clientWidth,
       height: HEIGHT_PIXELS,
@@ -24,7 +32,7 @@ export class Chart {
       padding: [8, 24, 0, 0],
       scales: {
         x: { range: (_, min, max) => [Math.min(min, max - MIN_SPAN_SECONDS), max] },
-        y: { range: (_, __, max) => [0, Math.max(1, 1.1 * max)] },
+        y: logarithmic ? LOGARITHMIC_SCALE : LINEAR_SCALE,
       },
       axes: [
         {
@@ -33,7 +41,12 @@ export class Chart {
           space: 80,
           values: (_, times) => times.map((time) => formatTime(new Date(time * 1000))),
         },
-        { grid, size: 56 },
+        {
+          grid: { ...grid, filter: filterTicks },
+          ticks: { show: false },
+          filter: filterTicks,
+          size: 56,
+        },
       ],
       series: [
         {
@@ -52,7 +65,7 @@ export class Chart {
   addPoint(timeSeconds, values) {
     const [times] = this.#columns;
     for (const [label, value] of Object.entries(values)) {
-      if (value > 0 && !this.#labels.includes(label)) this.#addSeries(label);
+      if (Number.isFinite(value) && !this.#labels.includes(label)) this.#addSeries(label);
     }
     times.push(timeSeconds);
     this.#labels.forEach((label, index) => this.#columns[index + 1].push(values[label] ?? null));

@@ -3,6 +3,7 @@ import { createElement, formatBytes, formatNumber, renderTable } from "./dom.js"
 import { computeRates, mergeHotKeys, summarizeCluster } from "./model.js";
 
 const MAX_HOT_KEY_COUNT = 10;
+const LATENCY_TITLE = "Latency in ms";
 const MAX_NAMED_NODE_COUNT = 5;
 
 const findElement = (id) => document.getElementById(id);
@@ -45,18 +46,32 @@ const HOT_KEY_COLUMNS = [
   createNumberColumn("Conflicts/s", (key) => Math.round(key.CONFLICT)),
 ];
 
+const seenAbortReasons = new Set();
+const seenRefusalCodes = new Set();
+
 /** The series of each chart. rates is undefined until there are two reports. */
 const CHART_SERIES = {
   "Throughput per second": (_, rates) => ({ commits: rates?.commits, reads: rates?.reads }),
-  "Latency in ms": (_, rates) => rates?.latencyMillis ?? {},
-  "Aborts per second, by reason": (_, rates) => rates?.aborts ?? {},
-  "Refusals per second, by code": (_, rates) => rates?.refusals ?? {},
+  [LATENCY_TITLE]: (_, rates) => rates?.latencyMillis ?? {},
+  "Aborts per second, by reason": (_, rates) => selectFailures(rates?.aborts, seenAbortReasons),
+  "Refusals per second, by code": (_, rates) => selectFailures(rates?.refusals, seenRefusalCodes),
   Intents: (cluster) => ({
     validated: cluster.validatedIntentCount,
     staged: cluster.stagedIntentCount,
   }),
   "Largest replica lag in entries": (cluster) => ({ lag: cluster.maxLag }),
 };
+
+/** Keeps the legends short: a reason has a series only once it has occurred. */
+function selectFailures(rates, seenNames) {
+  if (!rates) return {};
+  const entries = Object.entries(rates).filter(([name, rate]) => rate > 0 || seenNames.has(name));
+  entries.forEach(([name]) => seenNames.add(name));
+  return {
+    total: entries.reduce((sum, [, rate]) => sum + rate, 0),
+    ...Object.fromEntries(entries),
+  };
+}
 
 let charts;
 let previousReport;
@@ -83,7 +98,7 @@ export function showReport(report) {
   renderHealth(cluster);
   renderTotals(cluster, rates);
   charts ??= Object.entries(CHART_SERIES).map(([title, getSeries]) => ({
-    chart: new Chart(findElement("charts"), title),
+    chart: new Chart(findElement("charts"), title, title === LATENCY_TITLE),
     getSeries,
   }));
   charts.forEach(({ chart, getSeries }) => chart.addPoint(time / 1000, getSeries(cluster, rates)));

@@ -23,7 +23,7 @@ final class HotKeySampler {
   /** The caller passes one request in this many. */
   static final int SAMPLE_PERIOD = 32;
 
-  static final int CAPACITY = 256;
+  static final int CAPACITY = 1_024;
   private static final int MAX_KEYS_PER_REQUEST = 8;
   private static final int MAX_REPORTED_COUNT = 20;
 

@@ -21,8 +21,8 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Measures the client requests that one node receives. Thread-safe. */
 public final class RequestMetrics {
   static final double[] LATENCY_BOUNDS_SECONDS = {
-    0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5,
-    1, 2.5, 5, 10
+    0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.035, 0.05, 0.075,
+    0.1, 0.15, 0.25, 0.5, 1, 1.5, 2.5, 5, 10
   };
 
   private final HotKeySampler hotKeys = new HotKeySampler(Ticker.systemTicker());

@@ -177,10 +177,10 @@ public final class RaftReplica {
   }
 
   /**
-   * Reports that the entry with index and term is committed; index must never decrease. The replica
-   * then supports no candidate that lacks the entry, itself included. A replica whose data was
-   * deleted after its removal must be told the entry that removed it, or a later one, before any
-   * other input. Otherwise it could form a second group with other former members.
+   * Reports that the entry with index and term is committed, in place of any earlier report. The
+   * replica then supports no candidate that lacks the entry, itself included. A replica whose data
+   * was deleted after its removal must be told the entry that removed it, or a later one, before
+   * any other input. Otherwise it could form a second group with other former members.
    */
   public void reportCommittedEntry(long index, long term) {
     state.committedPosition = LogPosition.newBuilder().setIndex(index).setTerm(term).build();

@@ -78,8 +78,9 @@ final class ReplicaState {
 
   /** Returns whether a log that ends at lastPosition lacks committedPosition, and must not lead. */
   boolean lacksCommittedEntry(LogPosition lastPosition) {
-    return lastPosition.getTerm() < committedPosition.getTerm()
-        || lastPosition.getIndex() < committedPosition.getIndex();
+    return lastPosition.getTerm() == committedPosition.getTerm()
+        ? lastPosition.getIndex() < committedPosition.getIndex()
+        : lastPosition.getTerm() < committedPosition.getTerm();
   }
 
   /** Returns whether a majority of the voters satisfies predicate. */

@@ -179,12 +179,7 @@ public final class NodeLoop implements AutoCloseable {
 
   /** Declares the disk of every recovering replica current. */
   public void trustDisk() {
-    for (ReplicaDriver replica : replicasByGroup.values()) {
-      if (replica.isRecovering()) {
-        replica.getRaft().trustDisk();
-        replica.noteRaftChange();
-      }
-    }
+    replicaSet.trustDisk();
   }
 
   /** Starts a transfer of the leadership of group. Returns false if that is not possible now. */

@@ -116,6 +116,20 @@ final class ReplicaSet {
                         && replica.getLeaderId() != RaftReplica.NO_NODE);
   }
 
+  /** Declares the disk of every recovering replica current. */
+  void trustDisk() {
+    for (ReplicaDriver replica : replicasByGroup.values()) {
+      if (replica.isRecovering()) {
+        if (isStaying(replica.getGroup())) {
+          // The operator accepts that the entry at the map's committed position may be lost.
+          replica.getRaft().reportCommittedEntry(0, 0);
+        }
+        replica.getRaft().trustDisk();
+        replica.noteRaftChange();
+      }
+    }
+  }
+
   private void followPlacement(int group) {
     ReplicaDriver replica = replicasByGroup.get(group);
     if (replica == null) {

@@ -1,0 +1,68 @@
+# Membership
+
+## Problem
+
+The cluster map was fixed at bootstrap, so a dead machine left its groups one failure from a stall for
+good. Raft already had learners and single-voter changes. What was missing: who decides, how the decision
+reaches 1,000 nodes, and how deleting replicas fits with a recovering state that treats every empty
+replica as a voter that lost its disk.
+
+## Who executes a move
+
+| Option | Verdict |
+|---|---|
+| The metadata leader sends each step to the shard's leader | Needs the progress of every step in the map, or loses it with either leader |
+| The map holds the target voters, and the shard's leader steps toward them | Chosen. Neither leader keeps state, so a restart in the middle of a move is no special case |
+
+Only the second was built. Its danger is a leader with an old map that moves the group back. So each
+target has an epoch, each membership entry carries it, and a leader whose map is behind its log does nothing.
+
+## How the map spreads
+
+| Option | Traffic for one change on n nodes |
+|---|---|
+| Gossip between all pairs | n² messages, also when idle |
+| The leader sends the whole map | n² bytes, because the map grows with n |
+| The leader sends what changed | n small messages. Chosen |
+
+Each node and placement records the version that last changed it, so any node can derive a difference
+without a history. On 999 nodes, the change that starts 16 rebuilds has under 1,000 bytes. An idle cluster
+sends four messages per node and second. Both are asserted by tests.
+
+The leader alone is not enough: its election may need a replica that only a newer map creates. So nodes
+without a leader exchange versions with the metadata replicas and one random peer. The client's probe
+was quadratic too, a whole map from every node, and now names the version that it has.
+
+## Counterexamples found by reasoning
+
+1. **A second group from deleted replicas.** C is down with the voters {A, B, C}. The group moves to
+   {D, E, F}, and later moves add A and B again, empty. C returns. A and B look like voters that lost their
+   disks, so all three elect C. No disk has failed. Replica IDs that are never reused would prevent it, but
+   would change every message. Instead the map holds a committed position after each move, and no replica
+   votes for a log below it. The node stores the map before it deletes or creates a replica; otherwise a
+   plain crash would bring back the old map with an empty replica.
+2. **A learner could never replace a dead voter.** It starts recovering, and recovery asked *all* voters
+   for their terms. Removing the dead voter first would pass through two voters, where disk loss is not
+   tolerated. Learners now skip that step: a majority has committed their recovery entry, and refuses any
+   candidate that holds a forgotten vote.
+3. **The committed position outlived `trust-disk`.** If the entry itself is lost, no log qualifies. Trusting
+   a voter's disk now waives the position, and any later term supersedes it.
+4. **A late copy of a command** could undo a later one. A command names the map version that its sender had.
+
+## Counterexamples found by simulation
+
+None lost data or gave a wrong answer.
+
+1. **A leader that served and could not commit** (2 of the first 500 seeds, both with five replicas). Restarted
+   voters held their recovery entries and answered, but waited for a dead voter's term. The leader counted
+   them as contact, so nothing showed that `trust-disk` was needed. It now steps down.
+2. **Moves that waited for each other** (1 of 1,925). Four moves each waited for a voter that had died
+   meanwhile. Replacing it was refused, because those same moves filled every target's quota. A running
+   move is now exempt from the quota.
+3. **A wrong test** (seed 216 at the time). With 200-byte messages and a 15 ms disk, a learner read about 83
+   entries a second while the load wrote as many, for two minutes. Not promoting it is right. Moves now
+   get 8 s under load, and must end once the load has stopped.
+
+The first scripted test for the second group passed without the rule that it was written for: the false
+leader stepped down between two checks. It now checks every 50 ms.
+

@@ -62,6 +62,7 @@ public final class SimulatedCluster {
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private final List<String> eventLog = new ArrayList<>();
   private long lastDirectCallId;
+  private boolean jitterEnabled = true;
   private @Nullable SimulationFailure failure;
 
   /** Starts every founding node on an empty disk. */
@@ -139,6 +140,12 @@ public final class SimulatedCluster {
               nodes.size(), nodeId, request.toBuilder().setRequestId(lastDirectCallId).build());
           return future;
         });
+  }
+
+  /** Makes every later packet take networkLatency, and every storage task diskLatency. */
+  public void disableJitter() {
+    jitterEnabled = false;
+    network.disableJitter();
   }
 
   public void runFor(Duration duration) {
@@ -263,6 +270,10 @@ public final class SimulatedCluster {
       }
     }
     return text.append("map: ").append(formatMessage(getMap())).append('\n').toString();
+  }
+
+  boolean isJitterEnabled() {
+    return jitterEnabled;
   }
 
   long getEpochMicros() {

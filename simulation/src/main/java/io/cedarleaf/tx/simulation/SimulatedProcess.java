@@ -116,7 +116,8 @@ final class SimulatedProcess {
     void schedule() {
       stalled = false;
       long latencyNanos = cluster.getConfig().diskLatency().toNanos();
-      events.schedule(random.nextLong(latencyNanos / 20, latencyNanos), () -> runTask(this::run));
+      long minLatencyNanos = cluster.isJitterEnabled() ? latencyNanos / 20 : latencyNanos - 1;
+      events.schedule(random.nextLong(minLatencyNanos, latencyNanos), () -> runTask(this::run));
     }
 
     private void run() {

@@ -26,11 +26,15 @@ abstract class ScriptedTest {
   CedartxClient client;
 
   void startCluster(int nodeCount, int shardCount) {
-    cluster = new SimulatedCluster(ClusterConfig.create(nodeCount, shardCount), 1);
+    startCluster(ClusterConfig.create(nodeCount, shardCount));
+  }
+
+  void startCluster(ClusterConfig config) {
+    cluster = new SimulatedCluster(config, 1);
     client = cluster.createClient();
     cluster.waitUntilReady();
-    IntStream.rangeClosed(0, shardCount)
-        .forEach(group -> cluster.moveLeader(group, group % nodeCount));
+    IntStream.rangeClosed(0, config.shardCount())
+        .forEach(group -> cluster.moveLeader(group, group % config.getNodeCount()));
   }
 
   @AfterEach

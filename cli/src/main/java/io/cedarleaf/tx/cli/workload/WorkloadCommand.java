@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.workload;
 
+import io.cedarleaf.tx.cli.paths.PathsCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the load generator's commands. */
@@ -10,5 +11,6 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       MergeCommand.class,
       CheckCommand.class,
+      PathsCommand.class,
     })
 public final class WorkloadCommand {}

@@ -3,17 +3,23 @@ package peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Closed-loop load generator. Loads a newly started peer, then prints one CSV row per run. */
 public final class Benchmark {
-  private static final int WARMUP_SECONDS = Integer.getInteger("warmupSeconds", 2);
+  private static final int WARMUP_SECONDS = 2;
+  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MILLIS_PER_CLOCK_TICK = 10;
 
   private enum Phase {
@@ -25,7 +31,9 @@ public final class Benchmark {
   private final Peer peer;
   private final Path dataDirectory;
   private final AtomicLongArray noteVersions = new AtomicLongArray(Peer.USER_COUNT);
+  private final AtomicBoolean failureReported = new AtomicBoolean();
   private Peer.Totals previousTotals = new Peer.Totals(0, 0);
+  private int warmupSeconds = Integer.getInteger("firstWarmupSeconds", WARMUP_SECONDS);
   private volatile Phase phase;
 
   private Benchmark(Peer peer, Path dataDirectory) {
@@ -40,6 +48,7 @@ public final class Benchmark {
       System.err.println("usage: Benchmark PEER DATA_DIRECTORY PROFILE:CONCURRENCY:SECONDS...");
       System.exit(2);
     }
+    Logger.getLogger("").setLevel(Level.SEVERE);
     // Every path calls System.exit, because the client libraries start non-daemon threads.
     try {
       Benchmark benchmark = new Benchmark(createPeer(arguments[0]), Path.of(arguments[1]));
@@ -50,7 +59,7 @@ public final class Benchmark {
               + "counter_delta,log_delta,verified");
       boolean allVerified = true;
       for (int index = 2; index < arguments.length; index++) {
-        String[] fields = arguments[index].split(":");
+        String[] fields = arguments[index].split(":", 3);
         allVerified &=
             benchmark.measureRun(
                 arguments[0],
@@ -86,18 +95,21 @@ public final class Benchmark {
       workers.add(new Worker(peer.openClient(), profile));
     phase = Phase.WARMUP;
     workers.forEach(Thread::start);
-    Thread.sleep(WARMUP_SECONDS * 1000L);
+    Thread.sleep(warmupSeconds * 1000L);
+    warmupSeconds = WARMUP_SECONDS;
 
     long serverCpuMillis = -readServerCpuMillis();
     long clientCpuMillis = -readCpuMillis(ProcessHandle.current());
     long startNanos = System.nanoTime();
     phase = Phase.MEASUREMENT;
     Thread.sleep(seconds * 1000L);
-    phase = Phase.STOPPED;
-    double elapsedMillis = (System.nanoTime() - startNanos) / 1e6;
     serverCpuMillis += readServerCpuMillis();
     clientCpuMillis += readCpuMillis(ProcessHandle.current());
-    for (Worker worker : workers) worker.join();
+    phase = Phase.STOPPED;
+    double elapsedMillis = (System.nanoTime() - startNanos) / 1e6;
+    for (Worker worker : workers) {
+      if (!worker.join(SAVE_TIMEOUT)) throw new TimeoutException("a save exceeded " + SAVE_TIMEOUT);
+    }
     for (Worker worker : workers) worker.client.close();
 
     long[] latencies =
@@ -204,8 +216,8 @@ public final class Benchmark {
           committed = client.saveNote(save);
           if (!committed) conflictCount++;
         } catch (Exception failure) {
-          if (unknownCount++ == 0)
-            System.err.println("unknown outcome for userId " + userId + ": " + failure);
+          unknownCount++;
+          if (!failureReported.getAndSet(true)) failure.printStackTrace();
         }
         Phase completionPhase = phase;
         if (completionPhase != Phase.WARMUP) attemptCount += save.attemptCount;

@@ -2,7 +2,10 @@ package peers;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.ignite.IgniteServer;
@@ -16,16 +19,22 @@ import org.apache.ignite.tx.Transaction;
 
 /**
  * Apache Ignite 3 through the thin client's key-value API, in one read-write transaction per save.
+ * Saves use the asynchronous calls: after a lock conflict in a blocking call, the 3.1.0 client uses
+ * a released request buffer, and its connections close.
  */
 final class IgnitePeer implements Peer {
   private static final double BACKOFF_MILLIS =
       Double.parseDouble(System.getProperty("backoffMillis", "5"));
   private static final int BATCH_SIZE = 1000;
 
-  private final IgniteClient ignite =
-      IgniteClient.builder()
-          .addresses("127.0.0.1:22100", "127.0.0.1:22101", "127.0.0.1:22102")
-          .build();
+  // A 3.1.0 client with several addresses sends a transaction's writes directly to their
+  // partitions.
+  // If one is acknowledged after a rollback, it throws AssertionError and closes the connection.
+  private final List<IgniteClient> nodeClients =
+      IntStream.of(22100, 22101, 22102)
+          .mapToObj(port -> IgniteClient.builder().addresses("127.0.0.1:" + port).build())
+          .toList();
+  private int openedClientCount;
 
   /**
    * Starts an embedded server node. Arguments: NAME CONFIG_FILE WORK_DIRECTORY. "node0" initializes
@@ -48,7 +57,7 @@ final class IgnitePeer implements Peer {
     }
   }
 
-  private KeyValueView<Tuple, Tuple> getView(String tableName) {
+  private static KeyValueView<Tuple, Tuple> getView(IgniteClient ignite, String tableName) {
     return ignite.tables().table(tableName).keyValueView();
   }
 
@@ -62,7 +71,8 @@ final class IgnitePeer implements Peer {
 
   @Override
   public void loadData() {
-    ignite
+    nodeClients
+        .getFirst()
         .sql()
         .executeScript(
             """
@@ -79,7 +89,7 @@ final class IgnitePeer implements Peer {
   }
 
   private void putInBatches(String tableName, int count, IntFunction<Tuple> createValue) {
-    KeyValueView<Tuple, Tuple> view = getView(tableName);
+    KeyValueView<Tuple, Tuple> view = getView(nodeClients.getFirst(), tableName);
     IntStream.range(0, count / BATCH_SIZE)
         .parallel()
         .forEach(
@@ -93,50 +103,55 @@ final class IgnitePeer implements Peer {
 
   @Override
   public Client openClient() {
-    KeyValueView<Tuple, Tuple> notes = getView("notes");
-    KeyValueView<Tuple, Tuple> counters = getView("counters");
-    KeyValueView<Tuple, Tuple> progressLog = getView("progress_log");
+    IgniteClient ignite = nodeClients.get(openedClientCount++ % nodeClients.size());
+    KeyValueView<Tuple, Tuple> notes = getView(ignite, "notes");
+    KeyValueView<Tuple, Tuple> counters = getView(ignite, "counters");
+    KeyValueView<Tuple, Tuple> progressLog = getView(ignite, "progress_log");
     return save -> {
       while (true) {
         save.beginAttempt(BACKOFF_MILLIS);
         Transaction transaction = ignite.transactions().begin();
         try {
+          Tuple note = createNote(save.expectedVersion + 1, save.body);
           Tuple previousNote =
-              notes.getAndPut(
-                  transaction,
-                  createKey(save.userId),
-                  createNote(save.expectedVersion + 1, save.body));
+              notes.getAndPutAsync(transaction, createKey(save.userId), note).join();
           if (previousNote.longValue("version") != save.expectedVersion) {
-            transaction.rollback();
+            transaction.rollbackAsync().join();
             return false;
           }
-          progressLog.put(
-              transaction, createKey(save.getLogKey()), Tuple.create().set("entry", save.logEntry));
+          Tuple entry = Tuple.create().set("entry", save.logEntry);
+          progressLog.putAsync(transaction, createKey(save.getLogKey()), entry).join();
           Tuple counterKey = createKey(save.counterId);
-          long count = counters.get(transaction, counterKey).longValue("n");
-          counters.put(transaction, counterKey, Tuple.create().set("n", count + 1));
-        } catch (IgniteException failure) {
-          transaction.rollback();
-          if (failure.code() == Transactions.ACQUIRE_LOCK_ERR)
+          long count = counters.getAsync(transaction, counterKey).join().longValue("n");
+          counters.putAsync(transaction, counterKey, Tuple.create().set("n", count + 1)).join();
+        } catch (CompletionException failure) {
+          transaction.rollbackAsync().join();
+          if (failure.getCause() instanceof IgniteException cause
+              && (cause.code() == Transactions.ACQUIRE_LOCK_ERR
+                  || cause.code() == Transactions.TX_ALREADY_FINISHED_ERR)) {
             continue; // Aborted by wait-die deadlock prevention.
+          }
           throw failure;
         }
-        transaction.commit();
+        transaction.commitAsync().join();
         return true;
       }
     };
   }
 
+  /** Reads every row, because Ignite answers an unfiltered COUNT(*) from a size estimate. */
   @Override
   public Totals readTotals() {
     return new Totals(
-        queryLong("SELECT CAST(SUM(n) AS BIGINT) FROM counters"),
-        queryLong("SELECT COUNT(*) FROM progress_log"));
+        scanColumn("SELECT n FROM counters").getSum(),
+        scanColumn("SELECT id FROM progress_log").getCount());
   }
 
-  private long queryLong(String sql) {
-    try (var rows = ignite.sql().execute((Transaction) null, sql)) {
-      return rows.next().longValue(0);
+  private LongSummaryStatistics scanColumn(String sql) {
+    var statistics = new LongSummaryStatistics();
+    try (var rows = nodeClients.getFirst().sql().execute((Transaction) null, sql)) {
+      rows.forEachRemaining(row -> statistics.accept(row.longValue(0)));
     }
+    return statistics;
   }
 }

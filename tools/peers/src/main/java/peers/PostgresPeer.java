@@ -35,7 +35,7 @@ final class PostgresPeer implements Peer {
           CREATE TABLE notes (id int PRIMARY KEY, version bigint NOT NULL, body bytea NOT NULL) WITH (fillfactor = 70);
           CREATE TABLE counters (id int PRIMARY KEY, n bigint NOT NULL) WITH (fillfactor = 50);
           CREATE TABLE progress_log (id bigint PRIMARY KEY, entry bytea NOT NULL);
-          CREATE TABLE commit_decisions (transaction_id text NOT NULL)""");
+          CREATE TABLE commit_decisions (log_key bigint NOT NULL)""");
       statement.execute(
           "INSERT INTO counters SELECT generate_series(0, " + (COUNTER_COUNT - 1) + "), 0");
       try (PreparedStatement insert =

@@ -5,22 +5,25 @@ import static peers.PostgresPeer.bindParameters;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * Three PostgreSQL shards with client-driven two-phase commit and the last-resource optimization:
- * the other shards prepare in parallel, then the counter's shard commits the increment and the
- * decision record in one phase. Locks are acquired in the order note, log, counter, which excludes
- * distributed deadlock. Recovery is not implemented.
+ * the other shards write and prepare in parallel, in one round trip, then the counter's shard
+ * commits its writes and the decision record in one phase. Only the note and then the counter can
+ * block, which excludes distributed deadlock. Recovery is not implemented.
  */
 final class ShardedPostgresPeer implements Peer {
   private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final AtomicLong lastSaveIndex = new AtomicLong();
 
   // Each (note shard, log shard) pair is equally frequent.
   private static int getNoteShard(int userId) {
@@ -59,8 +62,16 @@ final class ShardedPostgresPeer implements Peer {
     return sum;
   }
 
+  private interface ShardTask {
+    boolean runOn(int shard) throws SQLException;
+  }
+
   private final class TwoPhaseClient implements Client {
     private final List<Connection> connections;
+
+    // One ID serves all of this client's transactions, so that the SQL text repeats and the driver
+    // reuses its server-side prepared statements.
+    private final String quotedId = "'" + UUID.randomUUID() + "'";
 
     TwoPhaseClient(List<Connection> connections) {
       this.connections = connections;
@@ -69,63 +80,64 @@ final class ShardedPostgresPeer implements Peer {
     @Override
     public boolean saveNote(Save save) throws Exception {
       save.beginAttempt(0);
-      Connection note = connections.get(getNoteShard(save.userId));
-      Connection log = connections.get(getLogShard(save.userId));
-      Connection counter = connections.get(save.counterId % SHARD_COUNT);
-      note.setAutoCommit(false); // The driver pipelines BEGIN with the next statement.
-      if (executeUpdate(
-              note,
-              "UPDATE notes SET body = ?, version = version + 1 WHERE id = ? AND version = ?",
-              save.body,
-              save.userId,
-              save.expectedVersion)
-          == 0) {
-        note.rollback();
-        note.setAutoCommit(true);
-        return false;
-      }
-      log.setAutoCommit(false);
-      executeUpdate(log, "INSERT INTO progress_log VALUES (?, ?)", save.getLogKey(), save.logEntry);
-
-      List<Connection> participants =
-          new ArrayList<>(note == log ? List.of(note) : List.of(note, log));
-      participants.remove(counter);
-      String transactionId = UUID.randomUUID().toString();
-      executeInParallel(participants, "PREPARE TRANSACTION '" + transactionId + "'");
-      executeUpdate(
-          counter,
-          "WITH decision AS (INSERT INTO commit_decisions VALUES (?)) "
-              + "UPDATE counters SET n = n + 1 WHERE id = ?"
-              + (counter.getAutoCommit() ? "" : "; COMMIT"),
-          transactionId,
-          save.counterId);
-      for (Connection connection : connections) connection.setAutoCommit(true);
-      executeInParallel(participants, "COMMIT PREPARED '" + transactionId + "'");
-      return true;
+      long logKey = (long) save.userId << 32 | lastSaveIndex.incrementAndGet();
+      int counterShard = save.counterId % SHARD_COUNT;
+      int[] participants =
+          IntStream.of(getNoteShard(save.userId), getLogShard(save.userId))
+              .distinct()
+              .filter(shard -> shard != counterShard)
+              .toArray();
+      boolean committed =
+          runInParallel(participants, shard -> writeShard(shard, save, logKey))
+              && writeShard(counterShard, save, logKey);
+      String sql = (committed ? "COMMIT" : "ROLLBACK") + " PREPARED " + quotedId;
+      runInParallel(participants, shard -> executeSql(shard, sql, List.of()));
+      return committed;
     }
 
-    /** The driver caches the server-side prepared statement by its SQL text. */
-    private static int executeUpdate(Connection connection, String sql, Object... values)
-        throws SQLException {
-      try (PreparedStatement statement = connection.prepareStatement(sql)) {
-        return bindParameters(statement, values).executeUpdate();
+    /** Commits on the counter's shard and prepares elsewhere. Returns false on a stale version. */
+    private boolean writeShard(int shard, Save save, long logKey) throws SQLException {
+      var sql = new StringBuilder("WITH note AS (");
+      List<Object> values = new ArrayList<>();
+      if (shard == getNoteShard(save.userId)) {
+        sql.append("UPDATE notes SET body = ?, version = version + 1")
+            .append(" WHERE id = ? AND version = ? RETURNING id)");
+        Collections.addAll(values, save.body, save.userId, save.expectedVersion);
+      } else {
+        sql.append("SELECT)");
+      }
+      if (shard == getLogShard(save.userId)) {
+        sql.append(", entry AS (INSERT INTO progress_log SELECT ?, ? FROM note)");
+        Collections.addAll(values, logKey, save.logEntry);
+      }
+      if (shard != save.counterId % SHARD_COUNT) {
+        sql.append(" SELECT 1 FROM note; PREPARE TRANSACTION ").append(quotedId);
+        return executeSql(shard, "BEGIN; " + sql, values);
+      }
+      sql.append(", decision AS (INSERT INTO commit_decisions SELECT ? FROM note)")
+          .append(" UPDATE counters SET n = n + 1 WHERE id = ? AND EXISTS (SELECT FROM note)")
+          .append(" RETURNING 1");
+      Collections.addAll(values, logKey, save.counterId);
+      return executeSql(shard, sql.toString(), values);
+    }
+
+    /** Returns whether a statement of sql returned a row. */
+    private boolean executeSql(int shard, String sql, List<Object> values) throws SQLException {
+      try (PreparedStatement statement = connections.get(shard).prepareStatement(sql)) {
+        boolean hasResultSet = bindParameters(statement, values.toArray()).execute();
+        while (!hasResultSet && statement.getUpdateCount() != -1) {
+          hasResultSet = statement.getMoreResults();
+        }
+        return hasResultSet && statement.getResultSet().next();
       }
     }
 
-    private static boolean executeCommand(Connection connection, String sql) throws SQLException {
-      try (Statement statement = connection.createStatement()) {
-        return statement.execute(sql);
-      }
-    }
-
-    /** Executes sql on zero, one or two participants. */
-    private void executeInParallel(List<Connection> participants, String sql) throws Exception {
-      Future<?> second =
-          participants.size() == 2
-              ? executor.submit(() -> executeCommand(participants.get(1), sql))
-              : null;
-      if (!participants.isEmpty()) executeCommand(participants.get(0), sql);
-      if (second != null) second.get();
+    /** Runs task on zero, one or two shards, and returns whether it returned true on all. */
+    private boolean runInParallel(int[] shards, ShardTask task) throws Exception {
+      if (shards.length < 2) return shards.length == 0 || task.runOn(shards[0]);
+      Future<Boolean> second = executor.submit(() -> task.runOn(shards[1]));
+      boolean firstResult = task.runOn(shards[0]);
+      return second.get() && firstResult;
     }
 
     @Override

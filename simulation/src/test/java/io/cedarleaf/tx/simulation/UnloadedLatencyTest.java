@@ -33,7 +33,8 @@ final class UnloadedLatencyTest extends ScriptedTest {
     LongSummaryStatistics latencyMicros = measureLatencyMicros(this::createSave);
 
     long expectedMicros = 4 * ROUND_TRIP_MICROS + 2 * fsyncMicros;
-    assertThat(latencyMicros.getAverage()).isLessThan(expectedMicros + TOLERANCE_MICROS);
+    assertThat(Math.round(latencyMicros.getAverage()))
+        .isLessThan(expectedMicros + TOLERANCE_MICROS);
     assertThat(latencyMicros.getMax()).isLessThan(expectedMicros * 5 / 4);
   }
 

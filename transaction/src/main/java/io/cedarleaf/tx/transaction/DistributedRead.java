@@ -5,7 +5,6 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import java.util.ArrayList;
@@ -17,7 +16,7 @@ import java.util.function.Consumer;
 
 /** Reads keys from their shards at one snapshot, and merges the results. */
 final class DistributedRead {
-  private final Router router;
+  private final ReadSender sender;
   private final TickClient ticks;
   private final ClientRequest client;
   private final Consumer<Response> callback;
@@ -34,8 +33,8 @@ final class DistributedRead {
   private int generation;
 
   DistributedRead(
-      Router router, TickClient ticks, ClientRequest client, Consumer<Response> callback) {
-    this.router = router;
+      ReadSender sender, TickClient ticks, ClientRequest client, Consumer<Response> callback) {
+    this.sender = sender;
     this.ticks = ticks;
     this.client = client;
     this.callback = callback;
@@ -67,12 +66,13 @@ final class DistributedRead {
                   .setSnapshot(snapshot)
                   .setAllowStale(read.getAllowStale() && read.getSnapshot() == 0);
           indexes.forEach(index -> part.addKeys(read.getKeys(index)));
-          Request request = Request.newBuilder().setRead(part).build();
-          router.call(
+          sender.sendRead(
               shard,
-              () -> client.createCall(request).setKnownTick(ticks.getNewestTick()).build(),
-              () -> client.isActive() && generation == startedGeneration,
-              (reply, _) -> receiveReply(indexes, reply));
+              part.build(),
+              new ReadSender.Part(
+                  client,
+                  () -> client.isActive() && generation == startedGeneration,
+                  reply -> receiveReply(indexes, reply)));
         });
   }
 

@@ -20,6 +20,7 @@ final class Gateway {
   private final LoopContext context;
   private final Router router;
   private final TickClient ticks;
+  private final ReadSender readSender;
   private final Admission admission;
   private final Set<ClientRequest> requests = new LinkedHashSet<>();
 
@@ -30,6 +31,7 @@ final class Gateway {
     this.context = context;
     this.router = router;
     this.ticks = ticks;
+    this.readSender = new ReadSender(context, router, ticks);
     this.admission = new Admission(context, this::startRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
@@ -66,7 +68,7 @@ final class Gateway {
       earliestDeadlineNanos = client.deadlineNanos;
     }
     if (request.hasRead()) {
-      new DistributedRead(router, ticks, client, response -> finishRequest(client, response))
+      new DistributedRead(readSender, ticks, client, response -> finishRequest(client, response))
           .start();
     } else {
       router.call(
@@ -103,6 +105,10 @@ final class Gateway {
     }
     client.finish(builder);
     admission.releaseRequest(client, response);
+  }
+
+  void finishTurn() {
+    readSender.finishTurn();
   }
 
   void tick() {

@@ -109,6 +109,7 @@ public final class TransactionService {
    * Must be called at the end of each loop turn, before proposals are taken and frames are sent.
    */
   public void finishTurn() {
+    gateway.finishTurn();
     replicas.values().forEach(GroupReplica::finishTurn);
     ticks.finishTurn();
   }

@@ -36,6 +36,14 @@ final class Dispatcher implements Transport.Listener {
   /** A probe queues behind a large request, which is allowed to travel at 10 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
+  /**
+   * With this many calls outstanding, a new one waits BATCH_DELAY_NANOS for others to share a
+   * write.
+   */
+  private static final int MIN_BATCHING_CALL_COUNT = 16;
+
+  private static final long BATCH_DELAY_NANOS = 500_000;
+
   private static final int MAX_OVERLOAD_RETRY_COUNT = 2;
   private static final int MAX_CALLS_PER_TASK = 1_024;
 
@@ -51,6 +59,7 @@ final class Dispatcher implements Transport.Listener {
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final List<Node> nodesToFlush = new ArrayList<>();
+  private volatile long batchDelayNanos;
   private long lastSequenceNumber;
   private long nowNanos;
   private long lastTickNanos;
@@ -178,7 +187,7 @@ final class Dispatcher implements Transport.Listener {
 
   private void scheduleDrain() {
     if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
-      environment.scheduler().schedule(0, this::drainSubmissions);
+      environment.scheduler().schedule(batchDelayNanos, this::drainSubmissions);
     }
   }
 
@@ -200,6 +209,8 @@ final class Dispatcher implements Transport.Listener {
         sendCall(call);
       }
     }
+    batchDelayNanos =
+        submissions.isEmpty() && calls.size() >= MIN_BATCHING_CALL_COUNT ? BATCH_DELAY_NANOS : 0;
     if (!submissions.isEmpty()) {
       scheduleDrain();
     }

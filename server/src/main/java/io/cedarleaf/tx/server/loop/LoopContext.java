@@ -13,19 +13,12 @@ import java.util.random.RandomGenerator;
  * After the first exception no task runs, so a loop with a violated invariant sends nothing more.
  */
 final class LoopContext implements StorageEnvironment {
-  private static final int UNPACED_MESSAGE_COUNT = 64;
-  private static final long TURN_NANOS_PER_MESSAGE = 5_000;
-  private static final long MAX_TURN_INTERVAL_NANOS = 1_000_000;
-
   private final LoopIdentity identity;
   private final LoopOptions options;
   private final LoopEnvironment environment;
   private final Runnable turnTask;
   private final Map<LoopEvent, long[]> eventCounts = new EnumMap<>(LoopEvent.class);
   private ClusterMap map;
-  private long messageCount;
-  private long turnIntervalNanos;
-  private long nextTurnEndNanos;
   private boolean turnScheduled;
   private volatile boolean stopped;
 
@@ -39,30 +32,7 @@ final class LoopContext implements StorageEnvironment {
     this.map = map;
     this.options = options;
     this.environment = environment;
-    this.turnTask =
-        () -> {
-          nextTurnEndNanos = getNowNanos() + turnIntervalNanos;
-          runGuarded(endTurn);
-        };
-    this.nextTurnEndNanos = environment.getNowNanos();
-  }
-
-  /** Counts transaction messages and client requests, as the measure of load. */
-  void countMessages(int count) {
-    messageCount += count;
-  }
-
-  /**
-   * Called once a tick. A turn costs frames, a log sync and thread wakeups however little it
-   * carries, so a busy loop spaces its turns. A lightly loaded one does not, and adds no latency.
-   */
-  void updateTurnInterval() {
-    turnIntervalNanos =
-        Math.clamp(
-            (messageCount - UNPACED_MESSAGE_COUNT) * TURN_NANOS_PER_MESSAGE,
-            0,
-            MAX_TURN_INTERVAL_NANOS);
-    messageCount = 0;
+    this.turnTask = () -> runGuarded(endTurn);
   }
 
   int getNodeId() {
@@ -94,12 +64,7 @@ final class LoopContext implements StorageEnvironment {
   void requestTurnEnd() {
     if (!turnScheduled) {
       turnScheduled = true;
-      long delayNanos = nextTurnEndNanos - getNowNanos();
-      if (delayNanos > 0) {
-        environment.schedule(delayNanos, turnTask);
-      } else {
-        environment.execute(turnTask);
-      }
+      environment.execute(turnTask);
     }
   }
 

@@ -149,7 +149,6 @@ public final class NodeLoop implements AutoCloseable {
   /** Runs a client request. Calls callback exactly once, by the request's timeout. */
   public void submit(Request request, Consumer<Response> callback) {
     if (started) {
-      context.countMessages(1);
       context.runTask(() -> transactions.submit(request, callback));
       return;
     }
@@ -218,7 +217,6 @@ public final class NodeLoop implements AutoCloseable {
     nextTickNanos = nowNanos + delayNanos;
     context.schedule(delayNanos, this::tick);
     tickNumber++;
-    context.updateTurnInterval();
     for (ReplicaDriver replica : replicasByGroup.values()) {
       replica.getRaft().tick(tickNumber);
       replica.noteRaftChange();
@@ -275,7 +273,6 @@ public final class NodeLoop implements AutoCloseable {
 
   private void routeFrame(Frame frame) {
     int sourceId = frame.getSourceNodeId();
-    context.countMessages(frame.getTransactionMessagesCount());
     for (RaftMessage message : frame.getRaftMessagesList()) {
       ReplicaDriver replica = findReplica(message.getGroup());
       if (replica != null) {

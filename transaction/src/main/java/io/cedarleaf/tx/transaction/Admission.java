@@ -19,8 +19,16 @@ final class Admission {
   /** A shard on which requests wait and none succeeds for this long is taken to be down. */
   private static final long STALL_NANOS = SECONDS.toNanos(1);
 
-  /** A queue delay above this means sustained overload. It exceeds the time of a failover. */
-  private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
+  /** A queue delay above this means overload, if every shard is making progress. */
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A shard without progress for this long may be electing a leader. */
+  private static final long FAILOVER_SUSPICION_NANOS = MILLISECONDS.toNanos(300);
+
+  /** The queue delay that is allowed during a failover, and for FAILOVER_MILLIS after it. */
+  private static final long FAILOVER_DELAY_NANOS = SECONDS.toNanos(3);
+
+  private static final long FAILOVER_MILLIS = 8_000;
 
   /** The queue delay that is allowed until no request has been refused for OVERLOAD_MILLIS. */
   private static final long OVERLOADED_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -37,6 +45,7 @@ final class Admission {
   private int requestCount;
   private long requestBytes;
   private long overloadEndNanos;
+  private long failoverEndNanos;
 
   /** Each request that is given to starter must be given to {@link #releaseRequest} later. */
   Admission(LoopContext context, Consumer<ClientRequest> starter) {
@@ -47,6 +56,7 @@ final class Admission {
     this.requestCounts = new int[context.map.getShardsCount()];
     this.progressNanos = new long[context.map.getShardsCount()];
     this.overloadEndNanos = context.getNowNanos();
+    this.failoverEndNanos = context.getNowNanos();
   }
 
   void addRequest(ClientRequest client) {
@@ -93,6 +103,11 @@ final class Admission {
 
   void tick() {
     limit.tick();
+    for (int shard = 0; shard < requestCounts.length && limit.getCost() > 0; shard++) {
+      if (hasNoProgress(shard, FAILOVER_SUSPICION_NANOS)) {
+        failoverEndNanos = context.getDeadlineNanos(FAILOVER_MILLIS);
+      }
+    }
     startRequests();
     while (!queue.isEmpty() && hasWaitedTooLong(queue.element())) {
       refuseDelayed(queue.remove());
@@ -123,14 +138,20 @@ final class Admission {
 
   private boolean hasWaitedTooLong(ClientRequest client) {
     long delayNanos = context.getNowNanos() - client.arrivalNanos;
-    return delayNanos
-            > (context.hasPassed(overloadEndNanos) ? MAX_DELAY_NANOS : OVERLOADED_DELAY_NANOS)
+    return delayNanos > getMaxDelayNanos()
         || delayNanos > (client.deadlineNanos - client.arrivalNanos) / 2;
   }
 
+  private long getMaxDelayNanos() {
+    if (!context.hasPassed(overloadEndNanos)) {
+      return OVERLOADED_DELAY_NANOS;
+    }
+    return context.hasPassed(failoverEndNanos) ? MAX_DELAY_NANOS : FAILOVER_DELAY_NANOS;
+  }
+
   private void refuseDelayed(ClientRequest client) {
-    if (!context.hasPassed(overloadEndNanos)
-        || context.hasPassed(client.arrivalNanos + MAX_DELAY_NANOS)) {
+    // A request with a short timeout of its own is no sign of overload.
+    if (context.hasPassed(client.arrivalNanos + getMaxDelayNanos())) {
       overloadEndNanos = context.getDeadlineNanos(OVERLOAD_MILLIS);
     }
     removeRequest(client);
@@ -148,7 +169,7 @@ final class Admission {
       return false;
     }
     for (int shard : client.shards) {
-      if (requestCounts[shard] > 0 && context.hasPassed(progressNanos[shard] + STALL_NANOS)) {
+      if (hasNoProgress(shard, STALL_NANOS)) {
         removeRequest(client);
         client.finish(
             Messages.createRefusal(
@@ -158,6 +179,10 @@ final class Admission {
       }
     }
     return false;
+  }
+
+  private boolean hasNoProgress(int shard, long durationNanos) {
+    return requestCounts[shard] > 0 && context.hasPassed(progressNanos[shard] + durationNanos);
   }
 
   private void removeRequest(ClientRequest client) {

@@ -15,9 +15,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +111,45 @@ class SchedulingTest extends Scenario {
     home.releaseCommits();
     submit(gateway, createCommit(id, step)).awaitCommit();
     assertThat(read(HOME_KEY).getEntriesCount()).isEqualTo(3);
+  }
+
+  @Test
+  void queueAbsorbsFailoverWithoutRefusal() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    home.holdCommits();
+    List<PendingResponse> commits = new ArrayList<>();
+    for (int count = 0; count < 3_000; count++) {
+      commits.add(submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1))));
+    }
+    cluster.advanceMillis(1_200);
+    home.releaseCommits();
+
+    commits.forEach(PendingResponse::awaitCommit);
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(3_000);
+  }
+
+  @Test
+  void sustainedOverloadIsRefusedEarlyAndAdmittedRequestsCommit() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    List<PendingResponse> commits = new ArrayList<>();
+    // The shard commits only every 150 ms, and each time gets more than the limit admits.
+    for (int round = 0; round < 8; round++) {
+      home.holdCommits();
+      for (int count = 0; count < 1_000; count++) {
+        commits.add(submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1))));
+      }
+      cluster.advanceMillis(150);
+      home.commitOnce();
+    }
+    home.releaseCommits();
+
+    List<Response> responses = commits.stream().map(PendingResponse::awaitResponse).toList();
+    long refusedCount =
+        responses.stream()
+            .filter(response -> response.getRefusal().getCode() == OVERLOADED)
+            .count();
+    assertThat(refusedCount).isPositive();
+    assertThat(read(HOME_KEY).getCounter()).isPositive().isEqualTo(commits.size() - refusedCount);
   }
 
   @Test

@@ -42,6 +42,14 @@ final class TestGroup {
     runUntilIdle.run();
   }
 
+  /** Commits the entries that wait now, and holds those that follow from them. */
+  void commitOnce() {
+    commitsHeld = false;
+    advanceLog();
+    commitsHeld = true;
+    runUntilIdle.run();
+  }
+
   void holdConfirmations() {
     confirmationsHeld = true;
   }

@@ -18,6 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Commits over HTTP/1.1 as a client without routing would: a random UUID, to a random node. */
 final class HttpCommitter implements Saves.Committer, AutoCloseable {
+  private static final int MAX_SEND_COUNT = 3;
+
   private final JsonMapper mapper = new JsonMapper();
   private final List<String> endpoints;
 
@@ -57,7 +59,11 @@ final class HttpCommitter implements Saves.Committer, AutoCloseable {
     var request =
         HttpRequest.newBuilder(URI.create(url + "/commit"))
             .POST(HttpRequest.BodyPublishers.ofByteArray(mapper.writeValueAsBytes(body)));
-    var response = clients.get(index).send(request.build(), HttpResponse.BodyHandlers.ofString());
+    HttpResponse<String> response;
+    int sendCount = 0;
+    do {
+      response = clients.get(index).send(request.build(), HttpResponse.BodyHandlers.ofString());
+    } while (response.statusCode() == 503 && ++sendCount < MAX_SEND_COUNT);
     Verify.verify(response.statusCode() == 200, "the commit failed: %s", response.body());
     return Long.parseLong(mapper.readTree(response.body()).get("commit_timestamp").asString());
   }

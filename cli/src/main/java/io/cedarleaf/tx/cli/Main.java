@@ -20,6 +20,7 @@ import io.cedarleaf.tx.cli.security.SecurityCommand;
 import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
@@ -41,41 +42,54 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
-    usageHelpWidth = 100,
-    subcommands = {
-      WorkloadCommand.class,
-      DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      StatusCommand.class,
-      SecurityCommand.class,
-      SimulateCommand.class,
-      FaultsCommand.class,
-      DrillCommand.class,
-      GetCommand.class,
-      WriteCommand.Put.class,
-      WriteCommand.Delete.class,
-      WriteCommand.Add.class,
-      WriteCommand.Append.class,
-      ScanCommand.class,
-      TransactionCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ExportCommand.class,
-      ImportCommand.class,
-      RetentionCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    usageHelpWidth = 100)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          WorkloadCommand.class,
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          StatusCommand.class,
+          SecurityCommand.class,
+          SimulateCommand.class,
+          FaultsCommand.class,
+          DrillCommand.class,
+          GetCommand.class,
+          WriteCommand.Put.class,
+          WriteCommand.Delete.class,
+          WriteCommand.Add.class,
+          WriteCommand.Append.class,
+          ScanCommand.class,
+          TransactionCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
+          RetentionCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building every subcommand's model by reflection would slow down each start.
+    String name = arguments.length == 0 || arguments[0].equals("help") ? "" : arguments[0];
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(c -> c.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    System.exit(createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments));
   }
 
   /** Returns the command tree. Commands print through its getOut() and getErr(). */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    var commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::reportUsageError)

@@ -1,0 +1,121 @@
+# The CPU cost of storage
+
+## Problem
+
+In a profile of `uniform`, storage was over 40% of a node's CPU before garbage collection and
+compaction had started: memtable insertion 20% (nearly all of it cache and TLB misses in the skip-list
+search), flushes 8.5%, point loads 4.7% and the log 4%. The goal was about 50 µs per save over three
+replicas in steady state. **It was not reached.**
+
+## Method
+
+`tools/storage-benchmark`, described in [docs/storage.md](../docs/storage.md), on a 32-core AMD EPYC
+virtual machine that ran nothing else, unless a table says otherwise. Figures are µs of CPU per save,
+times three replicas. Variants in one table ran concurrently, as separate processes.
+
+Compaction comes in bursts, so its figure depends on the window: the same settings gave 75 and 77 in
+two runs, but settings that cannot affect it gave 19 to 26 in shorter ones. Only factors near two mean
+anything, and it keeps growing with the size of the data.
+
+## Result
+
+174 s, old and new alternately, three runs each, with the three profiles running concurrently. Totals
+include about 20 for the log's thread and about 20 for the loop, which also builds the requests.
+
+| Profile | Old total | New total | Old load p99, ms | New load p99, ms |
+|---|---|---|---|---|
+| `uniform` | 201, 180, 199 | 127, 140, 122 | 44, 28, 21 | 0.2, 0.3, 0.2 |
+| `hot-counter` | 201, 187, 205 | 113, 127, 112 | 15, 17, 16 | 0.2, 0.2, 0.2 |
+| `cedarleaf`, with its reads | 357, 332, 363 | 237, 261, 233 | 52, 20, 70 | 7.8, 9.0, 8.0 |
+
+No run stalled, and no new load took over 40 ms. The medians for `uniform` fell from 80 to 43 in the
+store's threads, from 25 to 15 in flushes and from 47 to 25 in compactions.
+
+On a machine with three runnable threads per core (150 s), `uniform` fell from 176-181 to 125-133 and
+`cedarleaf` from 297-335 to 232-260. There `cedarleaf` stalled in both versions, and its slowest load
+was worse in two new runs: 0.4, 1.1 and 1.3 s against 0.6, 0.8 and 1.0.
+
+## What was kept
+
+| Change | Evidence for it alone |
+|---|---|
+| Write buffer with a sorted drain, and the final record filter | `uniform`, 120 s, one run each on a loaded machine: the store's threads fell from 76 to 40, and load p99 from 36 ms to 0.4 ms |
+| The filter | Lookup of a new ID, one thread, loaded machine: 2.5-3.1 µs before and 0.2-0.6 after, and it no longer needs a thread handoff |
+| Head cache | Head of a note, likewise: 28-45 µs before and 4-11 after. Head of a log: 9-19 and 3-6 |
+| A get for a value whose head is cached | `cedarleaf`, 330 s, one run: the store's threads take 146 with it and 180 without |
+| No forced blob collection; 12 level-0 files | See the next table |
+| A step instead of a seek in scans | 100 values, one thread, loaded machine: 720 µs before and 255 after |
+
+The write buffer merges with RocksDB on reads instead of draining early, because garbage collection
+reads on every replica and a hot counter would force a drain for each fold. Each prefix has a skip list,
+not an unsorted chain, for the same reason.
+
+### Compaction
+
+330 s, one run each. The reference has 8 level-0 files, a 128 MiB base level, a multiplier of 5, and
+blob collection forced at 50% garbage.
+
+| Settings | `uniform` compaction | Disk, MiB | `cedarleaf` compaction | Disk, MiB |
+|---|---|---|---|---|
+| Reference | 77 | 2,897 | 148 | 5,650 |
+| 4 files, 256 MiB, multiplier 10 (the defaults) | 91 | 2,998 | | |
+| Forced at 80%, in the oldest 10% of blob files | 74 | 2,749 | | |
+| Not forced | 50 | 3,184 | 88 | 6,122 |
+| 12 files, 256 MiB | 33 | 3,162 | | |
+| Universal | 30 | 3,430 | 65 | 5,304 |
+
+The chosen settings combine "not forced" with 12 files and 256 MiB. Universal compaction is as cheap or cheaper, but
+relocates a blob only when the run that refers to it is merged. Logs make the oldest run large and its
+merges rare, so dead notes could fill a disk; that is reasoning, not a measurement. It is used for
+final records, which have no blobs.
+
+More level-0 files cost reads: a note read on one thread rose from 16 µs to 24. The `cedarleaf` runs of
+this table, seven at once, had load latencies of up to 1 s and stalls.
+
+## What did not help
+
+| Attempt | With | Without | Runs |
+|---|---|---|---|
+| Overlapping the buffer's cache misses in batches of 64 (committed, then reverted), store threads | 23.7, 23.7, 24.7 | 25.5, 24.1, 25.8 | `uniform`, 75 s |
+| Arena chunks of 256 KiB, not 64, store threads | 24.9, 24.3, 24.4 | 23.7, 23.7, 24.7 | Same |
+| Huge pages for malloc (`glibc.malloc.hugetlb=1`), total | 103, 98, 99 | 102, 99, 97 | Same |
+| Direct I/O for flushes and compactions, total | 180 | 179 | `uniform`, 120 s. `cedarleaf` loads took up to 12 s, against 1.5 |
+| 16 KiB blocks, total | 169 | 168 | `uniform`, 120 s |
+| Blob collection in the oldest 5% of files, not 25%, compaction | 95 | 75 | Same |
+| Blobs from 256 bytes, total | 391 | 376 | `cedarleaf`, 120 s, before the head cache |
+| Memory-mapped reads, store threads | 149 | 146 | `cedarleaf`, 330 s |
+| Whole-key Bloom filters as well, store threads | 149 | 146 | Same |
+
+Two settings were kept on weak evidence, one run each: no compression above the last level (flush 19
+against 26, total unchanged) and the lock-free clock cache (`cedarleaf` store threads 226 against 255).
+
+Two helped and were not taken:
+
+- Unpartitioned indexes and filters: `cedarleaf` store threads 126 against 146. A cache miss would then
+  read a whole file's index, which is ruinous when the data far exceeds the memory.
+- A minimum sync interval of 2 ms, against about 0.5 ms between turns: the log's thread takes 8.3, 8.7
+  and 9.1 against 17.9, 18.6 and 18.8, and the loop 2 less. Each of a commit's two syncs would wait up
+  to that long, so the default stays 0.
+
+## Memory
+
+With 128 MiB for the store, a 512 MiB heap and 1.5 GiB of data, the process had 813 MiB resident, the
+JVM's own memory included. Write buffers are then 16 MiB and fill in 0.4 s; on a loaded machine with a
+busy disk, one drain was late and delayed loads by 0.8 s.
+
+## Assumptions checked
+
+- The batch encoding matches the grammar and the parser in RocksDB's `db/write_batch.cc`, and the tags
+  in `db/dbformat.h`. The revisions read were not necessarily 11.8.1; the tests run all three tags on it.
+- RocksDB's wiki page "Atomic flush" states that the listed column families persist all or nothing, and
+  that no flush falls inside a batch. A manual flush must list them all, as `RocksStore` does.
+
+## What remains
+
+The cost is now spread over six rows per save, each of which misses the cache in the buffer, the drain,
+the flush and several compactions. Reaching 50 µs needs fewer rows, or fewer passes over them. Not tried:
+
+- Values in a column family of their own, so that logs and deltas can use universal compaction and
+  reads of notes visit fewer, smaller runs.
+- One row for a counter's deltas in a buffer. It would help only hot counters.
+- Notes that stay in the write-ahead log's segments instead of being written again as blobs.

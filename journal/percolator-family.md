@@ -14,7 +14,7 @@ Percolator's shape, with four changes. Each answers a gap in section 9.
 | Counter and log intents commute | One writer per key at a time | That caps a key at about 250 commits/s‡ (section 6) |
 | The status shard's leader coordinates, so a change of term ends its attempts | Heartbeats and expiry | No clock decides an outcome (sections 2 and 3) |
 | Outcomes are kept | Deleting resolved records | A late retry then counts as new in DynamoDB, and ScalarDB can report a commit as aborted (sections 3 and 4). The cost is about 111 GB a day at peak rate, before replication‡ |
-| One flip of one record | Parallel commit | It would save about one of four round trips‡, but spreads the commit point over every intent. It has not been built or measured here |
+| One flip of one record | Parallel commit | It saves one of four round trips, but spreads the commit point over every intent. [parallel-commit.md](parallel-commit.md) has the measurements |
 
 ## The study
 

@@ -9,9 +9,10 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 
-/** A TCP proxy on loopback that delays the bytes of each direction by 1 ms. */
+/** A TCP proxy on loopback that delays the bytes of each direction by DELAY_MILLIS. */
 final class DelayProxy {
-  private static final long DELAY_NANOS = 1_000_000;
+  private static final long DELAY_NANOS =
+      1_000_000 * Long.parseLong(System.getenv().getOrDefault("DELAY_MILLIS", "1"));
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
 
   /** An empty chunk ends the stream. */

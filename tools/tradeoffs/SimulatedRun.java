@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.*;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.simulation.*;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.*;
 
@@ -61,7 +62,11 @@ final class SimulatedRun {
     generateLoad();
     long steadyNanos = runForSeconds(1);
     long entryCount = -countEntries();
+    Map<String, Long> countsBefore = cluster.getEventCounts();
+    long cpuNanos = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long killNanos = runForSeconds(2);
+    cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    Map<String, Long> countsAfter = cluster.getEventCounts();
     entryCount += countEntries();
     cluster.getNode(plan.firstNodeId()).kill();
     long secondKillNanos = runForSeconds(2);
@@ -71,13 +76,24 @@ final class SimulatedRun {
     cluster.getNode(plan.firstNodeId()).start();
     cluster.getNode(plan.secondNodeId()).start();
     runForSeconds(15);
+    stopped = false;
+    generateLoad();
+    long hotKillNanos = runForSeconds(1);
+    cluster.getNode(cluster.findLeader(Samples.HOT_SHARD).orElseThrow()).kill();
+    long endNanos = runForSeconds(2);
+    stopped = true;
+    runForSeconds(15);
     System.out.println("plan " + plan);
     samples.printWindow("steady", steadyNanos, killNanos - 50_000_000, Set.of());
+    double saveCount = samples.countCommits(steadyNanos, killNanos);
     System.out.printf(
-        "steady cost entries_per_save=%.2f%n",
-        (double) entryCount / samples.countCommits(steadyNanos, killNanos));
+        "steady cost entries_per_save=%.2f frames_per_save=%.2f simulator_cpu_us_per_save=%.0f%n",
+        entryCount / saveCount,
+        (countsAfter.get("frame_sent") - countsBefore.get("frame_sent")) / saveCount,
+        cpuNanos / 1e3 / saveCount);
     samples.printWindow("leader", killNanos, secondKillNanos - 50_000_000, Set.of());
     samples.printWindow("majority", secondKillNanos, restartNanos, plan.lostShards());
+    samples.printWindow("hot_leader", hotKillNanos, endNanos, Set.of());
     System.out.println("result verified=" + cluster.checkHistory().isValid());
   }
 

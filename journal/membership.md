@@ -66,3 +66,24 @@ None lost data or gave a wrong answer.
 The first scripted test for the second group passed without the rule that it was written for: the false
 leader stepped down between two checks. It now checks every 50 ms.
 
+After these fixes, 5,000 further membership seeds passed, with 9,485 applied join commands, 7,428 destroyed
+nodes, 6,472 applied decommission commands, 52,075 added replicas and 30,996 deleted ones. They predate the
+change to `trust-disk` above, after which 240 mixed seeds passed. Random seeds were not run without the
+committed position; two scripted tests catch its removal.
+
+## Real processes
+
+`docs/membership.md` has the drills at 1,000 saves/s. All ran on a machine with a load average of two to four
+times its cores, where threads waited for a core about half of the time. The runs that are not in that table:
+
+| Run | Result |
+|---|---|
+| `rebuild`, 1,000/s, short warm-up | Verified, no error, 17 s; worst second 76% |
+| `grow`, 2,000/s, short warm-up | Verified, no error, but outlasted its load by 1 s; worst second 42% |
+| `restart`, 2,000/s, short warm-up | Verified, but 3,626 saves were refused as `OVERLOADED`, and it outlasted its load |
+| `restart`, 1,000/s for 100 s | Verified, no error, but outlasted its load by about 5 s; worst second 55% |
+
+The target of 95% during growth was missed in every run. The protocol's own pauses do not explain that: in
+simulation the worst second keeps 399 of 400 commits. The likely cause is a new JVM that leads shards before its
+code is compiled, while its compiler threads wait for cores. That was not profiled. Measure on idle machines
+first; if the dip remains, give a new node its leaderships more slowly.

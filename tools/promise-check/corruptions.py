@@ -1,0 +1,44 @@
+"""Corrupts one part of a valid history at a time, to show that the checker can fail."""
+
+import copy
+
+from checker import Checker, get_outcome, is_fresh_read
+
+
+def generate_corruptions(history):
+    """Yields the name of a corruption, the promise that it breaks, and the corrupted history."""
+    checker = Checker(history)
+    events = checker.history
+    commit = next(c for c in checker.commits.values() if c.steps[0]["op"] == "add")
+    acknowledgment = next(e for e in checker.requests[commit.id] if get_outcome(e))
+    edit = next(c for c in checker.commits.values() if c.steps[0]["partition"].startswith("note/"))
+    last_timestamp = max(c.timestamp for c in checker.commits.values())
+
+    def add_commit(steps, timestamp, code=200, **reply):
+        event = {"kind": "commit", "id": "corrupt", "steps": steps, "start": 0, "end": 1e18}
+        reply = {"status": "COMMITTED", "commit_timestamp": timestamp} | reply
+        return [*events, event | {"code": code, "reply": reply}]
+
+    yield "lost commit", "exact snapshot", add_commit(commit.steps, commit.timestamp)
+    yield "dirty read", "exact snapshot", [e for e in events if e.get("id") != commit.id]
+    yield "two edits win", "stale version refused", add_commit(edit.steps, last_timestamp + 1)
+    check = edit.steps[0] | {"op": "check"}
+    yield "write skew", "stale version refused", add_commit([check], last_timestamp + 1)
+    conflict = {"status": "ABORTED", "reason": "CONFLICT", "conflicts": commit.steps}
+    yield "false conflict", "no false conflict", add_commit(commit.steps, 0, 409, **conflict)
+    aborted = acknowledgment | {"reply": {"status": "ABORTED", "reason": "REQUESTED"}}
+    yield "changed outcome", "one final outcome", [*events, aborted]
+    read = next(filter(is_fresh_read, events))
+    yield "stale read", "real-time order", [*events, read | {"start": 1e17, "end": 1e18}]
+    final_read = copy.deepcopy(next(filter(is_fresh_read, reversed(events))))
+    next(r for r in final_read["reply"]["records"] if r["kind"] == "log")["entries"].pop()
+    yield "partial save", "exact snapshot", [*events, final_read]
+    interval = {"kind": "no_majority", "start": 0, "end": acknowledgment["end"] + 1}
+    yield "minority commit", "no service without majority", [*events, interval]
+
+
+def check_corruptions(history):
+    for name, promise, corrupted in generate_corruptions(history):
+        if promise not in Checker(corrupted).violations:
+            raise RuntimeError(f"the checker missed corruption={name}")
+        print(f"Detected corruption: {name}")

@@ -30,20 +30,21 @@ public final class PathsCommand implements Callable<Integer> {
   private static final int SAVE_CLIENT_COUNT = 512;
   private static final int SMALL_SAVE_RATE = 5_000;
 
+  /** The latency measurements come early, before large writes leave work in the background. */
   enum RequestPath {
     SAVE,
-    OWN_ID,
-    HTTP,
-    STAGED,
-    LARGE_VALUE,
-    MANY_STEPS,
-    SCAN,
-    LOG_TAIL,
+    UNLOADED_SAVE,
+    UNLOADED_READ,
     SMALL_ALONE,
     BESIDE_LARGE_VALUE,
     BESIDE_MANY_STEPS,
-    UNLOADED_SAVE,
-    UNLOADED_READ
+    OWN_ID,
+    HTTP,
+    STAGED,
+    SCAN,
+    LOG_TAIL,
+    MANY_STEPS,
+    LARGE_VALUE
   }
 
   /** serverCpuUs is per request, and includes the work for any background load. */

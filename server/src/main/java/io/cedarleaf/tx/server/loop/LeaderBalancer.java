@@ -16,7 +16,11 @@ import java.util.Map;
  * stalled.
  */
 final class LeaderBalancer {
-  private static final int TRANSFER_INTERVAL_TICKS = 10;
+  private static final int DRAIN_INTERVAL_TICKS = 10;
+
+  /** A new process runs the leader's code slowly until it is compiled, so it gets groups slowly. */
+  private static final int BALANCE_INTERVAL_TICKS = 100;
+
   private static final int MAX_UNAPPLIED_COUNT = 256;
 
   /** How long the preferred leader must have been healthy. */
@@ -78,7 +82,7 @@ final class LeaderBalancer {
     if (stopping || disk.isStoreStalled()) {
       replicas.forEach(this::evacuateLeader);
       completeHandover();
-    } else if (tickNumber % TRANSFER_INTERVAL_TICKS == 0) {
+    } else if (tickNumber % (draining ? DRAIN_INTERVAL_TICKS : BALANCE_INTERVAL_TICKS) == 0) {
       for (ReplicaDriver replica : replicas) {
         if (draining ? evacuateLeader(replica) : transferToPreferredLeader(replica)) {
           break;

@@ -24,7 +24,7 @@ Three changes to the client followed. Each has a unit test; their gains were not
 On a busy machine, goodput was 0.60 of capacity without the third change and 1.28 with it. Those two runs prove nothing:
 other load changed the capacity itself by a factor of two within a run.
 
-## Result: a miss
+## A 2 s backlog costs a second of goodput
 
 With all three, and 3 nodes pinned to 6 cores:
 
@@ -39,4 +39,20 @@ accumulate and are then refused at once. That second costs about 5% of the run, 
 limit of 100,000 saves in flight. Later seconds range from 9,000 to 24,000/s; the cause of that is not known.
 
 An earlier trigger was drafted: a queue delay that grows by 1 s while requests keep finishing, which a failover should not
-cause. It did not fire in a simulation with a slow disk, was not run on real processes, and is not in the code.
+cause. It did not fire in a simulation with a slow disk, and is not in the code.
+
+## Telling overload from a failover
+
+In a failover, some shard has requests and finishes none; under overload, every shard keeps finishing them. So the queue
+now tolerates 500 ms, and 3 s only within 8 s of a shard making no progress for 300 ms.
+
+On three 8-core virtual machines, one run each, with the nodes pinned to 5 cores:
+
+| Capacity | Offered | Goodput over 15 s | Ratio | Not sent by the generator |
+|---|---|---|---|---|
+| 12,222/s | 36,664/s | 13,396/s | 1.10 | 0 |
+| 6,433/s | 19,300/s | 9,894/s | 1.54 | 0 |
+| 9,539/s | 28,616/s | 11,977/s | 1.26 | 0 |
+
+Ratios this far above 1 mean that the closed-loop phase underestimated the capacity on these machines, whose JVMs were
+probably still compiling. [docs/fault-testing.md](../docs/fault-testing.md) has the current figures.

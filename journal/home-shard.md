@@ -59,7 +59,35 @@ As in [parallel-commit.md](parallel-commit.md#method), in the same alternating s
 
 ## Processes
 
-200 saves/s on an overloaded machine. The latencies and CPU times follow the machine's load and do not rank the sides; the first run on the left was overloaded outright. The rows without a majority agree with the simulation.
+200 saves/s on an overloaded machine. The latencies and CPU times follow the machine's load and do not rank the sides. The rows without a majority agree with the simulation.
+
+The second series, on a less busy machine:
+
+| | Home on the note's shard | Home on the counter's shard |
+|---|---|---|
+| Load average | 27 / 70 / 82 | 62 / 100 / 35 |
+| Proxy round trip p50 | 2.5 / 2.5 / 2.6 | 2.5 / 2.5 / 2.6 |
+| Commit p50 | 15.9 / 20 / 19.8 | 18.6 / 19.8 / 14.9 |
+| Commit p99 | 22 / 42 / 30 | 31 / 41 / 20 |
+| Read p50 | 10.4 / 13.8 / 12.9 | 12.6 / 13.3 / 10.1 |
+| Read p99 | 22 / 34 / 27 | 25 / 32 / 16.4 |
+| Viral counter read p50 | 10.5 / 14.4 / 13.0 | 12.0 / 12.9 / 9.8 |
+| Viral counter read p99 | 25 / 40 / 27 | 22 / 32 / 13.6 |
+| Log entries per save | 5.83 / 5.73 / 5.83 | 5.81 / 5.69 / 5.80 |
+| Node CPU per save, ms | 17.9 / 15.5 / 19.0 | 16.1 / 15.5 / 17.0 |
+| Busiest node's share of CPU, % | 21 / 22 / 21 | 22 / 22 / 22 |
+| Leaders killed: longest commit gap on a shard | 851 / 868 / 825 | 965 / 734 / 957 |
+| Leaders killed: commit p99 | 506 / 532 / 596 | 581 / 539 / 543 |
+| Leaders killed: commit gap on the viral counter | 195 / 339 / 225 | 201 / 222 / 181 |
+| Leaders killed: slowest viral counter read | 557 / 31 / 31 | 28 / 47 / 18.3 |
+| No majority: commit gap on the viral counter | 501 / 679 / 731 | 363 / 687 / 486 |
+| No majority: commits that failed, % | 0 / 0 / 0 | 0 / 0 / 0 |
+| No majority: viral counter read p50 | 6,609 / 6,879 / 7,170 | 12.2 / 12.3 / 10.1 |
+| No majority: viral counter reads that failed, % | 0 / 0 / 0 | 0 / 0 / 0 |
+| No majority: `allow_stale` read p50 | 261 / 266 / 263 | 12.5 / 12.5 / 10.9 |
+| No majority: greatest staleness | 4,374 / 4,289 / 4,508 | 0 / 0 / 0 |
+
+The first series, whose first run on the left was overloaded outright:
 
 | | Home on the note's shard | Home on the counter's shard |
 |---|---|---|
@@ -73,7 +101,6 @@ As in [parallel-commit.md](parallel-commit.md#method), in the same alternating s
 | Viral counter read p99 | ∞ / 90 / 387 | 66 / 122 / 153 |
 | Log entries per save | 4.70 / 5.66 / 5.10 | 5.69 / 5.50 / 5.55 |
 | Node CPU per save, ms | 7.3 / 14.0 / 8.7 | 13.9 / 12.3 / 12.0 |
-| Busiest node's share of CPU, % | 21 / 22 / 22 | 22 / 21 / 21 |
 | Leaders killed: longest commit gap on a shard | 2,340 / 1,013 / 1,243 | 1,040 / 873 / 837 |
 | Leaders killed: commit p99 | ∞ / 560 / 1,112 | 688 / 755 / 610 |
 | Leaders killed: commit gap on the viral counter | 716 / 222 / 243 | 182 / 218 / 281 |
@@ -85,7 +112,7 @@ As in [parallel-commit.md](parallel-commit.md#method), in the same alternating s
 | No majority: `allow_stale` read p50 | ∞ / 273 / 272 | 12.5 / 27 / 19.1 |
 | No majority: greatest staleness | 6,406 / 4,454 / 4,814 | 0 / 0 / 0 |
 
-Here the outage, with the restart, outlasted the client's 10 s timeout, so blocked reads failed instead of finishing late. At this rate the viral counter gets 25 saves a second, so its commit gaps are mostly idle time.
+In the first series the outage, with the restart, outlasted the client's 10 s timeout, so blocked reads failed instead of finishing late. At this rate the viral counter gets 25 saves a second, so its commit gaps are mostly idle time.
 
 ## What concentration costs
 

@@ -45,7 +45,7 @@ Both modes use 5 nodes with one loop each, 60 shards and three replicas. The bui
 |---|---|---|
 | Load | 4,000 saves/s shaped like `cedarleaf`. Every save is a new user's, and stalls last 0.1-1 s | `cedarleaf` at 200 saves/s, after 10 s of warm-up |
 | Network | Exactly 1 ms each way, client links included | A loopback proxy that adds 1 ms each way to every peer and client link. It is the tool's own, since the fault harness's proxies carry only peer frames |
-| Other delays | Up to 0.2 ms per disk task and 0.1 ms per loop task; no CPU limit | A shared 32-core machine at a load average of 65-121; JIT limited to C1 |
+| Other delays | Up to 0.2 ms per disk task and 0.1 ms per loop task; no CPU limit | A shared 32-core machine at a load average of 27-121; JIT limited to C1 |
 | Steady window | 2 s | 10 s |
 | Leaders killed | One node is killed, which leads a fifth of the shards; 2 s | The same; 4 s |
 | No majority | A second node is killed, so 24 shards have no majority; 3 s | The same; 4 s, and then the time to restart |
@@ -85,6 +85,35 @@ The two nodes are chosen so that the oracle and the viral counter's shard keep t
 - With no majority, both designs block strict reads of the viral counter for the whole outage. [home-shard.md](home-shard.md) is about that.
 
 ## Processes
+
+The series ran twice. The second, on a less busy machine:
+
+| | Flip | Parallel commit |
+|---|---|---|
+| Load average | 27 / 70 / 82 | 31 / 86 / 61 |
+| Proxy round trip p50 | 2.5 / 2.5 / 2.6 | 2.6 / 2.5 / 2.6 |
+| Commit p50 | 15.9 / 20 / 19.8 | 17.1 / 12.4 / 14.4 |
+| Commit p99 | 22 / 42 / 30 | 37 / 21 / 25 |
+| Read p50 | 10.4 / 13.8 / 12.9 | 14.6 / 10.9 / 12.3 |
+| Read p99 | 22 / 34 / 27 | 38 / 23 / 27 |
+| Viral counter read p50 | 10.5 / 14.4 / 13.0 | 16.1 / 11.1 / 12.5 |
+| Viral counter read p99 | 25 / 40 / 27 | 42 / 23 / 28 |
+| Log entries per save | 5.83 / 5.73 / 5.83 | 6.75 / 6.68 / 6.76 |
+| Node CPU per save, ms | 17.9 / 15.5 / 19.0 | 15.6 / 14.6 / 23.2 |
+| Leaders killed: longest commit gap on a shard | 851 / 868 / 825 | 747 / 785 / 756 |
+| Leaders killed: commit p99 | 506 / 532 / 596 | 530 / 531 / 529 |
+| Leaders killed: commit gap on the viral counter | 195 / 339 / 225 | 195 / 224 / 182 |
+| Leaders killed: slowest viral counter read | 557 / 31 / 31 | 78 / 62 / 74 |
+| No majority: commit gap on the viral counter | 501 / 679 / 731 | 559 / 507 / 612 |
+| No majority: commits that failed, % | 0 / 0 / 0 | 0 / 0 / 0 |
+| No majority: viral counter read p50 | 6,609 / 6,879 / 7,170 | 7,058 / 8,643 / 7,049 |
+| No majority: viral counter reads that failed, % | 0 / 0 / 0 | 0 / 24.6 / 0 |
+| No majority: `allow_stale` read p50 | 261 / 266 / 263 | 382 / 259 / 352 |
+| No majority: greatest staleness | 4,374 / 4,289 / 4,508 | 4,129 / 4,482 / 4,529 |
+
+The machine's load still moves the medians as much as the protocol does: parallel commit was slower in the first pair and faster in the other two. Reads take the same path on both sides, so they can serve as a control. The commit median is 1.48-1.54 times the read median with the flip, and 1.14-1.17 times with parallel commit. CPU per save does not rank the sides.
+
+The first series:
 
 | | Flip | Parallel commit |
 |---|---|---|

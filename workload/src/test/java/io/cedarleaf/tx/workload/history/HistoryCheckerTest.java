@@ -369,6 +369,23 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void judgesOverflowAbortByTheSumOfTheAdds() {
+    Response overflow = createAborted(AbortReason.ABORT_REASON_COUNTER_OVERFLOW);
+    recordCommit(1, 10, add(X, -5));
+    recordCall(createCommit(2, add(X, Long.MAX_VALUE), add(X, 1)), overflow);
+    assertAnomalies();
+    recordCall(createCommit(3, add(X, Long.MIN_VALUE), add(X, 5)), overflow);
+    assertAnomalies(Anomaly.FALSE_ABORT);
+  }
+
+  @Test
+  void findsCommitWhoseSumOfAddsOverflows() {
+    recordCommit(1, 10, add(X, -5));
+    recordCommit(2, 20, add(X, Long.MAX_VALUE), add(X, 1));
+    assertAnomalies(Anomaly.INVALID_WRITE);
+  }
+
+  @Test
   void findsFalseWrongKind() {
     Response wrongKind = createAborted(AbortReason.ABORT_REASON_WRONG_KIND);
     recordCommit(1, 10, add(X, 1));

@@ -1,0 +1,70 @@
+# An outside check of the guarantees
+
+## Problem
+
+The simulation and the fault harness share one client, one workload and one history checker, which were written together
+with the server. A shared misunderstanding would pass both.
+
+## Method
+
+The promises were listed from the requirements and the manual, and became [guarantees.md](../docs/guarantees.md).
+[`tools/promise-check`](../tools/promise-check/README.md) was written from the documents, by an author of none of the
+product. It has its own HTTP client, partition proxies and checker.
+
+- **Load:** saves, two edits from one version, concurrent duplicates, late resends, two bodies under one ID, status queries
+  and aborts that race a commit, staged writers that stall, expire or leave, write skew, phantoms, changes of kind, and
+  fresh, old and stale reads of up to 30 keys. Some requests have a 20 ms deadline or are abandoned after 10 ms.
+- **Faults:** SIGKILL, SIGSTOP, an isolated leader that resumes, changing one-way partitions that deliver their data late,
+  isolation of all nodes, a restart of all, a wiped disk, a rolled-back disk beside a lagging node, a backup with one node
+  down, and a join followed by a decommission under partitions.
+- **Check:** the commits are replayed in timestamp order. Every condition and read must match the model, and that order
+  must agree with real time. Each ID has one outcome and one body, each conflict has a cause, nothing is served without a
+  majority, and a restore holds exactly the data and commits up to its snapshot.
+
+Inferring an order from dependency cycles was not built. Replies carry timestamps, and a claimed order that passes the
+replay is itself the proof.
+
+## Results
+
+All runs are listed. They shared a 32-core machine with other work, at load averages from about 20 to 100.
+
+| Server | Shards | Clients | Faults | Requests | Unanswered, 429 or 503 | Reads checked | Committed | Aborted | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| c9a7a83 | 60 | 32 | 10 | 62,178 | 11,600 | 6,109 | 4,771 | 5,624 | 0 |
+| 9b43cbb | 60 | 32 | 18 | 90,202 | 24,212 | 6,737 | 5,081 | 9,437 | 0 |
+| 9b43cbb | 3 | 32 | 18 | 81,860 | 21,963 | 6,064 | 4,782 | 8,436 | 0 |
+| 9b43cbb | 12 | 64 | 18 | 107,001 | 31,398 | 7,359 | 5,022 | 12,023 | 0 |
+| 61f9bac | 12 | 32 | 10 | 60,469 | 9,457 | 6,477 | 5,243 | 5,072 | 0 |
+
+Requests include the final status queries, resends and inspections. For two minutes of the second run, `workload run`
+also offered 2,000 `viral` saves/s. Of those, 184,214 committed and 61,964 failed, mostly as refusals, and its own
+verification passed.
+
+`curl-check` passed its 75 requests at c9a7a83. During the 10 s stall, reads took at most 28 ms and other edits 72 ms.
+All 17 invalid requests were refused with the field, limit or position; the 15 with an invalid body left no record.
+
+## The checker can fail
+
+Each run also corrupts its own history in nine ways, and all nine were detected every time. Three servers were built with
+a patch from `tools/mutations`, and each failed in its first run:
+
+| Removed rule | Violations |
+|---|---|
+| `raft-recovering-state` | 509 wrong records, 137 answers without a majority, 63 real-time inversions, 33 changed outcomes, 10 stale conditions accepted |
+| `transaction-read-floor` | 14 wrong records, 2 false conflicts |
+| `transaction-compatibility` | 2 writes of the wrong kind |
+
+## Not covered
+
+Power loss and `fsync`, clock jumps, damaged blocks, TLS, gRPC, retention, overflow, large values, and latency. One Python
+process sends a few hundred requests a second, so rare races are left to the simulation. A conflict counts as justified by
+any violating commit sent before its reply; for the condition `absent`, that commit may since have been deleted.
+
+## Review of changed tests
+
+| Change | As strict as before? |
+|---|---|
+| The checker's overflow rule (10652ae) | Yes, for a changed specification. It now accepts `+6, -6` on a full counter, and rejects adds whose own sum overflows although the counter would not. It matches the server, demands one verdict in each case, and admits no counter outside 64 bits. The newly rejected case and the aborts had no test; two were added |
+| `TimestampTest#readSeesCommitsThatExhaustedOffsetsOfOneTick` (da38b4f) | Yes. Only the load grew. Both assertions are unchanged, one of them that the overflow happened, and the test still catches `transaction-offset-overflow` |
+| The kill in the `stranded-intents` scenario (d71da87) | The limit is stricter: the same 2 s now include the elections. The fault is easier: the first request to a new leader is no longer lost. That loss had exposed a defect, which the same commit fixed; only the simulated `StrandedIntentsTest` still injects it |
+| `PeerProxiesTest` (3281c62) | Yes. The proxy now relays frames, so the test sends a frame instead of a byte. It asserts the same stall and delivery, on all five bytes |

@@ -120,7 +120,8 @@ final class TickClient {
       return;
     }
     round.terms.merge(sourceNodeId, reply.getTerm(), Math::min);
-    if (reply.getTick().getTick() != 0 && reply.getTerm() > round.leaderReply.getTerm()) {
+    // The newest tick names the newest voters; those of an earlier reply may since have left.
+    if (reply.getTick().getTick() > round.leaderReply.getTick().getTick()) {
       round.leaderReply = reply;
     }
     // A newer leader needs a majority at a higher term, so none existed when this round began.

@@ -25,7 +25,7 @@ final class TestReplica implements ReplicatedLog {
   boolean recovering;
   boolean majorityContact = true;
 
-  private final List<Integer> voterIds;
+  List<Integer> voterIds;
   private final ReplicaStore store;
   private final List<Runnable> heldLoads = new ArrayList<>();
   private String heldLoadMethod = "";

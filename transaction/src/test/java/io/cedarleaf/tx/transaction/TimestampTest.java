@@ -82,6 +82,18 @@ class TimestampTest extends Scenario {
   }
 
   @Test
+  void tickRequestFollowsMembershipChangeWithinOneTerm() {
+    TestReplica leader = oracle.getLeader();
+    List<Integer> currentVoterIds = leader.voterIds;
+    leader.voterIds = List.of(currentVoterIds.getFirst(), 1_000, 1_001);
+    PendingResponse read = startRead(HOME_KEY, KEY);
+    assertThat(read.isDone()).isFalse();
+    leader.voterIds = currentVoterIds;
+
+    assertThat(read.awaitRead().getRecordsCount()).isEqualTo(2);
+  }
+
+  @Test
   void recoveringReplicaDoesNotConfirmTick() {
     Filter partition = network.hold(isTo(oracle.deposeLeader()));
     commit(HOME, add(HOME_KEY, 1));

@@ -121,14 +121,17 @@ function renderHealth(cluster) {
   const shardCount = groups.length - 1;
   const servingCount = groups.slice(0, -1).filter((group) => group.leader).length;
   const affectedNodes = cluster.nodes.filter((node) => node.state !== "up");
+  const restoring = groups.some((group) => group.leader?.status.restoring);
   const sentences = [
     `${servingCount} of ${shardCount} shards have a leader.`,
     ...(groups.at(-1).leader ? [] : ["The timestamp oracle has no leader."]),
+    ...(restoring ? ["A restore has not finished, so data requests are refused."] : []),
     ...(affectedNodes.length > MAX_NAMED_NODE_COUNT
       ? [`${affectedNodes.length} nodes are not up.`]
       : affectedNodes.map((node) => `Node ${node.nodeId} is ${node.state}.`)),
   ];
-  if (groups.some((group) => !group.leader)) showHealth("failed", sentences.join(" "));
+  const failed = restoring || groups.some((group) => !group.leader);
+  if (failed) showHealth("failed", sentences.join(" "));
   else if (affectedNodes.length > 0) showHealth("degraded", sentences.join(" "));
   else showHealth("healthy", `${sentences[0]} All nodes are up.`);
 }

@@ -27,6 +27,6 @@ public interface GroupStateMachine {
   /** Returns the next entry, which the caller must append to the log at once, or null. */
   @Nullable ByteString takeProposal();
 
-  /** Sets serving and the intent and transaction counts. */
+  /** Sets serving, restoring, and the intent and transaction counts. */
   void describe(ReplicaStatus.Builder status);
 }

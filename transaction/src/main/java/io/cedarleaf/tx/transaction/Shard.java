@@ -90,6 +90,7 @@ final class Shard implements GroupReplica {
   public void describe(ReplicaStatus.Builder status) {
     status
         .setServing(leader != null && leader.isServing())
+        .setRestoring(state.maintenance.isRestoring())
         .setValidatedIntentCount(state.validatedIntents.getRows().size())
         .setOldestIntentAgeMillis(leader == null ? 0 : leader.getOldestIntentAgeMillis())
         .setStagedIntentCount(state.stagedIntents.getRows().size())

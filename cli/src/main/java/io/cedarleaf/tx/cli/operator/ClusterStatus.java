@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a cluster, derived from what its nodes report.
  *
- * @param serving every shard and the timestamp oracle has a serving leader
+ * @param serving every shard and the timestamp oracle has a serving leader, and no restore is
+ *     unfinished
  * @param problems what is wrong and what to do; empty if the cluster is healthy
  */
 public record ClusterStatus(
@@ -69,6 +70,7 @@ public record ClusterStatus(
    * @param nodeIds the voters according to the leader, or else to the map
    * @param targetNodeIds the voters after the running move; empty if none runs
    * @param healthyNodeIds the replicas that have recovered, keep up, and are not about to stop
+   * @param restoring a restore from a backup has begun on this shard and has not finished
    */
   public record GroupSummary(
       int group,
@@ -81,7 +83,19 @@ public record ClusterStatus(
       long commitIndex,
       long validatedIntentCount,
       long stagedIntentCount,
-      long openTransactionCount) {}
+      long openTransactionCount,
+      boolean restoring) {
+    boolean acceptsRequests() {
+      return leaderId != null && !restoring;
+    }
+  }
+
+  /** Returns whether all nodes have recovered and all groups have a leader, even in a restore. */
+  boolean hasRecovered() {
+    var unrecoveredStates = Set.of(NodeState.DOWN, NodeState.STARTING, NodeState.RECOVERING);
+    return nodes.stream().noneMatch(node -> unrecoveredStates.contains(node.state()))
+        && listGroups().stream().allMatch(group -> group.leaderId() != null);
+  }
 
   public List<GroupSummary> listGroups() {
     return Stream.concat(shards.stream(), Stream.of(metadata)).toList();
@@ -117,7 +131,7 @@ public record ClusterStatus(
         ? Optional.empty()
         : Optional.of(
             "without node %d, no majority of healthy replicas remains for %s"
-                .formatted(nodeId, nameGroups(groups, shards.size())));
+                .formatted(nodeId, ClusterProblems.formatGroups(groups, shards.size())));
   }
 
   private static boolean needsNode(GroupSummary group, List<Integer> voterIds, int nodeId) {
@@ -149,11 +163,11 @@ public record ClusterStatus(
     return new ClusterStatus(
         map.getClusterId(),
         map.getVersion(),
-        groups.stream().allMatch(group -> group.leaderId() != null),
+        groups.stream().allMatch(GroupSummary::acceptsRequests),
         nodes,
         groups.subList(0, map.getShardsCount()),
         groups.getLast(),
-        findProblems(nodes, groups));
+        ClusterProblems.findProblems(nodes, groups));
   }
 
   private static GroupSummary summarizeGroup(
@@ -193,7 +207,8 @@ public record ClusterStatus(
         status.getCommitIndex(),
         status.getValidatedIntentCount(),
         status.getStagedIntentCount(),
-        status.getOpenTransactionCount());
+        status.getOpenTransactionCount(),
+        status.getRestoring());
   }
 
   private static NodeSummary summarizeNode(
@@ -236,65 +251,5 @@ public record ClusterStatus(
         replicas.stream()
             .mapToLong(r -> groups.get(r.getGroup()).commitIndex() - r.getAppliedIndex())
             .reduce(0, Math::max));
-  }
-
-  private static List<String> findProblems(List<NodeSummary> nodes, List<GroupSummary> groups) {
-    List<String> problems = new ArrayList<>();
-    for (NodeSummary node : nodes) {
-      String subject = "Node %d (%s) ".formatted(node.nodeId(), node.address());
-      switch (node.state()) {
-        case DOWN ->
-            problems.add(
-                subject
-                    + "does not answer. Restart it, or check the network. If it is gone for good,"
-                    + " run 'cedartx node decommission --node %d'.".formatted(node.nodeId()));
-        case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
-        case RECOVERING ->
-            problems.add(subject + "is recovering, and does not vote until it has caught up.");
-        case UP, DRAINING, DECOMMISSIONING, DECOMMISSIONED -> {}
-      }
-    }
-    groups.stream()
-        .filter(group -> group.leaderId() == null)
-        .collect(
-            Collectors.groupingBy(
-                group -> explainStall(group, nodes), LinkedHashMap::new, Collectors.toList()))
-        .forEach(
-            (explanation, stalled) ->
-                problems.add(
-                    "Not serving: %s. %s"
-                        .formatted(nameGroups(stalled, groups.size() - 1), explanation)));
-    return problems;
-  }
-
-  private static String explainStall(GroupSummary group, List<NodeSummary> nodes) {
-    List<Integer> down = group.downNodeIds();
-    if (2 * down.size() >= group.nodeIds().size()) {
-      return "A majority of the replicas is down. Restart nodes %s.".formatted(down);
-    }
-    if (down.isEmpty() || group.recoveringNodeIds().isEmpty()) {
-      return "An election is in progress. If this lasts, check that the nodes can reach each"
-          + " other's peer addresses.";
-    }
-    String commands =
-        group.recoveringNodeIds().stream()
-            .map(id -> "'cedartx node trust-disk --endpoints " + nodes.get(id).address() + "'")
-            .collect(Collectors.joining(" and "));
-    return ("Nodes %s restarted, and cannot verify that their disks are current while nodes %s are"
-            + " down. Restart nodes %s. If they are gone for good, run %s.")
-        .formatted(group.recoveringNodeIds(), down, down, commands);
-  }
-
-  private static String nameGroups(List<GroupSummary> groups, int shardCount) {
-    List<Integer> shards =
-        groups.stream().map(GroupSummary::group).filter(group -> group < shardCount).toList();
-    List<String> names = new ArrayList<>();
-    if (!shards.isEmpty()) {
-      names.add(shards.size() <= 10 ? "shards " + shards : shards.size() + " shards");
-    }
-    if (shards.size() < groups.size()) {
-      names.add("the timestamp oracle, which every transaction needs");
-    }
-    return String.join(" and ", names);
   }
 }

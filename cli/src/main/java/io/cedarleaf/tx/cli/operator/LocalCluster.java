@@ -185,7 +185,7 @@ public final class LocalCluster {
         }
       }
     }
-    ClusterStatus status = waitUntil(current -> current.problems().isEmpty(), timeout);
+    ClusterStatus status = waitUntil(ClusterStatus::hasRecovered, timeout);
     return downNodeIds.stream().filter(nodeId -> !isDecommissioned(status, nodeId)).toList();
   }
 

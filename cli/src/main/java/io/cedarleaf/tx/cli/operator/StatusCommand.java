@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +44,7 @@ public final class StatusCommand implements Callable<Integer> {
     out.printf("Cluster  %s, map version %d%n", status.clusterId(), status.mapVersion());
     out.printf(
         "Shards   %d of %d serving%n",
-        shards.stream().filter(shard -> shard.leaderId() != null).count(), shards.size());
+        shards.stream().filter(GroupSummary::acceptsRequests).count(), shards.size());
     Integer oracle = status.metadata().leaderId();
     out.printf("Oracle   %s%n", oracle == null ? "not serving" : "node " + oracle);
     out.printf(
@@ -73,14 +74,17 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static void printNodes(List<NodeSummary> nodes, PrintWriter out) {
-    out.println(
-        "NODE  ADDRESS                ZONE        STATE            REPLICAS  LEADERS      LAG");
+    String format =
+        "%4s  %-" + computeWidth("ADDRESS", nodes, NodeSummary::address)
+            + "s  %-" + computeWidth("ZONE", nodes, NodeSummary::zone)
+            + "s  %-15s  %8s  %7s  %7s%n";
+    out.printf(format, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LAG");
     for (NodeSummary node : nodes) {
       if (node.state() == ClusterStatus.NodeState.DECOMMISSIONED) {
         continue;
       }
       out.printf(
-          "%4d  %-21s  %-10s  %-15s  %8d  %7d  %7d%n",
+          format,
           node.nodeId(),
           node.address(),
           node.zone(),
@@ -89,6 +93,11 @@ public final class StatusCommand implements Callable<Integer> {
           node.leaderCount(),
           node.maxLag());
     }
+  }
+
+  private static int computeWidth(
+      String title, List<NodeSummary> nodes, Function<NodeSummary, String> column) {
+    return nodes.stream().map(column).mapToInt(String::length).reduce(title.length(), Math::max);
   }
 
   private static void printShards(List<GroupSummary> shards, PrintWriter out) {

@@ -71,7 +71,13 @@ class BackupRestoreTest {
     beginRestore(target, backup);
     assertThat(runOn(target, "get", "before", "--timeout", "1s").output())
         .contains("being restored");
+    target.stop();
+    target.start(LocalCluster.START_TIMEOUT);
+    Result status = runOn(target, "status");
+    assertThat(status.exitCode()).isOne();
+    assertThat(status.output()).contains("run 'cedartx restore' again");
     runOn(target, "restore", backup).parseJson();
+    assertThat(runOn(target, "status").parseJson().get("problems")).isEmpty();
     runOn(target, "restore", backup).assertFailure("already been restored");
     target.kill();
     target.start(LocalCluster.START_TIMEOUT);

@@ -1,0 +1,80 @@
+package io.cedarleaf.tx.cli.operator;
+
+import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
+import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Describes the problems of a cluster, each with its remedy. */
+final class ClusterProblems {
+  private ClusterProblems() {}
+
+  static List<String> findProblems(List<NodeSummary> nodes, List<GroupSummary> groups) {
+    List<String> problems = new ArrayList<>();
+    for (NodeSummary node : nodes) {
+      String subject = "Node %d (%s) ".formatted(node.nodeId(), node.address());
+      switch (node.state()) {
+        case DOWN ->
+            problems.add(
+                subject
+                    + "does not answer. Restart it, or check the network. If it is gone for good,"
+                    + " run 'cedartx node decommission --node %d'.".formatted(node.nodeId()));
+        case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
+        case RECOVERING ->
+            problems.add(subject + "is recovering, and does not vote until it has caught up.");
+        case UP, DRAINING, DECOMMISSIONING, DECOMMISSIONED -> {}
+      }
+    }
+    groups.stream()
+        .filter(group -> group.leaderId() == null)
+        .collect(
+            Collectors.groupingBy(
+                group -> explainStall(group, nodes), LinkedHashMap::new, Collectors.toList()))
+        .forEach(
+            (explanation, stalled) ->
+                problems.add(
+                    "Not serving: %s. %s"
+                        .formatted(formatGroups(stalled, groups.size() - 1), explanation)));
+    List<GroupSummary> restoringGroups = groups.stream().filter(GroupSummary::restoring).toList();
+    if (!restoringGroups.isEmpty()) {
+      problems.add(
+          ("Not serving: %s. A restore from a backup has not finished. If it was interrupted, run"
+                  + " 'cedartx restore' again with the same backup.")
+              .formatted(formatGroups(restoringGroups, groups.size() - 1)));
+    }
+    return problems;
+  }
+
+  private static String explainStall(GroupSummary group, List<NodeSummary> nodes) {
+    List<Integer> down = group.downNodeIds();
+    if (2 * down.size() >= group.nodeIds().size()) {
+      return "A majority of the replicas is down. Restart nodes %s.".formatted(down);
+    }
+    if (down.isEmpty() || group.recoveringNodeIds().isEmpty()) {
+      return "An election is in progress. If this lasts, check that the nodes can reach each"
+          + " other's peer addresses.";
+    }
+    String commands =
+        group.recoveringNodeIds().stream()
+            .map(id -> "'cedartx node trust-disk --endpoints " + nodes.get(id).address() + "'")
+            .collect(Collectors.joining(" and "));
+    return ("Nodes %s restarted, and cannot verify that their disks are current while nodes %s are"
+            + " down. Restart nodes %s. If they are gone for good, run %s.")
+        .formatted(group.recoveringNodeIds(), down, down, commands);
+  }
+
+  static String formatGroups(List<GroupSummary> groups, int shardCount) {
+    List<Integer> shards =
+        groups.stream().map(GroupSummary::group).filter(group -> group < shardCount).toList();
+    List<String> names = new ArrayList<>();
+    if (!shards.isEmpty()) {
+      names.add(shards.size() <= 10 ? "shards " + shards : shards.size() + " shards");
+    }
+    if (shards.size() < groups.size()) {
+      names.add("the timestamp oracle, which every transaction needs");
+    }
+    return String.join(" and ", names);
+  }
+}

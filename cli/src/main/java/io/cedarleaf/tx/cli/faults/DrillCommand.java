@@ -82,13 +82,7 @@ public final class DrillCommand implements Callable<Integer> {
   @Option(names = "--shards", paramLabel = "N", description = "Shards, with 3 replicas each.")
   private int shardCount = 60;
 
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      showDefaultValue = NEVER,
-      description = "As for 'cluster start'. Default: free ports.")
-  private Optional<Integer> basePort;
-
+  @Mixin private TemporaryClusterOptions clusterOptions;
   @Mixin private OutputOptions output;
 
   @Override
@@ -128,8 +122,7 @@ public final class DrillCommand implements Callable<Integer> {
               .formatted(
                   count, duration.toSeconds(), MIN_NODE_COUNT + lostCount, BASELINE_SECONDS + 1));
     }
-    int port = basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(count));
-    return new LocalCluster.Settings(count, shardCount, port, List.of(), List.of());
+    return clusterOptions.createSettings(count, shardCount, List.of());
   }
 
   private Result runLoad(Drill drill) throws IOException, ExecutionException, InterruptedException {

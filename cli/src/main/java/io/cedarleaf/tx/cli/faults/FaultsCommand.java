@@ -93,13 +93,7 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--shards", paramLabel = "N", description = "Shards, with 3 replicas each.")
   private int shardCount = 60;
 
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      showDefaultValue = NEVER,
-      description = "As for 'cluster start'. Default: free ports.")
-  private Optional<Integer> basePort;
-
+  @Mixin private TemporaryClusterOptions clusterOptions;
   @Mixin private OutputOptions output;
 
   @Override
@@ -107,13 +101,7 @@ public final class FaultsCommand implements Callable<Integer> {
     if (nodeCount < 3) {
       throw new CommandException("--nodes is " + nodeCount + "; faults need at least 3");
     }
-    var settings =
-        new LocalCluster.Settings(
-            nodeCount,
-            shardCount,
-            basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(nodeCount)),
-            List.of(),
-            List.of());
+    LocalCluster.Settings settings = clusterOptions.createSettings(nodeCount, shardCount, List.of());
     var randomOptions = RandomWorkload.Options.create("random", seed, sessionCount);
     WorkloadOptions saveOptions =
         new WorkloadOptions(Profile.CEDARLEAF)

@@ -50,26 +50,15 @@ final class ScenarioCommand implements Callable<Integer> {
       description = "For overload: pin the nodes to these CPUs with taskset, such as 0-5.")
   private Optional<String> nodeCpus;
 
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      showDefaultValue = NEVER,
-      description = "As for 'cluster start'. Default: free ports.")
-  private Optional<Integer> basePort;
-
+  @Mixin private TemporaryClusterOptions clusterOptions;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
     // With five nodes, some shards can lose their majority while others keep it.
     int nodeCount = scenario == Scenario.NO_MAJORITY ? 5 : 3;
-    var settings =
-        new LocalCluster.Settings(
-            nodeCount,
-            ScenarioRun.SHARD_COUNT,
-            basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(nodeCount)),
-            scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of(),
-            List.of());
+    LocalCluster.Settings settings = clusterOptions.createSettings(nodeCount, ScenarioRun.SHARD_COUNT,
+        scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of());
     Path directory = Files.createTempDirectory("cedartx-scenario-");
     output.getErr().println("Logs and data are in " + directory + ", and stay after a failure");
     List<ScenarioRun.Finding> findings;

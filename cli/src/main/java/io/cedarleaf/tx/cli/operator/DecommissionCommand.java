@@ -22,13 +22,7 @@ import picocli.CommandLine.Option;
 final class DecommissionCommand implements Callable<Integer> {
   private record Result(int nodeId, MemberState state) {}
 
-  @Option(
-      names = "--node",
-      paramLabel = "ID",
-      required = true,
-      description = "As in 'status'.",
-      showDefaultValue = NEVER)
-  private int nodeId;
+  @Mixin private TargetNodeOptions target;
 
   @Option(names = "--cancel", description = "Keep a node whose decommission has not finished.")
   private boolean cancel;
@@ -40,17 +34,12 @@ final class DecommissionCommand implements Callable<Integer> {
       description = "How long to wait; 0s only starts the decommission.")
   private Duration timeout;
 
-  @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws InterruptedException {
-    var maintenance =
-        new NodeMaintenance(
-            new AdminClient(endpoints.loadCredentials()),
-            endpoints.getEndpoints(),
-            nodeId,
-            output.getErr()::println);
+    int nodeId = target.getNodeId();
+    NodeMaintenance maintenance = target.createMaintenance(output.getErr()::println);
     MemberState state;
     if (cancel) {
       maintenance.cancelDecommission();

@@ -20,13 +20,7 @@ import picocli.CommandLine.Option;
 final class DrainCommand implements Callable<Integer> {
   private record Result(int nodeId, boolean draining) {}
 
-  @Option(
-      names = "--node",
-      paramLabel = "ID",
-      required = true,
-      description = "As in 'status'.",
-      showDefaultValue = NEVER)
-  private int nodeId;
+  @Mixin private TargetNodeOptions target;
 
   @Option(names = "--cancel", description = "End the drain without a restart.")
   private boolean cancel;
@@ -41,17 +35,12 @@ final class DrainCommand implements Callable<Integer> {
       description = "How long to wait.")
   private Duration timeout;
 
-  @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws InterruptedException {
-    var maintenance =
-        new NodeMaintenance(
-            new AdminClient(endpoints.loadCredentials()),
-            endpoints.getEndpoints(),
-            nodeId,
-            output.getErr()::println);
+    int nodeId = target.getNodeId();
+    NodeMaintenance maintenance = target.createMaintenance(output.getErr()::println);
     if (cancel) {
       maintenance.cancelDrain();
     } else {

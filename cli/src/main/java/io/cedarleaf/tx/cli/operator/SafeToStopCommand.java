@@ -18,22 +18,14 @@ import picocli.CommandLine.Option;
 final class SafeToStopCommand implements Callable<Integer> {
   private record Result(int nodeId, boolean safe, @Nullable String reason) {}
 
-  @Option(
-      names = "--node",
-      paramLabel = "ID",
-      required = true,
-      description = "As in 'status'.",
-      showDefaultValue = NEVER)
-  private int nodeId;
+  @Mixin private TargetNodeOptions target;
 
-  @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws InterruptedException {
-    var admin = new AdminClient(endpoints.loadCredentials());
-    Optional<String> hazard =
-        new NodeMaintenance(admin, endpoints.getEndpoints(), nodeId, _ -> {}).findStopHazard();
+    int nodeId = target.getNodeId();
+    Optional<String> hazard = target.createMaintenance(_ -> {}).findStopHazard();
     output.printResult(
         new Result(nodeId, hazard.isEmpty(), hazard.orElse(null)),
         hazard

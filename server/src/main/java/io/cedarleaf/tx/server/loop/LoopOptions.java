@@ -42,9 +42,4 @@ public record LoopOptions(
    */
   public record Retention(
       Duration flushInterval, long flushBytes, Duration maxAge, long maxLogBytes) {}
-
-  public LoopOptions withTransactions(TransactionOptions replacement) {
-    return new LoopOptions(
-        replacement, raft, log, retention, maxStoreBacklogBytes, snapshotChunkBytes, frameBytes);
-  }
 }

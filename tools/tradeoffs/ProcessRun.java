@@ -20,9 +20,9 @@ final class ProcessRun {
   private static final int MAJORITY_SECONDS = 4;
 
   /** Offsets from the base port. Each proxy's target is BIND_OFFSET above it. */
-  private static final int PEER_OFFSET = Samples.NODE_COUNT;
+  private static final int PEER_OFFSET = Samples.CLUSTER_SIZE;
 
-  private static final int BIND_OFFSET = 2 * Samples.NODE_COUNT;
+  private static final int BIND_OFFSET = 2 * Samples.CLUSTER_SIZE;
 
   private final Path directory;
   private final int basePort;
@@ -47,7 +47,7 @@ final class ProcessRun {
     for (int offset = 0; offset < BIND_OFFSET; offset++) {
       DelayProxy.startProxy(basePort + offset, basePort + offset + BIND_OFFSET);
     }
-    for (int nodeId = 0; nodeId < Samples.NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < Samples.CLUSTER_SIZE; nodeId++) {
       startNode(nodeId);
     }
     ClientOptions clientOptions = ClientOptions.create(getAddresses(0)).withInterceptor(samples);
@@ -104,7 +104,7 @@ final class ProcessRun {
 
   private static void printCosts(List<NodeStatus> before, List<NodeStatus> after, long saveCount) {
     LongSummaryStatistics cpuNanos =
-        IntStream.range(0, Samples.NODE_COUNT)
+        IntStream.range(0, Samples.CLUSTER_SIZE)
             .mapToLong(id -> after.get(id).getCpuTimeNanos() - before.get(id).getCpuTimeNanos())
             .summaryStatistics();
     System.out.printf(
@@ -184,7 +184,7 @@ final class ProcessRun {
   }
 
   private List<String> getAddresses(int offset) {
-    return IntStream.range(0, Samples.NODE_COUNT)
+    return IntStream.range(0, Samples.CLUSTER_SIZE)
         .mapToObj(nodeId -> "127.0.0.1:" + (basePort + offset + nodeId))
         .toList();
   }

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 
 /** Records every commit and read of a run, and prints statistics for its time windows. */
 final class Samples implements RequestInterceptor {
-  static final int NODE_COUNT = 5;
+  static final int CLUSTER_SIZE = 5;
   static final int SHARD_COUNT = 60;
   static final Key HOT_KEY = DataSet.getCounterKey("tradeoffs", Profile.HOT_COUNTER_INDEX);
   static final int HOT_SHARD = getShard(HOT_KEY);
@@ -57,7 +57,7 @@ final class Samples implements RequestInterceptor {
   /** Chooses the worst pair that spares the leaders and majorities of the oracle and hot shard. */
   static FaultPlan planFaults(ClusterMap map) {
     List<FaultPlan> plans = new ArrayList<>();
-    for (int first = 0; first < NODE_COUNT; first++) {
+    for (int first = 0; first < CLUSTER_SIZE; first++) {
       for (int second = 0; second < first; second++) {
         List<Integer> pair = List.of(first, second);
         if (IntStream.of(HOT_SHARD, SHARD_COUNT)

@@ -27,10 +27,10 @@ final class SimulatedRun {
   private SimulatedRun(boolean homeOnCounter, long seed) {
     this.homeOnCounter = homeOnCounter;
     random = new SplittableRandom(seed);
-    ClusterConfig defaults = ClusterConfig.create(Samples.NODE_COUNT, Samples.SHARD_COUNT);
+    ClusterConfig defaults = ClusterConfig.create(Samples.CLUSTER_SIZE, Samples.SHARD_COUNT);
     var config =
         new ClusterConfig(
-            Collections.nCopies(Samples.NODE_COUNT, 1),
+            Collections.nCopies(Samples.CLUSTER_SIZE, 1),
             Samples.SHARD_COUNT,
             3,
             LoopOptions.DEFAULT,

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { drawDelayMillis } from "./backoff.js";
 import type { Endpoint } from "./endpoint.js";
-import { applyDoubt, RefusalError } from "./errors.js";
+import { convertToUnknownOutcome, RefusalError } from "./errors.js";
 
 const INITIAL_BACKOFF_MILLIS = 25;
 const AVAILABILITY_POLL_MILLIS = 10;
@@ -75,7 +75,7 @@ export class Dispatcher {
     // Serialized once: every send must carry the same steps, even if the caller changes its objects.
     const body = request.body && JSON.stringify(request.body, formatBigInt);
     const denyingEndpoints = new Set<Endpoint>();
-    let doubtfulId: string | undefined;
+    let inDoubtId: string | undefined;
     let overloadCount = 0;
     let endpoint: Endpoint | undefined;
     for (let retryCount = 0; ; retryCount++) {
@@ -86,11 +86,11 @@ export class Dispatcher {
       if ("answer" in result) return result.answer;
 
       const { refusal } = result;
-      if (result.inDoubt) doubtfulId = request.decidedId;
+      if (result.inDoubt) inDoubtId = request.decidedId;
       let retryable = result.inDoubt || refusal.code === "UNAVAILABLE";
       if (refusal.code === "OVERLOADED") {
         retryable =
-          doubtfulId !== undefined ||
+          inDoubtId !== undefined ||
           (overloadCount++ < MAX_OVERLOAD_RETRY_COUNT && this.#acquireResend());
       } else if (refusal.code === "UNAUTHENTICATED" && endpoint) {
         // A new token reaches the nodes one at a time.
@@ -102,7 +102,7 @@ export class Dispatcher {
       const delayMillis = drawDelayMillis(INITIAL_BACKOFF_MILLIS, retryCount);
       // A send that has no time to be answered would only turn a refusal into an unknown outcome.
       if (!retryable || performance.now() + delayMillis + marginMillis >= deadlineMillis) {
-        throw doubtfulId === undefined ? refusal : applyDoubt(doubtfulId, refusal);
+        throw inDoubtId === undefined ? refusal : convertToUnknownOutcome(inDoubtId, refusal);
       }
       await sleep(delayMillis);
     }

@@ -3,7 +3,7 @@ const PROBE_TIMEOUT_MILLIS = 600;
 const CONNECT_TIMEOUT_MILLIS = 5000;
 
 /**
- * One node and its failure detection. A node that owes a response and is quiet gets a probe. Only
+ * One node and its failure detection. A node that has an outstanding request and sends nothing gets a probe. Only
  * if that also goes unanswered do its requests move, so a slow cluster receives no duplicates.
  */
 export class Endpoint {

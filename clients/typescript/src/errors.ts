@@ -59,7 +59,7 @@ export function createOutcomeError(id: string, outcome: FinalOutcome): CedartxEr
 }
 
 /** Returns the error to report for a refusal while an earlier send may yet decide the outcome. */
-export function applyDoubt(id: string, refusal: RefusalError): CedartxError {
+export function convertToUnknownOutcome(id: string, refusal: RefusalError): CedartxError {
   return ["ID_REUSED", "EXPIRED"].includes(refusal.code)
     ? refusal
     : new UnknownOutcomeError(id, refusal);

@@ -1,6 +1,6 @@
 import { isUtf8 } from "node:buffer";
 import type { CedartxClient } from "./client.js";
-import { applyDoubt, CedartxError, RefusalError } from "./errors.js";
+import { convertToUnknownOutcome, CedartxError, RefusalError } from "./errors.js";
 import { generateId } from "./ids.js";
 import { StepBuffer } from "./step-buffer.js";
 import type {
@@ -163,7 +163,7 @@ export class Transaction {
       return await this.#client.commit(id, steps, this.#priority);
     } catch (error) {
       throw error instanceof RefusalError && --this.#unrefusedCommitCount > 0
-        ? applyDoubt(id, error)
+        ? convertToUnknownOutcome(id, error)
         : error;
     }
   }

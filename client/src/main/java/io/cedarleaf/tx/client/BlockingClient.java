@@ -101,7 +101,7 @@ public final class BlockingClient implements AutoCloseable {
       try {
         result = body.apply(new BlockingTransaction(this, transaction));
       } catch (RuntimeException exception) {
-        transaction.discard();
+        transaction.discardSteps();
         throw exception;
       }
       if (waitFor(() -> runner.commitOrWait(transaction))) {

@@ -20,10 +20,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Sends calls and resends them until they have an answer or reach their deadline.
  *
- * <p>Failure is detected per node, not per call. A node that owes a response and is quiet gets a
- * probe, which it answers without consulting any other node. Only if the probe also goes unanswered
- * do its calls move, so a slow cluster receives no duplicates. One periodic tick, which stops when
- * idle, serves all timeouts. Everything but submit and close runs on the scheduler.
+ * <p>Failure is detected per node, not per call. A node that has an outstanding request and sends
+ * nothing gets a probe, which it answers without consulting any other node. Only if the probe also
+ * goes unanswered do its calls move, so a slow cluster receives no duplicates. One periodic tick,
+ * which stops when idle, serves all timeouts. Everything but submit and close runs on the
+ * scheduler.
  */
 final class Dispatcher implements Transport.Listener {
   private static final long TICK_NANOS = 25_000_000;
@@ -371,7 +372,8 @@ final class Dispatcher implements Transport.Listener {
   private void completeCall(Call call, Response response) {
     calls.remove(call.sequenceNumber);
     limiter.release(call.request);
-    call.future.complete(call.hasUnknownOutcome() ? Responses.applyDoubt(response) : response);
+    call.future.complete(
+        call.hasUnknownOutcome() ? Responses.convertToUnknownOutcome(response) : response);
   }
 
   private void sendProbe(Node node) {

@@ -70,7 +70,7 @@ final class Responses {
   }
 
   /** Applies the rule on doubt to the response of a commit that an earlier send may yet apply. */
-  static Response applyDoubt(Response response) {
+  static Response convertToUnknownOutcome(Response response) {
     Refusal refusal = response.getRefusal();
     return response.hasRefusal()
             && refusal.getCode() != RefusalCode.ID_REUSED

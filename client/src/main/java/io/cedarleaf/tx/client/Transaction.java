@@ -185,7 +185,7 @@ public final class Transaction {
     unrefusedCommitCount++;
     return client
         .executeCommit(commitId, commitSteps, priority)
-        .thenApply(response -> Responses.requireCommitted(commitId, trackDoubt(response)));
+        .thenApply(response -> Responses.requireCommitted(commitId, trackUnknownOutcome(response)));
   }
 
   /** Aborts the transaction unless it has committed. Returns COMMITTED or ABORTED. */
@@ -196,7 +196,7 @@ public final class Transaction {
 
   /** Releases the staged steps of a transaction whose body failed before the commit. */
   @SuppressWarnings("FutureReturnValueIgnored") // If the abort fails, the steps expire.
-  synchronized void discard() {
+  synchronized void discardSteps() {
     if (!finished && buffer.hasStartedStaging()) {
       abort();
     }
@@ -207,9 +207,9 @@ public final class Transaction {
     buffer.addStep(step);
   }
 
-  private synchronized Response trackDoubt(Response response) {
+  private synchronized Response trackUnknownOutcome(Response response) {
     return response.hasRefusal() && --unrefusedCommitCount > 0
-        ? Responses.applyDoubt(response)
+        ? Responses.convertToUnknownOutcome(response)
         : response;
   }
 

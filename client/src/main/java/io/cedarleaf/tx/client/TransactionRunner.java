@@ -64,7 +64,7 @@ final class TransactionRunner {
         .whenComplete(
             (unused, failure) -> {
               if (failure != null) {
-                transaction.discard();
+                transaction.discardSteps();
                 result.completeExceptionally(failure);
               }
             });

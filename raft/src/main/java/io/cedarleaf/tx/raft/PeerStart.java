@@ -92,7 +92,7 @@ final class PeerStart {
     return due;
   }
 
-  void describe(AppendRequest.Builder request) {
+  void fillAppendRequest(AppendRequest.Builder request) {
     request.setEpoch(epoch);
     if (nonce != null && hasRecoveryPoint()) {
       request.setRecoveryPoint(RecoveryPoint.newBuilder().setNonce(nonce).setIndex(recoveryIndex));

@@ -197,7 +197,7 @@ final class Replicator {
             .setPreviousTerm(log.getTermAt(previousIndex))
             .setCommitIndex(log.getCommitIndex())
             .setRound(round);
-    peerStart.describe(request);
+    peerStart.fillAppendRequest(request);
     return request;
   }
 

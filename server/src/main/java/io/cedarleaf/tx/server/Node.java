@@ -112,8 +112,8 @@ public final class Node implements Closeable {
         new ClientServer(
             config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, monitor);
     resources.register(clientServer::close);
-    listen(config.client(), clientServer::start);
-    listen(config.peer(), () -> peerServer.bind(config.peer().resolveBindAddress()));
+    bindEndpoint(config.client(), clientServer::start);
+    bindEndpoint(config.peer(), () -> peerServer.bind(config.peer().resolveBindAddress()));
 
     NodeMetadata metadata =
         stored.isPresent() ? stored.get() : joinCluster(peerServer, directory, loopCount);
@@ -195,7 +195,7 @@ public final class Node implements Closeable {
     void bind() throws IOException;
   }
 
-  private static void listen(NodeConfig.Endpoint endpoint, BindAction action) {
+  private static void bindEndpoint(NodeConfig.Endpoint endpoint, BindAction action) {
     try {
       action.bind();
     } catch (IOException e) {

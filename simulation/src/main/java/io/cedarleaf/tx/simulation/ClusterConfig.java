@@ -58,16 +58,16 @@ public record ClusterConfig(
 
   /** Returns a small cluster whose limits are often so low that a short run reaches them. */
   public static ClusterConfig createRandom(RandomGenerator random) {
-    int nodeCount = choose(random, 1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7);
+    int nodeCount = chooseValue(random, 1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7);
     int replicaCount = nodeCount >= 5 && random.nextInt(4) == 0 ? 5 : Math.min(nodeCount, 3);
-    int maxLoopCount = choose(random, 1, 1, 2, 3);
+    int maxLoopCount = chooseValue(random, 1, 1, 2, 3);
     return new ClusterConfig(
         random.ints(nodeCount, 1, maxLoopCount + 1).boxed().toList(),
-        choose(random, 1, 2, 2, 3, 3, 3, 4, 5),
+        chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5),
         replicaCount,
         createRandomOptions(random),
-        Duration.ofNanos(choose(random, 200_000, 2_000_000, 2_000_000, 15_000_000)),
-        Duration.ofNanos(choose(random, 200_000, 2_000_000, 2_000_000, 15_000_000)),
+        Duration.ofNanos(chooseValue(random, 200_000, 2_000_000, 2_000_000, 15_000_000)),
+        Duration.ofNanos(chooseValue(random, 200_000, 2_000_000, 2_000_000, 15_000_000)),
         0,
         MoveSettings.getDefaultInstance());
   }
@@ -93,9 +93,9 @@ public record ClusterConfig(
     return withMoves(
         random.nextInt(1, 5),
         MoveSettings.newBuilder()
-            .setRebuildDelayMillis(choose(random, 1_000, 1_000, 3_000))
-            .setMaxMoveCount(choose(random, 1, 4, 16))
-            .setBytesPerSecond(choose(random, 256 << 10, 32 << 20))
+            .setRebuildDelayMillis(chooseValue(random, 1_000, 1_000, 3_000))
+            .setMaxMoveCount(chooseValue(random, 1, 4, 16))
+            .setBytesPerSecond(chooseValue(random, 256 << 10, 32 << 20))
             .build());
   }
 
@@ -152,34 +152,34 @@ public record ClusterConfig(
     RaftOptions raft = RaftOptions.DEFAULT;
     return new LoopOptions(
         new TransactionOptions(
-            Duration.ofSeconds(choose(random, 1, 2, 3, 60)),
-            choose(random, 4, 16_384, 16_384, 16_384),
+            Duration.ofSeconds(chooseValue(random, 1, 2, 3, 60)),
+            chooseValue(random, 4, 16_384, 16_384, 16_384),
             TransactionOptions.DEFAULT.maxRequestBytes(),
-            choose(random, 1, 4, 16_384),
-            choose(random, 2, 4, 32)),
+            chooseValue(random, 1, 4, 16_384),
+            chooseValue(random, 2, 4, 32)),
         new RaftOptions(
             raft.heartbeatTicks(),
             raft.minElectionTicks(),
             raft.maxElectionTicks(),
             raft.diskStallTicks(),
-            choose(random, 200, 2_000, raft.maxMessageBytes()),
-            choose(random, 4, 16, raft.maxInflightMessages()),
-            choose(random, 4_000, 4 << 20),
-            choose(random, 1_000, 16 << 20, 16 << 20),
-            choose(random, 0, 1_000, 2 << 20)),
+            chooseValue(random, 200, 2_000, raft.maxMessageBytes()),
+            chooseValue(random, 4, 16, raft.maxInflightMessages()),
+            chooseValue(random, 4_000, 4 << 20),
+            chooseValue(random, 1_000, 16 << 20, 16 << 20),
+            chooseValue(random, 0, 1_000, 2 << 20)),
         new WriteAheadLog.Options(
-            choose(random, 4 << 10, 16 << 10, 64 << 10), choose(random, 0, 0, 1_000_000)),
+            chooseValue(random, 4 << 10, 16 << 10, 64 << 10), chooseValue(random, 0, 0, 1_000_000)),
         new LoopOptions.Retention(
-            Duration.ofMillis(choose(random, 250, 1_000, 30_000)),
-            choose(random, 4 << 10, 256 << 20),
-            Duration.ofMillis(choose(random, 0, 500, 120_000)),
-            choose(random, 32 << 10, 1 << 30, 1 << 30)),
-        choose(random, 500, 32 << 20, 32 << 20),
-        choose(random, 256, 4 << 10, 512 << 10),
-        choose(random, 200, 1 << 20, 1 << 20));
+            Duration.ofMillis(chooseValue(random, 250, 1_000, 30_000)),
+            chooseValue(random, 4 << 10, 256 << 20),
+            Duration.ofMillis(chooseValue(random, 0, 500, 120_000)),
+            chooseValue(random, 32 << 10, 1 << 30, 1 << 30)),
+        chooseValue(random, 500, 32 << 20, 32 << 20),
+        chooseValue(random, 256, 4 << 10, 512 << 10),
+        chooseValue(random, 200, 1 << 20, 1 << 20));
   }
 
-  private static int choose(RandomGenerator random, int... values) {
+  private static int chooseValue(RandomGenerator random, int... values) {
     return values[random.nextInt(values.length)];
   }
 }

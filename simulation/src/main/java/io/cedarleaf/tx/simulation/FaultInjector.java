@@ -51,7 +51,7 @@ final class FaultInjector {
     this.network = cluster.getNetwork();
     this.random = random;
     this.meanGapNanos = meanGap.toNanos();
-    double probability = choose(List.of(0.15, 0.4, 1.0));
+    double probability = chooseValue(List.of(0.15, 0.4, 1.0));
     while (enabledFaults.isEmpty()) {
       Arrays.stream(Fault.values())
           .filter(_ -> random.nextDouble() < probability)
@@ -67,7 +67,7 @@ final class FaultInjector {
             (long) (random.nextExponential() * meanGapNanos),
             () -> {
               if (!stopped) {
-                injectFault(choose(enabledFaults), chooseNode());
+                injectFault(chooseValue(enabledFaults), chooseNode());
                 start();
               }
             });
@@ -116,7 +116,7 @@ final class FaultInjector {
       case REPLAYED_MESSAGES -> releaseLater(network.copyMessages(drawMessageFilter()));
       case LOST_MESSAGES -> repairLater(network.dropMessages(drawMessageFilter())::stop);
       case CLOCK_JUMP -> {
-        long boundMillis = choose(List.of(100L, 10_000L, 86_400_000L));
+        long boundMillis = chooseValue(List.of(100L, 10_000L, 86_400_000L));
         node.shiftClock(Duration.ofMillis(random.nextLong(-boundMillis, boundMillis)));
       }
       case FAILED_SYNC -> node.failNextSync();
@@ -194,7 +194,7 @@ final class FaultInjector {
 
   private void changeLeaders(int remainingCount) {
     int group = random.nextInt(cluster.getConfig().shardCount() + 1);
-    cluster.requestLeader(group, choose(Sharding.getReplicaNodes(cluster.getMap(), group)));
+    cluster.requestLeader(group, chooseValue(Sharding.getReplicaNodes(cluster.getMap(), group)));
     if (remainingCount > 1 && !stopped) {
       cluster
           .getEvents()
@@ -249,17 +249,17 @@ final class FaultInjector {
     List<Double> probabilities = List.of(0.0, 0.01, 0.05, 0.3);
     network.setConditions(
         new SimulatedNetwork.Conditions(
-            choose(probabilities),
-            choose(probabilities),
-            choose(probabilities),
-            choose(probabilities) / 3));
+            chooseValue(probabilities),
+            chooseValue(probabilities),
+            chooseValue(probabilities),
+            chooseValue(probabilities) / 3));
     repairLater(() -> network.setConditions(SimulatedNetwork.Conditions.RELIABLE));
   }
 
   /** Selects one kind of message, so that it is disturbed while everything else makes progress. */
   private Predicate<Envelope> drawMessageFilter() {
-    Call.BodyCase callKind = choose(List.of(Call.BodyCase.values()));
-    RaftMessage.BodyCase raftKind = choose(List.of(RaftMessage.BodyCase.values()));
+    Call.BodyCase callKind = chooseValue(List.of(Call.BodyCase.values()));
+    RaftMessage.BodyCase raftKind = chooseValue(List.of(RaftMessage.BodyCase.values()));
     Predicate<Envelope> kind =
         switch (random.nextInt(11)) {
           case 0 -> Envelope.matching(Request.class, _ -> true);
@@ -276,7 +276,7 @@ final class FaultInjector {
               Envelope.matching(
                   TransactionMessage.class, each -> each.getCall().getBodyCase() == callKind);
         };
-    double probability = choose(List.of(0.1, 0.5, 1.0));
+    double probability = chooseValue(List.of(0.1, 0.5, 1.0));
     return kind.and(_ -> random.nextDouble() < probability);
   }
 
@@ -307,11 +307,11 @@ final class FaultInjector {
   /** Returns a duration that is often shorter than an election timeout, and often longer. */
   private long drawDurationNanos() {
     long boundNanos =
-        choose(List.of(50_000_000L, 2 * meanGapNanos, 1_500_000_000L, 3_000_000_000L));
+        chooseValue(List.of(50_000_000L, 2 * meanGapNanos, 1_500_000_000L, 3_000_000_000L));
     return random.nextLong(1, boundNanos);
   }
 
-  private <T> T choose(List<T> values) {
+  private <T> T chooseValue(List<T> values) {
     return values.get(random.nextInt(values.size()));
   }
 

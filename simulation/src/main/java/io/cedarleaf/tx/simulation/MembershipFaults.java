@@ -41,7 +41,7 @@ final class MembershipFaults {
   }
 
   /** Runs until the cluster has finished every change by itself, and then disables moves. */
-  void finish(Runnable stopLoad) {
+  void finishFaults(Runnable stopLoad) {
     stopped = true;
     operator.joinSpareNodes();
     // With the smallest message limits a learner catches up no faster than the load writes, and is

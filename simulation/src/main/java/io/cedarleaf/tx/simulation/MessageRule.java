@@ -58,7 +58,7 @@ public final class MessageRule {
   }
 
   /** Returns whether envelope matches, and then holds it unless the action is DROP. */
-  boolean capture(Envelope envelope) {
+  boolean captureMessage(Envelope envelope) {
     if (matchCount >= maxMatchCount || !filter.test(envelope)) {
       return false;
     }

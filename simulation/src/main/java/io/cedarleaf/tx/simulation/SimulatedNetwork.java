@@ -155,7 +155,7 @@ public final class SimulatedNetwork {
   /** Returns whether envelope passes. */
   private boolean applyRules(Envelope envelope) {
     for (MessageRule rule : rules) {
-      if (rule.capture(envelope)) {
+      if (rule.captureMessage(envelope)) {
         return rule.getAction() == MessageRule.Action.COPY;
       }
     }
@@ -163,11 +163,11 @@ public final class SimulatedNetwork {
   }
 
   private void transmitPacket(int sourceId, int targetId, Message packet) {
-    if (!occurs(conditions.loss())) {
+    if (!drawEvent(conditions.loss())) {
       scheduleDelivery(sourceId, targetId, packet, drawFaultyDelay(sourceId, targetId));
     }
-    if (occurs(conditions.duplication())) {
-      long delayNanos = random.nextLong(occurs(0.5) ? MAX_REORDERING_NANOS : MAX_LATENESS_NANOS);
+    if (drawEvent(conditions.duplication())) {
+      long delayNanos = random.nextLong(drawEvent(0.5) ? MAX_REORDERING_NANOS : MAX_LATENESS_NANOS);
       scheduleDelivery(sourceId, targetId, duplicatePacket(packet), delayNanos);
     }
   }
@@ -177,10 +177,10 @@ public final class SimulatedNetwork {
   }
 
   private long drawFaultyDelay(int sourceId, int targetId) {
-    if (occurs(conditions.lateness())) {
+    if (drawEvent(conditions.lateness())) {
       return random.nextLong(MAX_LATENESS_NANOS);
     }
-    return occurs(conditions.reordering())
+    return drawEvent(conditions.reordering())
         ? random.nextLong(MAX_REORDERING_NANOS)
         : drawDelay(sourceId, targetId);
   }
@@ -199,7 +199,7 @@ public final class SimulatedNetwork {
     events.schedule(delayNanos, () -> hosts.deliverPacket(sourceId, targetId, packet));
   }
 
-  private boolean occurs(double probability) {
+  private boolean drawEvent(double probability) {
     return probability > 0 && random.nextDouble() < probability;
   }
 

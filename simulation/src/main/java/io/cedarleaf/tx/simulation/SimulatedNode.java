@@ -127,7 +127,7 @@ public final class SimulatedNode {
     }
     cluster.logEvent("node " + id + " ends");
     process.getLoops().forEach(loop -> loop.addEventCounts(endedProcessCounts));
-    process.end(disk);
+    process.stopLoops(disk);
     cancelSyncFailure();
     process = null;
     disk.stores().forEach(store -> store.crash(random));
@@ -148,7 +148,7 @@ public final class SimulatedNode {
           Runnable callback =
               () -> {
                 if (remainingCount.decrementAndGet() == 0) {
-                  exitSoon(current, this::kill);
+                  scheduleExit(current, this::kill);
                 }
               };
           current.getLoops().forEach(loop -> loop.handOverLeadership(callback));
@@ -254,7 +254,7 @@ public final class SimulatedNode {
     disk = disk.withMap(map);
     cluster.recordMap(map);
     if (isDecommissionedIn(map) && process != null) {
-      exitSoon(process, this::kill);
+      scheduleExit(process, this::kill);
     }
   }
 
@@ -302,7 +302,7 @@ public final class SimulatedNode {
     }
     cluster.countEvent("node_stopped_by_disk_error");
     // After a failed sync, the kernel may have discarded the unsynced pages.
-    runOnProcess(current -> exitSoon(current, this::cutPower));
+    runOnProcess(current -> scheduleExit(current, this::cutPower));
   }
 
   private boolean isListedIn(ClusterMap map) {
@@ -313,7 +313,7 @@ public final class SimulatedNode {
     return isListedIn(map) && map.getNodes(id).getState() == MemberState.DECOMMISSIONED;
   }
 
-  private void exitSoon(SimulatedProcess current, Runnable stop) {
+  private void scheduleExit(SimulatedProcess current, Runnable stop) {
     Runnable exit =
         () -> {
           stop.run();

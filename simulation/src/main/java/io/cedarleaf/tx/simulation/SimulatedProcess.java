@@ -95,7 +95,7 @@ final class SimulatedProcess {
   }
 
   /** Ends the process in the middle of its storage tasks: some write, but none of them syncs. */
-  void end(NodeDisk disk) {
+  void stopLoops(NodeDisk disk) {
     ended = true;
     for (BackgroundTask task : backgroundTasks) {
       if (random.nextInt(4) != 0) {

@@ -119,7 +119,7 @@ public final class Simulation {
     cluster.runFor(faultGap.multipliedBy(MEAN_FAULT_COUNT));
     faults.repairAll();
     if (withMoves) {
-      membershipFaults.finish(workload::stop);
+      membershipFaults.finishFaults(workload::stop);
     }
     cluster.waitUntilReady();
     cluster.runFor(faultGap);

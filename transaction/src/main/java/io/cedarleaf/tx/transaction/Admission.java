@@ -160,7 +160,7 @@ final class Admission {
 
   private void refuseOverloaded(ClientRequest client, String message) {
     context.countEvent(Event.OVERLOADED);
-    client.finish(Messages.createRefusal(RefusalCode.OVERLOADED, message).toBuilder());
+    client.sendResponse(Messages.createRefusal(RefusalCode.OVERLOADED, message).toBuilder());
   }
 
   /** Requests for shards that are down may fill at most half of the capacity. */
@@ -171,7 +171,7 @@ final class Admission {
     for (int shard : client.shards) {
       if (hasNoProgress(shard, STALL_NANOS)) {
         removeRequest(client);
-        client.finish(
+        client.sendResponse(
             Messages.createRefusal(
                 RefusalCode.UNAVAILABLE, "shard %d is not answering".formatted(shard))
                 .toBuilder());

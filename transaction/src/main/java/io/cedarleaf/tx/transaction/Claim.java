@@ -73,7 +73,7 @@ class Claim {
 
   void resumeWaiters(LoopContext context) {
     for (Waiter waiter : waiters) {
-      context.defer(
+      context.deferTask(
           () -> {
             if (waiter.isActive()) {
               waiter.resume();

@@ -84,7 +84,7 @@ final class ClientRequest {
     return Call.newBuilder().setRequest(body.toBuilder().setTimeoutMillis(timeoutMillis));
   }
 
-  void finish(Response.Builder response) {
+  void sendResponse(Response.Builder response) {
     finished = true;
     callback.accept(response.setRequestId(request.getRequestId()).build());
   }

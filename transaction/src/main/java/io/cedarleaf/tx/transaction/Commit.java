@@ -105,7 +105,7 @@ final class Commit implements Validation.Listener {
         this::isActive,
         fetched -> {
           tick = fetched;
-          advance();
+          advanceAttempt();
         });
   }
 
@@ -139,7 +139,7 @@ final class Commit implements Validation.Listener {
   private void receiveReply(int shard, Reply reply) {
     if (reply.hasValidated()) {
       replies.put(shard, reply.getValidated());
-      advance();
+      advanceAttempt();
     } else if (reply.hasFailure()) {
       onFailed(reply.getFailure());
     } else {
@@ -148,7 +148,7 @@ final class Commit implements Validation.Listener {
   }
 
   /** An ended attempt is replaced only when every participant has answered, so it cannot spin. */
-  private void advance() {
+  private void advanceAttempt() {
     if (!isActive() || replies.size() < participantSteps.size()) {
       return;
     }
@@ -228,10 +228,10 @@ final class Commit implements Validation.Listener {
 
   /** Staged intents are also missing once a later leader has finished the transaction. */
   private void confirmRefusal(Response refusal) {
-    leadership.confirmLeadership(() -> refuse(refusal));
+    leadership.confirmLeadership(() -> refuseCommit(refusal));
   }
 
-  private void refuse(Response refusal) {
+  private void refuseCommit(Response refusal) {
     if (isActive()) {
       leadership.context.countEvent(Event.STEP_MISSING);
       cancel();
@@ -256,7 +256,7 @@ final class Commit implements Validation.Listener {
     leadership.context.countEvent(Event.ATTEMPT_ENDED);
     // A failed home validation has yet to be reported. Another would only queue the rerun twice.
     if (homeValidation == null || homeValidation.isActive()) {
-      leadership.context.defer(this::advance);
+      leadership.context.deferTask(this::advanceAttempt);
     }
     endAttempt();
     return false;
@@ -265,7 +265,7 @@ final class Commit implements Validation.Listener {
   private void endAttempt() {
     attemptLive = false;
     if (homeValidation != null) {
-      homeValidation.finish();
+      homeValidation.finishValidation();
       homeValidation = null;
     }
   }

@@ -90,11 +90,11 @@ final class Coordinator {
     }
     var call = new CommitCall(request, responder);
     records.loadRecord(
-        request.getCommit().getId(), call.deadlineNanos, status -> deduplicate(status, call));
+        request.getCommit().getId(), call.deadlineNanos, status -> deduplicateCommit(status, call));
   }
 
   /** Runs before any other check, and again after every wait. */
-  private void deduplicate(StatusRecord status, CommitCall call) {
+  private void deduplicateCommit(StatusRecord status, CommitCall call) {
     if (status.finalRecord != null) {
       sendFinalRecord(status.finalRecord, call);
       return;
@@ -106,7 +106,7 @@ final class Coordinator {
     if (!status.isBusy() && status.proposedSteps.isEmpty() && !startCommit(status, call)) {
       return;
     }
-    records.waitForChange(status, call.deadlineNanos, changed -> deduplicate(changed, call));
+    records.waitForChange(status, call.deadlineNanos, changed -> deduplicateCommit(changed, call));
   }
 
   private void sendFinalRecord(FinalRecord finalRecord, CommitCall call) {

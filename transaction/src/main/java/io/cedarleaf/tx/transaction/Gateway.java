@@ -103,7 +103,7 @@ final class Gateway {
     if (!context.hasPassed(client.deadlineNanos) && leaderId != context.environment.getNodeId()) {
       builder.setLeaderHint(LeaderHint.newBuilder().setShard(client.shards[0]).setNodeId(leaderId));
     }
-    client.finish(builder);
+    client.sendResponse(builder);
     admission.releaseRequest(client, response);
   }
 

@@ -28,5 +28,5 @@ public interface GroupStateMachine {
   @Nullable ByteString takeProposal();
 
   /** Sets serving, restoring, and the intent and transaction counts. */
-  void describe(ReplicaStatus.Builder status);
+  void fillStatus(ReplicaStatus.Builder status);
 }

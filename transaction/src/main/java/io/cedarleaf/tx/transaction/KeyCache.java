@@ -102,14 +102,14 @@ final class KeyCache {
     leadership.context.countEvent(Event.HEAD_LOADED);
     leadership.store.loadHead(
         state.key,
-        leadership.guard(
+        leadership.guardCallback(
             head -> {
               if (state.writtenDuringLoad) {
                 startLoad(state);
                 return;
               }
               state.setHead(head);
-              requireNonNull(state.loadCallbacks).forEach(leadership.context::defer);
+              requireNonNull(state.loadCallbacks).forEach(leadership.context::deferTask);
               state.loadCallbacks = null;
             }));
   }

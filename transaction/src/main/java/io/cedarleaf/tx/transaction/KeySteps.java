@@ -121,7 +121,7 @@ final class KeySteps {
       mutation.setKind(kind);
       switch (kind) {
         case COUNTER -> {
-          if (overflows(mutation.getDelta(), step.getDelta())) {
+          if (sumOverflows(mutation.getDelta(), step.getDelta())) {
             return createOverflow();
           }
           mutation.setDelta(mutation.getDelta() + step.getDelta());
@@ -139,7 +139,7 @@ final class KeySteps {
       mutation.setPreviousKind(key.kind).setPreviousVersion(key.version);
       mutation.setClears(
           mutation.getKind() == RecordKind.COUNTER || mutation.getKind() == RecordKind.LOG);
-    } else if (overflows(key.getTotal(), mutation.getDelta())) {
+    } else if (sumOverflows(key.getTotal(), mutation.getDelta())) {
       return createOverflow();
     }
     if (writes) {
@@ -158,7 +158,7 @@ final class KeySteps {
                 .formatted(Messages.formatKey(key.key)));
   }
 
-  private static boolean overflows(long total, long delta) {
+  private static boolean sumOverflows(long total, long delta) {
     return LongMath.saturatedAdd(total, delta) != total + delta;
   }
 

@@ -64,7 +64,7 @@ final class Leadership {
   }
 
   /** Wraps a callback of the store, so that it runs only during this term. */
-  <T> Consumer<T> guard(Consumer<T> callback) {
+  <T> Consumer<T> guardCallback(Consumer<T> callback) {
     return result -> {
       if (active) {
         callback.accept(result);
@@ -74,7 +74,7 @@ final class Leadership {
   }
 
   void confirmLeadership(Runnable callback) {
-    Consumer<Runnable> runner = guard(Runnable::run);
+    Consumer<Runnable> runner = guardCallback(Runnable::run);
     log.confirmLeadership(() -> runner.accept(callback));
   }
 }

@@ -78,7 +78,7 @@ final class LoopContext {
   }
 
   /** Runs task after the current event is handled, so that it never sees a half-made change. */
-  void defer(Runnable task) {
+  void deferTask(Runnable task) {
     deferredTasks.add(task);
   }
 

@@ -156,7 +156,7 @@ final class Maintainer {
       return;
     }
     Consumer<BackupPage> sendPage =
-        leadership.guard(
+        leadership.guardCallback(
             page -> {
               if (snapshot < leadership.state.getHorizon()) {
                 refuseExpired(responder);
@@ -190,7 +190,7 @@ final class Maintainer {
   private void beginRestore(RestoreRequest request, Responder responder) {
     if (table.canBeginRestore()) {
       proposeCommand(Command.newBuilder().setRestore(request), responder);
-      leadership.proposals.seal();
+      leadership.proposals.closeQueue();
     } else {
       leadership.confirmLeadership(() -> sendState(responder));
     }

@@ -91,7 +91,7 @@ final class Oracle implements GroupReplica {
   }
 
   @Override
-  public void describe(ReplicaStatus.Builder status) {
+  public void fillStatus(ReplicaStatus.Builder status) {
     status.setServing(leading);
   }
 

@@ -66,7 +66,7 @@ final class OutcomePurger {
       leadership.store.readOutcomePage(
           cursor,
           (int) Math.min(sizeBytes, Limits.MAX_BACKUP_PAGE_BYTES),
-          leadership.guard(this::purgePage));
+          leadership.guardCallback(this::purgePage));
     }
   }
 

@@ -89,7 +89,7 @@ final class Participant {
         running.responder = order == 0 ? responder : running.responder;
         return;
       }
-      running.validation.finish();
+      running.validation.finishValidation();
     }
     Intent existing = validator.claims.findIntent(id);
     if (existing == null) {
@@ -142,7 +142,7 @@ final class Participant {
     UUID id = Messages.toUuid(transactionId);
     RemoteValidation running = validations.remove(id);
     if (running != null) {
-      running.validation.finish();
+      running.validation.finishValidation();
     }
     Intent intent = validator.claims.findIntent(id);
     if (intent != null) {
@@ -184,7 +184,7 @@ final class Participant {
       Validation validation = iterator.next().validation;
       if (leadership.context.hasPassed(validation.getDeadlineNanos())) {
         iterator.remove();
-        validation.finish();
+        validation.finishValidation();
       }
     }
   }

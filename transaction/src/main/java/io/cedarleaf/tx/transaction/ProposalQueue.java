@@ -49,7 +49,7 @@ final class ProposalQueue {
   }
 
   /** Drops all later proposals, as the log does with those of a deposed leader. */
-  void seal() {
+  void closeQueue() {
     sealed = true;
   }
 

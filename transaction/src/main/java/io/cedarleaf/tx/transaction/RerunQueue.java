@@ -83,7 +83,7 @@ final class RerunQueue {
     void endReservation(Claim ended) {
       reservation = null;
       // First, so that the writers that ended holds back wake up behind the next reservation.
-      leadership.context.defer(this::reserveNext);
+      leadership.context.deferTask(this::reserveNext);
       claims.releaseClaim(ended);
     }
   }
@@ -110,7 +110,7 @@ final class RerunQueue {
             request.getPriority(),
             leadership.context.getDeadlineNanos(waitMillis),
             reportConflict));
-    leadership.context.defer(queue::reserveNext);
+    leadership.context.deferTask(queue::reserveNext);
   }
 
   /** Ends the reservation of key if the transaction with this priority holds it. */
@@ -131,7 +131,7 @@ final class RerunQueue {
         Rerun rerun = iterator.next();
         if (context.hasPassed(rerun.deadlineNanos())) {
           iterator.remove();
-          context.defer(rerun.reportConflict());
+          context.deferTask(rerun.reportConflict());
         }
       }
     }

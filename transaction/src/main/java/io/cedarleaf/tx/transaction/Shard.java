@@ -87,7 +87,7 @@ final class Shard implements GroupReplica {
   }
 
   @Override
-  public void describe(ReplicaStatus.Builder status) {
+  public void fillStatus(ReplicaStatus.Builder status) {
     status
         .setServing(leader != null && leader.isServing())
         .setRestoring(state.maintenance.isRestoring())

@@ -163,7 +163,7 @@ final class SnapshotRead {
     if (request.hasScan()) {
       leadership.store.scanRecords(
           request.getScan().toBuilder().setSnapshot(snapshot).build(),
-          leadership.guard(this::sendResult));
+          leadership.guardCallback(this::sendResult));
       return;
     }
     Response cached = readCachedCounters();
@@ -172,7 +172,7 @@ final class SnapshotRead {
     } else {
       leadership.store.readRecords(
           request.getRead().toBuilder().setSnapshot(snapshot).build(),
-          leadership.guard(this::sendResult));
+          leadership.guardCallback(this::sendResult));
     }
   }
 

@@ -56,7 +56,8 @@ final class StatusTable {
     if (leadership.state.openRecords.get(uuid) != null) {
       finishLoad(created, Optional.empty());
     } else {
-      leadership.store.loadFinalRecord(id, leadership.guard(stored -> finishLoad(created, stored)));
+      leadership.store.loadFinalRecord(
+          id, leadership.guardCallback(stored -> finishLoad(created, stored)));
     }
   }
 

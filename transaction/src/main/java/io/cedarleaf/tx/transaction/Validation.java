@@ -75,7 +75,7 @@ final class Validation implements Waiter {
     for (IndexedStep step : request.getStepsList()) {
       if (step.getStep().getOperation() == Operation.STAGED) {
         leadership.store.loadStagedSteps(
-            request.getId(), leadership.guard(this::substituteStagedSteps));
+            request.getId(), leadership.guardCallback(this::substituteStagedSteps));
         return;
       }
     }
@@ -95,7 +95,7 @@ final class Validation implements Waiter {
         step = stepsByDigest.get(step.getDigest());
       }
       if (step == null) {
-        finish();
+        finishValidation();
         listener.onStepMissing(indexed.getStepIndex());
         return;
       }
@@ -136,7 +136,7 @@ final class Validation implements Waiter {
     leadership.store.findWriteSince(
         check.range,
         check.snapshot,
-        leadership.guard(
+        leadership.guardCallback(
             write -> {
               write.ifPresent(
                   found ->
@@ -169,13 +169,13 @@ final class Validation implements Waiter {
     for (KeySteps steps : keys) {
       Outcome.Builder abort = steps.addEffects(effects);
       if (abort != null) {
-        finish();
+        finishValidation();
         listener.onFailed(abort.build());
         return;
       }
     }
     rangeChecks.forEach(check -> effects.addCheckedRanges(check.range));
-    finish();
+    finishValidation();
     listener.onPassed(effects.build());
   }
 
@@ -280,7 +280,7 @@ final class Validation implements Waiter {
             // Reruns that conflict on a key are queued here, so they need no backoff.
             .setRetryAfterMicros(contendedKey == null ? 0 : 1)
             .build();
-    finish();
+    finishValidation();
     if (contendedKey != null && request.getIsRerun()) {
       validator.reruns.enqueueRerun(contendedKey.key, request, () -> listener.onFailed(abort));
     } else {
@@ -302,7 +302,7 @@ final class Validation implements Waiter {
       return false;
     }
     leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
-    finish();
+    finishValidation();
     listener.onFailed(
         Messages.createAbort(AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED)
             .setMessage(SnapshotRead.describeExpiry(oldest, leadership))
@@ -318,7 +318,7 @@ final class Validation implements Waiter {
   }
 
   /** Releases everything that this validation holds. The listener is not called afterward. */
-  void finish() {
+  void finishValidation() {
     if (finished) {
       return;
     }

@@ -62,7 +62,7 @@ final class TestReplica implements ReplicatedLog {
 
   ReplicaStatus getStatus() {
     var status = ReplicaStatus.newBuilder();
-    stateMachine.describe(status);
+    stateMachine.fillStatus(status);
     return status.build();
   }
 

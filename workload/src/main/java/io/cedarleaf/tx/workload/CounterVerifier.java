@@ -25,12 +25,12 @@ final class CounterVerifier {
     this.violations = violations;
   }
 
-  static CounterEvidence collectEvidence(Ledger ledger, Observations observations) {
+  static CounterEvidence collectEvidence(SaveTable saveTable, Observations observations) {
     CounterEvidence.Builder result = CounterEvidence.newBuilder();
     Map<Integer, Long> totals = new HashMap<>();
-    for (int saveIndex = 0; saveIndex < ledger.getSaveCount(); saveIndex++) {
-      int counterIndex = ledger.getCounterIndex(saveIndex);
-      long commitTimestamp = ledger.getCommitTimestamp(saveIndex);
+    for (int saveIndex = 0; saveIndex < saveTable.getSaveCount(); saveIndex++) {
+      int counterIndex = saveTable.getCounterIndex(saveIndex);
+      long commitTimestamp = saveTable.getCommitTimestamp(saveIndex);
       totals.merge(counterIndex, commitTimestamp > 0 ? 1L : 0L, Long::sum);
       if (commitTimestamp > 0 && counterIndex == Profile.HOT_COUNTER_INDEX) {
         result.addHotCommitTimestamps(commitTimestamp);

@@ -48,7 +48,7 @@ final class Generator {
               client,
               requester,
               dataSet,
-              new Ledger(dataSet.getUserCount()),
+              new SaveTable(dataSet.getUserCount()),
               violations,
               map.getShardsCount());
       if (options.preload) {

@@ -32,7 +32,7 @@ final class Preloader {
         (start, end) -> {
           long commitTimestamp = writeNotes(context.dataSet(), context.requester(), start, end);
           for (int userIndex = start; userIndex < end; userIndex++) {
-            context.ledger().recordPreload(userIndex, commitTimestamp);
+            context.saveTable().recordPreload(userIndex, commitTimestamp);
           }
           int completedCount = batchCount.incrementAndGet();
           if (completedCount % PROGRESS_INTERVAL_BATCHES == 0) {

@@ -59,7 +59,7 @@ final class Reader {
 
   private CompletableFuture<?> sendRead(
       List<Key> keys, long dueNanos, Consumer<ReadResult> checkResult) {
-    long priorCommitTimestamp = context.ledger().getHighestCommitTimestamp();
+    long priorCommitTimestamp = context.saveTable().getHighestCommitTimestamp();
     ReadRequest read = ReadRequest.newBuilder().addAllKeys(keys).setEntryLimit(1).build();
     return context
         .client()

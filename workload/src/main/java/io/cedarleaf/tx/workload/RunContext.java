@@ -8,10 +8,11 @@ record RunContext(
     CedartxClient client,
     Requester requester,
     DataSet dataSet,
-    Ledger ledger,
+    SaveTable saveTable,
     Violations violations,
     int shardCount) {
   RunContext withClient(CedartxClient replacement) {
-    return new RunContext(options, replacement, requester, dataSet, ledger, violations, shardCount);
+    return new RunContext(
+        options, replacement, requester, dataSet, saveTable, violations, shardCount);
   }
 }

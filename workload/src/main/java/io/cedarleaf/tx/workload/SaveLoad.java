@@ -78,7 +78,7 @@ final class SaveLoad implements Load {
     var verifier = new UserVerifier(context);
     observations.streamNoteReads().forEach(verifier::verifyNoteRead);
     result
-        .setCounterEvidence(CounterVerifier.collectEvidence(context.ledger(), observations))
+        .setCounterEvidence(CounterVerifier.collectEvidence(context.saveTable(), observations))
         .setCheckedReadCount(observations.getNoteReadCount())
         .setCheckedRecordCount(verifier.verifyRecords());
   }

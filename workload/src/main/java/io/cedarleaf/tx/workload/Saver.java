@@ -49,31 +49,34 @@ final class Saver {
     Profile profile = context.options().profile;
     var save = new Save(userIndex, dueNanos, random, onLongWait);
     // Both devices read the note's version before either commit is sent.
-    Save rival =
+    Save concurrentSave =
         random.nextDouble() < profile.getRacedFraction()
             ? new Save(userIndex, dueNanos, random, onLongWait)
             : null;
     CompletableFuture<Outcome> outcome = save.sendSave();
-    if (rival == null) {
-      return outcome.thenAccept(result -> save.checkConflict(result, /* rivalCommitted= */ false));
+    if (concurrentSave == null) {
+      return outcome.thenAccept(
+          result -> save.checkConflict(result, /* concurrentCommitted= */ false));
     }
     return outcome.thenAcceptBoth(
-        rival.sendSave(), (first, second) -> checkRace(save, first, rival, second));
+        concurrentSave.sendSave(),
+        (first, second) -> checkRace(save, first, concurrentSave, second));
   }
 
-  private void checkRace(Save save, Outcome outcome, Save rival, Outcome rivalOutcome) {
-    if (isCommitted(outcome) && isCommitted(rivalOutcome)) {
+  private void checkRace(
+      Save save, Outcome outcome, Save concurrentSave, Outcome concurrentOutcome) {
+    if (isCommitted(outcome) && isCommitted(concurrentOutcome)) {
       context
           .violations()
           .addViolation(
               "transactions %s and %s both committed an edit of %s from version %s",
               formatId(save.id),
-              formatId(rival.id),
+              formatId(concurrentSave.id),
               formatKey(save.put.getKey()),
               Versions.formatVersion(save.put.getExpectedVersion()));
     }
-    save.checkConflict(outcome, isCommitted(rivalOutcome));
-    rival.checkConflict(rivalOutcome, isCommitted(outcome));
+    save.checkConflict(outcome, isCommitted(concurrentOutcome));
+    concurrentSave.checkConflict(concurrentOutcome, isCommitted(outcome));
   }
 
   /** One transaction from one device. The constructor makes all random choices. */
@@ -85,7 +88,7 @@ final class Saver {
     private final Step put;
     private final Step add;
     private final Step append;
-    private final long priorCommitTimestamp = context.ledger().getHighestCommitTimestamp();
+    private final long priorCommitTimestamp = context.saveTable().getHighestCommitTimestamp();
 
     /** 0 unless the note is staged. */
     private final long stallNanos;
@@ -106,8 +109,8 @@ final class Saver {
       id =
           TransactionIds.generateId(
               homeKey.getPartition(), System.currentTimeMillis(), ThreadLocalRandom.current());
-      saveIndex = context.ledger().addSave(userIndex, counterIndex, id);
-      long version = context.ledger().getNoteVersion(userIndex);
+      saveIndex = context.saveTable().addSave(userIndex, counterIndex, id);
+      long version = context.saveTable().getNoteVersion(userIndex);
       put =
           Steps.put(
               noteKey,
@@ -266,12 +269,12 @@ final class Saver {
                   "transaction %s committed at %d, but started after a commit at %d was confirmed",
                   formatId(id), outcome.getCommitTimestamp(), priorCommitTimestamp);
         }
-        context.ledger().recordCommit(saveIndex, outcome.getCommitTimestamp());
+        context.saveTable().recordCommit(saveIndex, outcome.getCommitTimestamp());
       }
       return outcome;
     }
 
-    void checkConflict(Outcome outcome, boolean rivalCommitted) {
+    void checkConflict(Outcome outcome, boolean concurrentCommitted) {
       if (!isConflict(outcome)) {
         return;
       }
@@ -281,7 +284,7 @@ final class Saver {
               .filter(conflictKey -> !conflictKey.equals(put.getKey()))
               .findFirst()
               .orElse(put.getKey());
-      if (!rivalCommitted || !key.equals(put.getKey())) {
+      if (!concurrentCommitted || !key.equals(put.getKey())) {
         context
             .violations()
             .addViolation(

@@ -15,12 +15,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Compares notes and logs with a ledger in which every outcome is final. */
+/** Compares notes and logs with a saveTable in which every outcome is final. */
 final class UserVerifier {
   private static final int BATCH_SIZE = 50;
   private static final int CONCURRENCY = 32;
 
-  private final Ledger ledger;
+  private final SaveTable saveTable;
   private final DataSet dataSet;
   private final Violations violations;
   private final Requester requester;
@@ -32,23 +32,23 @@ final class UserVerifier {
   private final int[] committedSaves;
 
   UserVerifier(RunContext context) {
-    ledger = context.ledger();
+    saveTable = context.saveTable();
     dataSet = context.dataSet();
     violations = context.violations();
     requester = context.requester();
     touchedUsers.set(0, dataSet.getUserCount(), context.options().preload);
     offsets = new int[dataSet.getUserCount() + 1];
-    for (int saveIndex = 0; saveIndex < ledger.getSaveCount(); saveIndex++) {
-      int userIndex = ledger.getUserIndex(saveIndex);
+    for (int saveIndex = 0; saveIndex < saveTable.getSaveCount(); saveIndex++) {
+      int userIndex = saveTable.getUserIndex(saveIndex);
       touchedUsers.set(userIndex);
-      offsets[userIndex] += ledger.getCommitTimestamp(saveIndex) > 0 ? 1 : 0;
+      offsets[userIndex] += saveTable.getCommitTimestamp(saveIndex) > 0 ? 1 : 0;
     }
     // A counting sort: each offset starts at the end of its range and moves to the beginning.
     Arrays.parallelPrefix(offsets, Integer::sum);
     committedSaves = new int[offsets[offsets.length - 1]];
-    for (int saveIndex = ledger.getSaveCount() - 1; saveIndex >= 0; saveIndex--) {
-      if (ledger.getCommitTimestamp(saveIndex) > 0) {
-        committedSaves[--offsets[ledger.getUserIndex(saveIndex)]] = saveIndex;
+    for (int saveIndex = saveTable.getSaveCount() - 1; saveIndex >= 0; saveIndex--) {
+      if (saveTable.getCommitTimestamp(saveIndex) > 0) {
+        committedSaves[--offsets[saveTable.getUserIndex(saveIndex)]] = saveIndex;
       }
     }
   }
@@ -84,13 +84,13 @@ final class UserVerifier {
         BinarySearch.findFirst(
             offsets[userIndex],
             offsets[userIndex + 1],
-            position -> ledger.getCommitTimestamp(committedSaves[position]) > snapshot);
+            position -> saveTable.getCommitTimestamp(committedSaves[position]) > snapshot);
     if (visibleEnd == offsets[userIndex]) {
       return new NoteRead(
-          userIndex, snapshot, DataSet.PRELOAD_SAVE_INDEX, ledger.getPreloadVersion(userIndex));
+          userIndex, snapshot, DataSet.PRELOAD_SAVE_INDEX, saveTable.getPreloadVersion(userIndex));
     }
     int saveIndex = committedSaves[visibleEnd - 1];
-    return new NoteRead(userIndex, snapshot, saveIndex, ledger.getCommitTimestamp(saveIndex));
+    return new NoteRead(userIndex, snapshot, saveIndex, saveTable.getCommitTimestamp(saveIndex));
   }
 
   private void verifyUsers(int[] userIndexes) {
@@ -137,8 +137,8 @@ final class UserVerifier {
     for (int position = 0; position < expectedCount; position++) {
       LogEntry entry = entries.get(position);
       int saveIndex = committedSaves[offsets[userIndex] + position];
-      if (entry.getCommitTimestamp() != ledger.getCommitTimestamp(saveIndex)
-          || !entry.getTransactionId().equals(ledger.getTransactionId(saveIndex))
+      if (entry.getCommitTimestamp() != saveTable.getCommitTimestamp(saveIndex)
+          || !entry.getTransactionId().equals(saveTable.getTransactionId(saveIndex))
           || !entry.getValue().equals(dataSet.generateLogEntry(userIndex, saveIndex))) {
         violations.addViolation(
             "log %s entry %d (transaction %s at %d) is not what transaction %s wrote at %d",
@@ -146,8 +146,8 @@ final class UserVerifier {
             position,
             formatId(entry.getTransactionId()),
             entry.getCommitTimestamp(),
-            formatId(ledger.getTransactionId(saveIndex)),
-            ledger.getCommitTimestamp(saveIndex));
+            formatId(saveTable.getTransactionId(saveIndex)),
+            saveTable.getCommitTimestamp(saveIndex));
         return;
       }
     }

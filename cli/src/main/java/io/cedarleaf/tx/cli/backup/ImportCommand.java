@@ -91,7 +91,7 @@ public final class ImportCommand implements Callable<Integer> {
       for (JsonRecords.Line line = records.readLine(); line != null; line = records.readLine()) {
         importer.addLine(line);
       }
-      importer.finish();
+      importer.finishImport();
     } catch (CommandException | InvalidRequestException exception) {
       if (counts.written.sum() == 0) {
         throw exception;

@@ -52,7 +52,7 @@ final class Importer implements AutoCloseable {
     }
   }
 
-  void finish() throws IOException, InterruptedException {
+  void finishImport() throws IOException, InterruptedException {
     for (int shard = 0; shard < openBatches.length; shard++) {
       submitBatch(shard);
     }

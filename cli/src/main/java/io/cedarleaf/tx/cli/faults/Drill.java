@@ -25,7 +25,8 @@ final class Drill {
   /** One sequence of changes. */
   enum Scenario {
     /**
-     * Destroys the oracle's node, waits for the rebuild, and repeats that with its closest peer.
+     * Destroys the oracle's node, waits for the rebuild, and repeats that with the node that shared
+     * the most groups with it.
      */
     REBUILD,
     /** Adds a quarter more nodes, and waits until replicas and leaders are balanced. */
@@ -69,7 +70,7 @@ final class Drill {
                     .setMoveSettings(
                         MoveSettings.newBuilder().setRebuildDelayMillis(REBUILD_DELAY.toMillis())));
         destroyNode(oracleNodeId);
-        destroyNode(findClosestPeer(status, oracleNodeId));
+        destroyNode(findPeerWithMostSharedGroups(status, oracleNodeId));
       }
       case GROW -> addNodes(Math.ceilDiv(settings.nodeCount(), 4));
       case RESTART -> {
@@ -111,7 +112,7 @@ final class Drill {
 
   private void restartNode(int nodeId) throws IOException, InterruptedException {
     progress.accept("Restarting node " + nodeId);
-    cluster.waitUntil(status -> status.findStopHazard(nodeId).isEmpty(), STEP_TIMEOUT);
+    cluster.waitUntil(status -> status.findUnsafeStopReason(nodeId).isEmpty(), STEP_TIMEOUT);
     new NodeMaintenance(cluster.createAdminClient(), cluster.getEndpoints(), nodeId, _ -> {})
         .drainNode(false, STEP_TIMEOUT);
     cluster.getNode(nodeId).requestStop();
@@ -120,7 +121,7 @@ final class Drill {
   }
 
   /** Returns the node that shares the most groups with nodeId. */
-  private static int findClosestPeer(ClusterStatus status, int nodeId) {
+  private static int findPeerWithMostSharedGroups(ClusterStatus status, int nodeId) {
     List<Integer> peerIds =
         status.listGroups().stream()
             .filter(group -> group.nodeIds().contains(nodeId))

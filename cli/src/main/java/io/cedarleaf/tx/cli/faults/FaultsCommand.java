@@ -27,7 +27,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -101,7 +100,8 @@ public final class FaultsCommand implements Callable<Integer> {
     if (nodeCount < 3) {
       throw new CommandException("--nodes is " + nodeCount + "; faults need at least 3");
     }
-    LocalCluster.Settings settings = clusterOptions.createSettings(nodeCount, shardCount, List.of());
+    LocalCluster.Settings settings =
+        clusterOptions.createSettings(nodeCount, shardCount, List.of());
     var randomOptions = RandomWorkload.Options.create("random", seed, sessionCount);
     WorkloadOptions saveOptions =
         new WorkloadOptions(Profile.CEDARLEAF)

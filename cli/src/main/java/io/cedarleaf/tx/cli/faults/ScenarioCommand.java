@@ -57,8 +57,11 @@ final class ScenarioCommand implements Callable<Integer> {
   public Integer call() throws IOException, ExecutionException, InterruptedException {
     // With five nodes, some shards can lose their majority while others keep it.
     int nodeCount = scenario == Scenario.NO_MAJORITY ? 5 : 3;
-    LocalCluster.Settings settings = clusterOptions.createSettings(nodeCount, ScenarioRun.SHARD_COUNT,
-        scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of());
+    LocalCluster.Settings settings =
+        clusterOptions.createSettings(
+            nodeCount,
+            ScenarioRun.SHARD_COUNT,
+            scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of());
     Path directory = Files.createTempDirectory("cedartx-scenario-");
     output.getErr().println("Logs and data are in " + directory + ", and stay after a failure");
     List<ScenarioRun.Finding> findings;

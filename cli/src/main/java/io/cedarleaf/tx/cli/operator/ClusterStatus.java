@@ -12,14 +12,12 @@ import io.cedarleaf.tx.cli.CommandException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +116,7 @@ public record ClusterStatus(
   }
 
   /** Returns why the cluster would stop serving without nodeId, or nothing if it would not. */
-  public Optional<String> findStopHazard(int nodeId) {
+  public Optional<String> findUnsafeStopReason(int nodeId) {
     checkNodeId(nodeId);
     List<GroupSummary> groups =
         listGroups().stream()

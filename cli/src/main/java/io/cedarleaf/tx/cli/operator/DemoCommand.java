@@ -96,13 +96,13 @@ public final class DemoCommand implements Callable<Integer> {
     Duration phase = Duration.ofSeconds(durationSeconds).dividedBy(3);
     if (!loadThread.join(WARM_UP.plus(phase))) {
       Integer oracleId = cluster.fetchStatus().metadata().leaderId();
-      int victimId = oracleId == null ? 0 : oracleId;
-      printProgress(">>> Killing node %d with SIGKILL".formatted(victimId));
-      cluster.getNode(victimId).kill();
+      int killedNodeId = oracleId == null ? 0 : oracleId;
+      printProgress(">>> Killing node %d with SIGKILL".formatted(killedNodeId));
+      cluster.getNode(killedNodeId).kill();
       Thread.sleep(phase);
-      printProgress(">>> Restarting node " + victimId);
+      printProgress(">>> Restarting node " + killedNodeId);
       cluster.start(LocalCluster.START_TIMEOUT);
-      printProgress(">>> Node %d has caught up".formatted(victimId));
+      printProgress(">>> Node %d has caught up".formatted(killedNodeId));
     }
     return load.get();
   }

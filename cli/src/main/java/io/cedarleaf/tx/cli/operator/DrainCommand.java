@@ -1,9 +1,6 @@
 package io.cedarleaf.tx.cli.operator;
 
-import static picocli.CommandLine.Help.Visibility.NEVER;
-
 import io.cedarleaf.tx.cli.DurationConverter;
-import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
 import java.time.Duration;
 import java.util.concurrent.Callable;

@@ -32,11 +32,12 @@ public final class NodeMaintenance {
   }
 
   /** Checks several times, because a replica knows no leader for a moment during a transfer. */
-  public Optional<String> findStopHazard() throws InterruptedException {
+  public Optional<String> findUnsafeStopReason() throws InterruptedException {
     for (int checkCount = 1; ; checkCount++) {
-      Optional<String> hazard = admin.fetchClusterStatus(endpoints).findStopHazard(nodeId);
-      if (hazard.isEmpty() || checkCount == MAX_CHECK_COUNT) {
-        return hazard;
+      Optional<String> unsafeReason =
+          admin.fetchClusterStatus(endpoints).findUnsafeStopReason(nodeId);
+      if (unsafeReason.isEmpty() || checkCount == MAX_CHECK_COUNT) {
+        return unsafeReason;
       }
       Thread.sleep(POLL_INTERVAL);
     }
@@ -45,15 +46,15 @@ public final class NodeMaintenance {
   /** Moves all leaderships away. Unless force is set, refuses a node that is not safe to stop. */
   public void drainNode(boolean force, Duration timeout) throws InterruptedException {
     String address = fetchAddress();
-    Optional<String> hazard = force ? Optional.empty() : findStopHazard();
-    if (hazard.isEmpty()) {
+    Optional<String> unsafeReason = force ? Optional.empty() : findUnsafeStopReason();
+    if (unsafeReason.isEmpty()) {
       admin.setDraining(address, true);
       // Of two drains that passed the first check at once, at least one sees the other here.
-      hazard = force ? Optional.empty() : findStopHazard();
-      hazard.ifPresent(_ -> admin.setDraining(address, false));
+      unsafeReason = force ? Optional.empty() : findUnsafeStopReason();
+      unsafeReason.ifPresent(_ -> admin.setDraining(address, false));
     }
-    if (hazard.isPresent()) {
-      throw new CommandException("refused: " + hazard.get());
+    if (unsafeReason.isPresent()) {
+      throw new CommandException("refused: " + unsafeReason.get());
     }
     waitUntil(
         node -> node.leaderCount() == 0,

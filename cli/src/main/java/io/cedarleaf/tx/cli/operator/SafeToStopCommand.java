@@ -1,15 +1,11 @@
 package io.cedarleaf.tx.cli.operator;
 
-import static picocli.CommandLine.Help.Visibility.NEVER;
-
-import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "safe-to-stop",
@@ -25,12 +21,12 @@ final class SafeToStopCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     int nodeId = target.getNodeId();
-    Optional<String> hazard = target.createMaintenance(_ -> {}).findStopHazard();
+    Optional<String> unsafeReason = target.createMaintenance(_ -> {}).findUnsafeStopReason();
     output.printResult(
-        new Result(nodeId, hazard.isEmpty(), hazard.orElse(null)),
-        hazard
+        new Result(nodeId, unsafeReason.isEmpty(), unsafeReason.orElse(null)),
+        unsafeReason
             .map("Not safe: %s."::formatted)
             .orElse("Node %d is safe to stop.".formatted(nodeId)));
-    return hazard.isEmpty() ? 0 : 1;
+    return unsafeReason.isEmpty() ? 0 : 1;
   }
 }

@@ -75,8 +75,10 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void printNodes(List<NodeSummary> nodes, PrintWriter out) {
     String format =
-        "%4s  %-" + computeWidth("ADDRESS", nodes, NodeSummary::address)
-            + "s  %-" + computeWidth("ZONE", nodes, NodeSummary::zone)
+        "%4s  %-"
+            + computeWidth("ADDRESS", nodes, NodeSummary::address)
+            + "s  %-"
+            + computeWidth("ZONE", nodes, NodeSummary::zone)
             + "s  %-15s  %8s  %7s  %7s%n";
     out.printf(format, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LAG");
     for (NodeSummary node : nodes) {

@@ -221,13 +221,13 @@ class SecureClusterTest {
     }
     assertThatThrownBy(() -> describePeer(PeerSecurity.NONE)).hasCauseInstanceOf(IOException.class);
 
-    // The stranger trusts this cluster, so only the node's own check can refuse it.
-    Path stranger = foreignStore.resolve("nodes/local");
+    // The foreignNode trusts this cluster, so only the node's own check can refuse it.
+    Path foreignNode = foreignStore.resolve("nodes/local");
     Files.writeString(
-        stranger.resolve("ca.crt"),
+        foreignNode.resolve("ca.crt"),
         Files.readString(foreignStore.resolve("ca.crt"))
             + Files.readString(store.resolve("ca.crt")));
-    try (var security = new NodeSecurity(stranger)) {
+    try (var security = new NodeSecurity(foreignNode)) {
       assertThatThrownBy(() -> describePeer(security)).hasMessageContaining("ALERT");
     }
     try (SSLSocket withoutCertificate = connectSocket(getPeerAddress())) {

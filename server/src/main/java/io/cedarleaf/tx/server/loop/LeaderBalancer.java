@@ -156,7 +156,7 @@ final class LeaderBalancer {
     if (!replica.getRaft().transferLeadership(nodeId)) {
       return false;
     }
-    replica.noteRaftChange();
+    replica.markRaftChanged();
     context.countEvent(event);
     return true;
   }

@@ -122,7 +122,7 @@ final class LogCompactor {
     if (replica.isRunning() && replica.getRetention().advanceTruncatedIndex(index)) {
       replica.getRaft().compactLog(index);
       disk.getLog().releaseEntries(replica.getGroup(), index);
-      replica.noteRaftChange();
+      replica.markRaftChanged();
       context.countEvent(event);
     }
   }

@@ -100,7 +100,7 @@ final class MoveExecutor {
     for (int nodeId : move.getTargetNodeIdsList()) {
       if (replica.getPeerReports().getAcceptingNanos(nodeId, context.getNowNanos()) >= 0
           && raft.transferLeadership(nodeId)) {
-        replica.noteRaftChange();
+        replica.markRaftChanged();
         return;
       }
     }
@@ -118,7 +118,7 @@ final class MoveExecutor {
     if (voterIds.stream().filter(raft::isCaughtUp).count() > voterIds.size() / 2
         && raft.proposeMembership(membership)) {
       context.countEvent(LoopEvent.MEMBERSHIP_PROPOSED);
-      replica.noteRaftChange();
+      replica.markRaftChanged();
     }
   }
 

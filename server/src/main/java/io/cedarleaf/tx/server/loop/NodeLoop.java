@@ -188,7 +188,7 @@ public final class NodeLoop implements AutoCloseable {
     if (replica == null || !replica.getRaft().transferLeadership(nodeId)) {
       return false;
     }
-    replica.noteRaftChange();
+    replica.markRaftChanged();
     return true;
   }
 
@@ -219,7 +219,7 @@ public final class NodeLoop implements AutoCloseable {
     tickNumber++;
     for (ReplicaDriver replica : replicasByGroup.values()) {
       replica.getRaft().tick(tickNumber);
-      replica.noteRaftChange();
+      replica.markRaftChanged();
     }
     transactions.tick();
     disk.tick();
@@ -264,7 +264,7 @@ public final class NodeLoop implements AutoCloseable {
     // The list may grow during the iteration.
     for (int index = 0; index < dirtyReplicas.size(); index++) {
       ReplicaDriver replica = dirtyReplicas.get(index);
-      if (!replica.advance() && !blockedReplicas.contains(replica)) {
+      if (!replica.advanceReplica() && !blockedReplicas.contains(replica)) {
         blockedReplicas.add(replica);
       }
     }
@@ -277,7 +277,7 @@ public final class NodeLoop implements AutoCloseable {
       ReplicaDriver replica = findReplica(message.getGroup());
       if (replica != null) {
         replica.getRaft().receive(message);
-        replica.noteRaftChange();
+        replica.markRaftChanged();
       } else if (isOnSibling(message.getGroup())) {
         getRoutedFrame(message.getGroup()).addRaftMessages(message);
       }

@@ -90,7 +90,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     return group;
   }
 
-  /** After a call of a mutator, call {@link #noteRaftChange}. */
+  /** After a call of a mutator, call {@link #markRaftChanged}. */
   RaftReplica getRaft() {
     return raft;
   }
@@ -133,7 +133,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   /** Ends all applies, proposals, log writes and messages, before the replica is deleted. */
   void close() {
     closed = true;
-    noteRaftChange();
+    markRaftChanged();
   }
 
   boolean isRestoring() {
@@ -152,7 +152,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             .setAppliedIndex(raft.getAppliedIndex())
             .addAllVoterIds(getVoterIds());
     if (isRunning()) {
-      stateMachine.describe(status);
+      stateMachine.fillStatus(status);
     }
     return status.build();
   }
@@ -175,7 +175,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
    * Ends the state machine's leadership at once if Raft's has ended, so that it never acts as
    * leader while getTerm returns a later term.
    */
-  void noteRaftChange() {
+  void markRaftChanged() {
     if (leadingTerm != NOT_LEADING
         && (closed || !raft.isLeader() || raft.getTerm() != leadingTerm)) {
       leadingTerm = NOT_LEADING;
@@ -193,7 +193,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   }
 
   /** Applies committed entries and completes confirmations. Returns false if the store is full. */
-  boolean advance() {
+  boolean advanceReplica() {
     boolean completed = applyEntries();
     // A callback may add a confirmation, which must not complete before the next flush.
     for (int count = confirmations.size(); count > 0 && hasCompletedConfirmation(); count--) {
@@ -246,7 +246,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     durableIndex = metadata.getIndex();
     retention.reset(metadata.getIndex(), context.getNowNanos());
     raft.finishSnapshotInstall();
-    noteRaftChange();
+    markRaftChanged();
     restoreStateMachine();
   }
 
@@ -304,7 +304,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         () -> {
           durableIndex = Math.max(durableIndex, lastIndex);
           raft.reportDurable(writeId);
-          noteRaftChange();
+          markRaftChanged();
         });
   }
 
@@ -319,7 +319,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             fetch.maxBytes(),
             entries -> {
               raft.reportFetched(fetch, entries);
-              noteRaftChange();
+              markRaftChanged();
             });
   }
 

@@ -125,7 +125,7 @@ final class ReplicaSet {
           replica.getRaft().reportCommittedEntry(0, 0);
         }
         replica.getRaft().trustDisk();
-        replica.noteRaftChange();
+        replica.markRaftChanged();
       }
     }
   }
@@ -142,7 +142,7 @@ final class ReplicaSet {
       replica
           .getRaft()
           .reportCommittedEntry(placement.getCommittedIndex(), placement.getCommittedTerm());
-      replica.noteRaftChange();
+      replica.markRaftChanged();
     } else {
       replicasByGroup.remove(group);
       replica.close();

@@ -67,7 +67,7 @@ final class SnapshotReceiver {
     SnapshotOffer offer = message.getOffer();
     boolean accepted =
         replica.getRaft().beginSnapshotInstall(sourceId, offer.getTerm(), offer.getMetadata());
-    replica.noteRaftChange();
+    replica.markRaftChanged();
     return accepted;
   }
 
@@ -116,8 +116,8 @@ final class SnapshotReceiver {
       } else if (!finishing
           && context.getNowNanos() - lastMessageNanos > SnapshotSender.SILENCE_TIMEOUT_NANOS) {
         replica.getRaft().abortSnapshotInstall();
-        replica.noteRaftChange();
-        finish(SnapshotStatus.REFUSED, LoopEvent.SNAPSHOT_INSTALL_ABORTED);
+        replica.markRaftChanged();
+        finishInstall(SnapshotStatus.REFUSED, LoopEvent.SNAPSHOT_INSTALL_ABORTED);
       }
     }
 
@@ -141,10 +141,10 @@ final class SnapshotReceiver {
 
     private void finishInstall() {
       replica.finishInstall(metadata);
-      finish(SnapshotStatus.INSTALLED, LoopEvent.SNAPSHOT_INSTALLED);
+      finishInstall(SnapshotStatus.INSTALLED, LoopEvent.SNAPSHOT_INSTALLED);
     }
 
-    private void finish(SnapshotStatus status, LoopEvent event) {
+    private void finishInstall(SnapshotStatus status, LoopEvent event) {
       installsByGroup.remove(replica.getGroup());
       lastResultsByGroup.put(replica.getGroup(), new Result(transferId, status));
       context.countEvent(event);

@@ -41,7 +41,7 @@ final class SnapshotSender {
 
     void reportResult(boolean installed) {
       replica.getRaft().reportSnapshotSent(targetId, term, installed);
-      replica.noteRaftChange();
+      replica.markRaftChanged();
     }
   }
 
@@ -138,9 +138,9 @@ final class SnapshotSender {
 
     void receiveStatus(SnapshotMessage message) {
       switch (message.getStatus()) {
-        case RECEIVING -> acknowledge(message.getSequence());
-        case INSTALLED -> finish(true);
-        case REFUSED, UNRECOGNIZED -> finish(false);
+        case RECEIVING -> handleAcknowledgment(message.getSequence());
+        case INSTALLED -> finishTransfer(true);
+        case REFUSED, UNRECOGNIZED -> finishTransfer(false);
       }
     }
 
@@ -151,7 +151,7 @@ final class SnapshotSender {
       if (!request.isCurrent()
           || nowNanos - lastStatusNanos > SILENCE_TIMEOUT_NANOS
           || nowNanos - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {
-        finish(false);
+        finishTransfer(false);
       } else if (oldest != null && nowNanos - lastResendNanos > RESEND_INTERVAL_NANOS) {
         lastResendNanos = nowNanos;
         context.countEvent(LoopEvent.SNAPSHOT_CHUNK_RESENT);
@@ -166,7 +166,7 @@ final class SnapshotSender {
       request.replica().getRetention().holdEntries(request.targetId(), snapshotIndex, untilNanos);
     }
 
-    private void acknowledge(long sequence) {
+    private void handleAcknowledgment(long sequence) {
       accepted = true;
       lastStatusNanos = context.getNowNanos();
       while (!unacknowledged.isEmpty() && unacknowledged.getFirst().getSequence() < sequence) {
@@ -221,7 +221,7 @@ final class SnapshotSender {
       outbox.send(request.targetId(), message);
     }
 
-    private void finish(boolean installed) {
+    private void finishTransfer(boolean installed) {
       transfers.remove(this);
       export.close();
       context.countEvent(installed ? LoopEvent.SNAPSHOT_SENT : LoopEvent.SNAPSHOT_SEND_FAILED);

@@ -112,8 +112,8 @@ public final class MetadataStateMachine implements GroupStateMachine {
   }
 
   @Override
-  public void describe(ReplicaStatus.Builder status) {
-    oracle.describe(status);
+  public void fillStatus(ReplicaStatus.Builder status) {
+    oracle.fillStatus(status);
   }
 
   private static <T> T parseMessage(Parser<T> parser, ByteString bytes) {

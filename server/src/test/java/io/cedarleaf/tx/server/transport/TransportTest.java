@@ -144,7 +144,8 @@ class TransportTest {
 
   @Test
   void refusesForeignNodes() throws IOException {
-    assertThat(getRefusal(HELLO.toBuilder().setClusterId("theirs"))).contains("another cluster");
+    assertThat(getRefusal(HELLO.toBuilder().setClusterId("other-cluster")))
+        .contains("another cluster");
     assertThat(getRefusal(HELLO.toBuilder().setWireVersion(99))).contains("wire version 99");
     assertThat(getRefusal(HELLO.toBuilder().setTargetNodeId(1))).contains("not node 1");
     assertThat(getRefusal(HELLO.toBuilder().setSourceNodeId(-1))).contains("not a member");

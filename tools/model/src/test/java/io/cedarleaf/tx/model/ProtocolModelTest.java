@@ -2,8 +2,6 @@ package io.cedarleaf.tx.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.model.ProtocolModel.Rule;
-import io.cedarleaf.tx.model.ProtocolModel.Scenario;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -48,7 +48,8 @@ final class AbortChecker {
             .allMatch(
                 conflict ->
                     isCommittedVersion(conflict)
-                        && steps.stream().anyMatch(step -> causes(transaction, step, conflict)));
+                        && steps.stream()
+                            .anyMatch(step -> causesConflict(transaction, step, conflict)));
   }
 
   /** A shard may report a version that a later, not yet resolved write has replaced. */
@@ -60,7 +61,7 @@ final class AbortChecker {
         || !timeline.getWritesAt(version).isEmpty();
   }
 
-  private boolean causes(TransactionTrace transaction, Step step, Conflict conflict) {
+  private boolean causesConflict(TransactionTrace transaction, Step step, Conflict conflict) {
     Key key = conflict.getKey();
     Version expected = conflict.getExpectedVersion();
     if (step.getOperation() == Operation.CHECK_RANGE) {
@@ -71,7 +72,7 @@ final class AbortChecker {
     }
     return step.getKey().equals(key)
         && step.getExpectedVersion().equals(expected)
-        && couldHaveMet(transaction, key, state -> !state.satisfies(expected));
+        && couldHaveMet(transaction, key, state -> !state.satisfiesCondition(expected));
   }
 
   private boolean explainsFailure(TransactionTrace transaction, List<Step> steps) {

@@ -25,7 +25,7 @@ public final class AsyncLoops {
     runningCount = loopCount;
   }
 
-  public static CompletableFuture<Void> delay(Scheduler scheduler, long delayNanos) {
+  public static CompletableFuture<Void> createDelay(Scheduler scheduler, long delayNanos) {
     var timer = new CompletableFuture<Void>();
     scheduler.schedule(delayNanos, () -> timer.complete(null));
     return timer;

@@ -66,7 +66,8 @@ final class CommitChecker {
     long timestamp = transaction.getOutcome().getCommitTimestamp();
     for (KeyState simultaneous : timeline.getWritesAt(timestamp)) {
       // Each transaction of a pair runs this check, so it suffices to look at this one's step.
-      if (!simultaneous.getWriter().equals(transaction) && !commutes(step, simultaneous.kind())) {
+      if (!simultaneous.getWriter().equals(transaction)
+          && !commutesWithKind(step, simultaneous.kind())) {
         findings.reportViolation(
             Anomaly.TIMESTAMP_COLLISION,
             "another write has the commit timestamp of",
@@ -83,7 +84,7 @@ final class CommitChecker {
       }
     } else if (!timeline.isCertainAt(timestamp)) {
       findings.countSkippedCheck();
-    } else if (!state.satisfies(step.getExpectedVersion())) {
+    } else if (!state.satisfiesCondition(step.getExpectedVersion())) {
       findings.reportViolation(
           step.getOperation() == Operation.CHECK ? Anomaly.WRITE_SKEW : Anomaly.LOST_UPDATE,
           "the condition did not hold at the commit timestamp",
@@ -93,7 +94,7 @@ final class CommitChecker {
     }
   }
 
-  private static boolean commutes(Step step, RecordKind otherKind) {
+  private static boolean commutesWithKind(Step step, RecordKind otherKind) {
     return (step.getOperation() == Operation.ADD && otherKind == RecordKind.COUNTER)
         || (step.getOperation() == Operation.APPEND && otherKind == RecordKind.LOG);
   }

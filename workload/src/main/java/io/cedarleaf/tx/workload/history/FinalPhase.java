@@ -128,7 +128,7 @@ public final class FinalPhase {
                             attemptCount,
                             Findings.formatMessage(response)));
               }
-              return AsyncLoops.delay(scheduler, RETRY_DELAY_NANOS)
+              return AsyncLoops.createDelay(scheduler, RETRY_DELAY_NANOS)
                   .thenCompose(_ -> executeUntilDefinite(request, attemptCount + 1));
             });
   }

@@ -38,7 +38,7 @@ record KeyState(
   }
 
   /** Returns true if a step with this condition may commit. */
-  boolean satisfies(Version condition) {
+  boolean satisfiesCondition(Version condition) {
     return switch (condition.getKindCase()) {
       case TIMESTAMP -> kind != RecordKind.ABSENT && timestamp == condition.getTimestamp();
       case ABSENT_SINCE -> kind == RecordKind.ABSENT && timestamp <= condition.getAbsentSince();
@@ -59,8 +59,8 @@ record KeyState(
     }
     long ownDelta = getDeltaOf(transaction);
     boolean overflows =
-        overflows(ownDelta, step.getDelta())
-            || (overflows(counter - ownDelta, ownDelta + step.getDelta())
+        sumOverflows(ownDelta, step.getDelta())
+            || (sumOverflows(counter - ownDelta, ownDelta + step.getDelta())
                 && steps.stream()
                     .skip(index + 1L)
                     .noneMatch(later -> isWrite(later) && later.getKey().equals(step.getKey())));
@@ -108,7 +108,7 @@ record KeyState(
     return writer == transaction ? delta : 0;
   }
 
-  private static boolean overflows(long left, long right) {
+  private static boolean sumOverflows(long left, long right) {
     return LongMath.saturatedAdd(left, right) != left + right;
   }
 

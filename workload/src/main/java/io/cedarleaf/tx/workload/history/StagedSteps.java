@@ -57,7 +57,7 @@ final class StagedSteps {
   }
 
   /** Replaces each STAGED step whose content the history determines. */
-  List<Step> substitute(List<Step> steps) {
+  List<Step> substituteSteps(List<Step> steps) {
     List<Step> result = new ArrayList<>(steps);
     for (int index = 0; index < steps.size(); index++) {
       if (steps.get(index).getOperation() == Operation.STAGED) {

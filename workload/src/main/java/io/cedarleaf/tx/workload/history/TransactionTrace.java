@@ -207,7 +207,8 @@ final class TransactionTrace {
     List<Body> originals = bodies;
     bodies = new ArrayList<>(1);
     for (Body original : originals) {
-      var steps = CommitRequest.newBuilder().addAllSteps(staged.substitute(original.getSteps()));
+      var steps =
+          CommitRequest.newBuilder().addAllSteps(staged.substituteSteps(original.getSteps()));
       var body = new Body(steps.build().toByteString());
       body.mergeFrom(original);
       addBody(body);

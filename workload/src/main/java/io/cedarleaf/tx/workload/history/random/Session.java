@@ -194,7 +194,8 @@ final class Session {
                       : response.getOutcome().getStatus() != TransactionStatus.UNKNOWN;
               return answered || resendCount == MAX_RESEND_COUNT
                   ? completedFuture(response)
-                  : AsyncLoops.delay(scheduler, MAX_RACE_DELAY_NANOS << Math.min(resendCount, 6))
+                  : AsyncLoops.createDelay(
+                          scheduler, MAX_RACE_DELAY_NANOS << Math.min(resendCount, 6))
                       .thenCompose(_ -> resendUntilAnswered(sender, commit, resendCount + 1));
             });
   }
@@ -217,7 +218,7 @@ final class Session {
   }
 
   private CompletableFuture<Void> drawDelay(long maxNanos) {
-    return AsyncLoops.delay(scheduler, random.nextLong(maxNanos + 1));
+    return AsyncLoops.createDelay(scheduler, random.nextLong(maxNanos + 1));
   }
 
   private static Request.Builder createCommit(TransactionId id, List<Step> steps) {

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Every save that one generator sent, by save index, with its outcome. Thread-safe. */
-final class Ledger {
+final class SaveTable {
   private static final int MAX_SAVE_COUNT = 1_000_000_000;
   private static final int USER_AND_COUNTER = 0;
   private static final int ID_HIGH = 1;
@@ -18,7 +18,7 @@ final class Ledger {
   private final AtomicLongArray noteVersions;
   private final AtomicLong highestCommitTimestamp = new AtomicLong();
 
-  Ledger(int userCount) {
+  SaveTable(int userCount) {
     preloadVersions = new AtomicLongArray(userCount);
     noteVersions = new AtomicLongArray(userCount);
   }

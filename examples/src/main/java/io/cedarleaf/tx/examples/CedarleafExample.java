@@ -9,11 +9,18 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.client.BlockingClient;
 import io.cedarleaf.tx.client.BlockingTransaction;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.ConflictException;
+import io.cedarleaf.tx.client.Credentials;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 
-/** Saves study notes from two devices. The optional argument is HOST:PORT,... of a cluster. */
+/**
+ * Saves study notes from two devices. The optional argument is HOST:PORT,... of a cluster. For a
+ * cluster with TLS, set CEDARTX_CREDENTIALS to a directory with ca.crt and token.
+ */
 public final class CedarleafExample {
   private final String account = UUID.randomUUID().toString();
   private final Key note = Steps.key("note/" + account, "photosynthesis");
@@ -29,8 +36,15 @@ public final class CedarleafExample {
 
   public static void main(String[] arguments) {
     String endpoints = arguments.length > 0 ? arguments[0] : "127.0.0.1:7400";
-    try (var phone = BlockingClient.connect(endpoints);
-        var laptop = BlockingClient.connect(endpoints)) {
+    String credentialsDirectory = System.getenv().getOrDefault("CEDARTX_CREDENTIALS", "");
+    ClientOptions options =
+        ClientOptions.create(List.of(endpoints.split(",", -1)))
+            .withCredentials(
+                credentialsDirectory.isEmpty()
+                    ? Credentials.NONE
+                    : Credentials.load(Path.of(credentialsDirectory)));
+    try (var phone = new BlockingClient(CedartxClient.connect(options));
+        var laptop = new BlockingClient(CedartxClient.connect(options))) {
       var example = new CedarleafExample(phone, laptop);
       example.saveNote();
       example.editOnTwoDevices();

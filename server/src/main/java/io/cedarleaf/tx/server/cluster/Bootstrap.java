@@ -53,7 +53,8 @@ public final class Bootstrap {
       }
       if (roundCount % ROUNDS_PER_LOG_LINE == 0) {
         logger.info(
-            "Waiting for the cluster map; no answer yet from {}; last failure: {}",
+            "Waiting for the cluster map; no answer yet from {}; last failure: {}."
+                + " If these nodes have left a running cluster, replace --peers with --join",
             listSilentNodes().stream().limit(10).map(config.peers()::get).toList(),
             lastFailure);
       }

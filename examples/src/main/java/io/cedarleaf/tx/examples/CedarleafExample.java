@@ -43,8 +43,8 @@ public final class CedarleafExample {
                 credentialsDirectory.isEmpty()
                     ? Credentials.NONE
                     : Credentials.load(Path.of(credentialsDirectory)));
-    try (var phone = new BlockingClient(CedartxClient.connect(options));
-        var laptop = new BlockingClient(CedartxClient.connect(options))) {
+    try (var phone = CedartxClient.connect(options).asBlocking();
+        var laptop = CedartxClient.connect(options).asBlocking()) {
       var example = new CedarleafExample(phone, laptop);
       example.saveNote();
       example.editOnTwoDevices();

@@ -10,8 +10,8 @@ record Action(ActionKind kind, int shard, int term, int id, int argument, Messag
         || id != other.id
         || argument != other.argument) return false;
     return message == null
-        || message.kind == other.message.kind
-            && message.attempt == other.message.attempt
-            && message.shard == other.message.shard;
+        || message.kind() == other.message.kind()
+            && message.attempt() == other.message.attempt()
+            && message.shard() == other.message.shard();
   }
 }

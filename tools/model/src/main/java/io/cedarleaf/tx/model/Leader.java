@@ -36,7 +36,7 @@ final class Leader {
   }
 
   boolean hasProposed(Kind kind, int id) {
-    for (Message entry : proposed) if (entry.kind == kind && entry.id == id) return true;
+    for (Message entry : proposed) if (entry.kind() == kind && entry.id() == id) return true;
     return false;
   }
 
@@ -88,7 +88,7 @@ final class Leader {
               hash,
               intent == null
                   ? -1
-                  : intent.attempt << 20 | intent.index << 12 | intent.minCommitTimestamp);
+                  : intent.attempt() << 20 | intent.index() << 12 | intent.minCommitTimestamp());
     for (Message entry : proposed) hash = mixHash(hash, entry.computeHash());
     return cachedHash = hash;
   }

@@ -171,16 +171,16 @@ final class State implements Cloneable {
     for (int holder = 0; holder < scenario.transactionCount; holder++) {
       Intent intent = leader.intents[holder];
       if (intent != null
-          && intent.attempt != STAGED
+          && intent.attempt() != STAGED
           && scenario.isIncompatible(holder, id, leader.shard, countsChecks)) return true;
     }
     for (Message entry : leader.proposed) {
-      if (entry.kind == Kind.VALIDATE
+      if (entry.kind() == Kind.VALIDATE
           && isEnabled(Rule.VALIDATION_COUNTS_PROPOSED)
-          && scenario.isIncompatible(entry.id, id, leader.shard, countsChecks)) return true;
-      if (entry.kind == Kind.FLIP
+          && scenario.isIncompatible(entry.id(), id, leader.shard, countsChecks)) return true;
+      if (entry.kind() == Kind.FLIP
           && isEnabled(Rule.VALIDATION_COUNTS_FLIPS)
-          && scenario.isIncompatible(entry.id, id, leader.shard, true)) return true;
+          && scenario.isIncompatible(entry.id(), id, leader.shard, true)) return true;
     }
     return false;
   }
@@ -196,22 +196,22 @@ final class State implements Cloneable {
   }
 
   boolean canReceive(Leader leader, Message request) {
-    if (request.kind == Kind.STAGE) return leader.isCurrent();
-    if (isObstructed(leader, request.id)) return false;
+    if (request.kind() == Kind.STAGE) return leader.isCurrent();
+    if (isObstructed(leader, request.id())) return false;
     // A deposed leader cannot commit an entry, so its only possible reply is a conflict.
     return leader.isCurrent()
-        || !isEnabled(Rule.CONFLICT_CONFIRMATION) && findConflictingKey(leader, request.id) >= 0;
+        || !isEnabled(Rule.CONFLICT_CONFIRMATION) && findConflictingKey(leader, request.id()) >= 0;
   }
 
   void receiveRequest(Leader leader, Message request) {
-    int id = request.id;
-    int key = request.kind == Kind.VALIDATE ? findConflictingKey(leader, id) : -1;
+    int id = request.id();
+    int key = request.kind() == Kind.VALIDATE ? findConflictingKey(leader, id) : -1;
     if (key >= 0)
       send(
           new Message(
               Kind.CONFLICT,
               id,
-              request.attempt,
+              request.attempt(),
               leader.shard,
               key,
               getVersion(leader.appliedTimestamp, key, Integer.MAX_VALUE, -1)));
@@ -219,12 +219,12 @@ final class State implements Cloneable {
       propose(
           leader,
           new Message(
-              request.kind,
+              request.kind(),
               id,
-              request.attempt,
+              request.attempt(),
               leader.shard,
               0,
-              request.kind == Kind.VALIDATE ? leader.floor + 1 : 0));
+              request.kind() == Kind.VALIDATE ? leader.floor + 1 : 0));
   }
 
   /**
@@ -238,14 +238,14 @@ final class State implements Cloneable {
       if (!scenario.isParticipant(id, shard)) continue;
       Message reply = null;
       for (Message message : network)
-        if (message.kind == Kind.VALIDATED
-            && message.id == id
-            && message.shard == shard
-            && message.attempt == leader.liveAttempt[id]
-            && (reply == null || message.index > reply.index == usesLastReply)) reply = message;
+        if (message.kind() == Kind.VALIDATED
+            && message.id() == id
+            && message.shard() == shard
+            && message.attempt() == leader.liveAttempt[id]
+            && (reply == null || message.index() > reply.index() == usesLastReply)) reply = message;
       if (reply == null) return null;
-      timestamp = Math.max(timestamp, reply.timestamp);
-      indexes |= (isEnabled(Rule.RECORD_LOG_INDEX) ? reply.index : reply.attempt) << 8 * shard;
+      timestamp = Math.max(timestamp, reply.timestamp());
+      indexes |= (isEnabled(Rule.RECORD_LOG_INDEX) ? reply.index() : reply.attempt()) << 8 * shard;
     }
     return new Message(Kind.FLIP, id, leader.liveAttempt[id], leader.shard, indexes, timestamp);
   }
@@ -272,10 +272,10 @@ final class State implements Cloneable {
 
   static boolean isNamed(Leader home, int id, int shard, Intent intent) {
     return intent != null
-        && intent.attempt != STAGED
+        && intent.attempt() != STAGED
         && home.participantIndexes[id] != SHRUNK
         && getNamedIndex(home, id, shard)
-            == (isEnabled(Rule.RECORD_LOG_INDEX) ? intent.index : intent.attempt);
+            == (isEnabled(Rule.RECORD_LOG_INDEX) ? intent.index() : intent.attempt());
   }
 
   /**
@@ -284,9 +284,9 @@ final class State implements Cloneable {
    */
   Kind getSettleAnswer(Leader home, int id, int shard, Intent intent) {
     if (!home.serving && isEnabled(Rule.SETTLE_SERVING_RULE)) return null;
-    if (home.term < intent.attempt / ATTEMPTS_PER_TERM && isEnabled(Rule.SETTLE_TERM_RULE))
+    if (home.term < intent.attempt() / ATTEMPTS_PER_TERM && isEnabled(Rule.SETTLE_TERM_RULE))
       return null;
-    if (intent.attempt == STAGED) return home.outcome[id] == ABSENT ? null : Kind.DROP_STAGED;
+    if (intent.attempt() == STAGED) return home.outcome[id] == ABSENT ? null : Kind.DROP_STAGED;
     if (home.outcome[id] > 0 && isNamed(home, id, shard, intent)) return Kind.COMMIT_INTENT;
     if (home.outcome[id] > 0 && home.participantIndexes[id] == SHRUNK)
       return Kind.DROP_AFTER_SHRINK;
@@ -294,15 +294,15 @@ final class State implements Cloneable {
     // A leader that is not serving yet does not track the entries of earlier terms.
     if (home.serving && home.hasProposed(Kind.FLIP, id))
       return isEnabled(Rule.SETTLE_WAITS_FOR_FLIP) ? null : Kind.PUSHED;
-    return home.liveAttempt[id] == intent.attempt ? Kind.PUSHED : Kind.DEAD_ATTEMPT;
+    return home.liveAttempt[id] == intent.attempt() ? Kind.PUSHED : Kind.DEAD_ATTEMPT;
   }
 
   static boolean isTarget(Message resolution, Intent intent) {
     if (intent == null) return false;
-    if (resolution.kind == Kind.DROP_STAGED)
-      return intent.attempt == STAGED || !isEnabled(Rule.SWEEP_ONLY_STAGED);
-    return intent.attempt == resolution.attempt
-        && (intent.index == resolution.index || !isEnabled(Rule.RESOLUTION_LOG_INDEX));
+    if (resolution.kind() == Kind.DROP_STAGED)
+      return intent.attempt() == STAGED || !isEnabled(Rule.SWEEP_ONLY_STAGED);
+    return intent.attempt() == resolution.attempt()
+        && (intent.index() == resolution.index() || !isEnabled(Rule.RESOLUTION_LOG_INDEX));
   }
 
   /** Returns whether, for every participant of id, some leader can acknowledge the resolution. */
@@ -333,26 +333,26 @@ final class State implements Cloneable {
   int[] evaluateRead(Leader leader, int key, int timestamp) {
     if (timestamp > leader.confirmedTick && isEnabled(Rule.READ_CONFIRMATION)) return null;
     for (Message entry : leader.proposed)
-      if (scenario.isWrite(entry.id, key)
-          && entry.timestamp <= timestamp
-          && (entry.kind == Kind.FLIP && isEnabled(Rule.READ_WAITS_FOR_FLIP)
-              || entry.kind == Kind.VALIDATE && isEnabled(Rule.READ_WAITS_FOR_VALIDATION)))
+      if (scenario.isWrite(entry.id(), key)
+          && entry.timestamp() <= timestamp
+          && (entry.kind() == Kind.FLIP && isEnabled(Rule.READ_WAITS_FOR_FLIP)
+              || entry.kind() == Kind.VALIDATE && isEnabled(Rule.READ_WAITS_FOR_VALIDATION)))
         return null;
     int[] found = leader.appliedTimestamp.clone();
     for (int id = 0; id < scenario.transactionCount; id++) {
       if (!isReadObstructed(leader, id, key, timestamp)) continue;
       boolean skipped = false, committed = false;
       for (Message answer : network) {
-        if (answer.id != id
-            || answer.shard != leader.shard
+        if (answer.id() != id
+            || answer.shard() != leader.shard
             || !isTarget(answer, leader.intents[id])) continue;
-        switch (answer.kind) {
-          case PUSHED -> skipped |= answer.timestamp >= timestamp;
+        switch (answer.kind()) {
+          case PUSHED -> skipped |= answer.timestamp() >= timestamp;
           case DROP_INTENT, DEAD_ATTEMPT -> skipped = true;
           case DROP_AFTER_SHRINK -> skipped |= !isEnabled(Rule.SHRUNK_RECORD_WAIT);
           case COMMIT_INTENT -> {
             committed = true;
-            found[id] = answer.timestamp;
+            found[id] = answer.timestamp();
           }
           default -> {}
         }
@@ -368,9 +368,9 @@ final class State implements Cloneable {
   boolean isReadObstructed(Leader leader, int id, int key, int timestamp) {
     Intent intent = leader.intents[id];
     return intent != null
-        && intent.attempt != STAGED
+        && intent.attempt() != STAGED
         && scenario.isWrite(id, key)
-        && intent.minCommitTimestamp <= timestamp;
+        && intent.minCommitTimestamp() <= timestamp;
   }
 
   // Enabled actions
@@ -411,17 +411,17 @@ final class State implements Cloneable {
       else if (leader.intents[id] != null) listSettleActions(leader, id, actions);
     }
     for (Message message : network) {
-      if (message.shard != leader.shard) continue;
-      if ((message.kind == Kind.STAGE || message.kind == Kind.VALIDATE)
+      if (message.shard() != leader.shard) continue;
+      if ((message.kind() == Kind.STAGE || message.kind() == Kind.VALIDATE)
           && canReceive(leader, message)) {
-        addAction(actions, ActionKind.DELIVER, leader, message.id, 0, message);
+        addAction(actions, ActionKind.DELIVER, leader, message.id(), 0, message);
         if (duplicates > 0)
-          addAction(actions, ActionKind.DELIVER_AND_DUPLICATE, leader, message.id, 0, message);
-      } else if (message.kind.isResolution()
+          addAction(actions, ActionKind.DELIVER_AND_DUPLICATE, leader, message.id(), 0, message);
+      } else if (message.kind().isResolution()
           && leader.isCurrent()
           && !leader.proposed.contains(message)
-          && isTarget(message, leader.intents[message.id])) {
-        addAction(actions, ActionKind.PROPOSE_RESOLUTION, leader, message.id, 0, message);
+          && isTarget(message, leader.intents[message.id()])) {
+        addAction(actions, ActionKind.PROPOSE_RESOLUTION, leader, message.id(), 0, message);
       }
     }
     for (int reader = 0; reader < readTimestamp.length; reader++)
@@ -462,9 +462,9 @@ final class State implements Cloneable {
     addAction(actions, ActionKind.END_ATTEMPT, leader, id, 0, null);
     if (!leader.isCurrent()) return;
     for (Message message : network)
-      if (message.kind == Kind.CONFLICT
-          && message.id == id
-          && message.attempt == leader.liveAttempt[id])
+      if (message.kind() == Kind.CONFLICT
+          && message.id() == id
+          && message.attempt() == leader.liveAttempt[id])
         addAction(actions, ActionKind.ABORT_ON_CONFLICT, leader, id, 0, message);
     boolean needsTick = leader.attemptTick[id] == 0;
     Message firstFlip = buildFlip(leader, id, false);
@@ -476,8 +476,8 @@ final class State implements Cloneable {
       // attempt's own tick is also allowed, so both interpretations of the overflow rule are
       // explored.
       boolean overflows =
-          flip.timestamp % scenario.tickGap == 0 && flip.timestamp != leader.attemptTick[id];
-      needsTick |= flip.timestamp >= leader.attemptTick[id] + scenario.tickGap;
+          flip.timestamp() % scenario.tickGap == 0 && flip.timestamp() != leader.attemptTick[id];
+      needsTick |= flip.timestamp() >= leader.attemptTick[id] + scenario.tickGap;
       if (!(overflows && isEnabled(Rule.OVERFLOW_REFETCH)) && !isObstructed(leader, id))
         addAction(actions, ActionKind.PROPOSE_FLIP, leader, id, variant, flip);
     }
@@ -507,9 +507,9 @@ final class State implements Cloneable {
             new Message(
                 kind,
                 id,
-                intent.attempt,
+                intent.attempt(),
                 asker.shard,
-                intent.index,
+                intent.index(),
                 kind == Kind.COMMIT_INTENT ? home.outcome[id] : 0);
         if (!network.contains(answer)) addAction(actions, ActionKind.SETTLE, home, id, 0, answer);
         continue;
@@ -521,7 +521,7 @@ final class State implements Cloneable {
               || !isReadObstructed(asker, id, key, readTimestamp[reader])) continue;
           var answer =
               new Message(
-                  kind, id, intent.attempt, asker.shard, intent.index, readTimestamp[reader]);
+                  kind, id, intent.attempt(), asker.shard, intent.index(), readTimestamp[reader]);
           if (!network.contains(answer))
             addAction(actions, ActionKind.PUSH, home, id, reader, answer);
         }
@@ -531,33 +531,33 @@ final class State implements Cloneable {
   // Transitions
 
   void applyAction(Action action) {
-    int id = action.id;
+    int id = action.id();
     if (trace != null)
       trace.add(
-          (action.term == 0
+          (action.term() == 0
                   ? "client        "
-                  : "shard=%d term=%d".formatted(action.shard, action.term))
+                  : "shard=%d term=%d".formatted(action.shard(), action.term()))
               + " "
-              + action.kind
-              + switch (action.kind) {
+              + action.kind()
+              + switch (action.kind()) {
                 case APPLY_ENTRY, START_SERVING -> "";
-                case ELECT_LEADER -> " surviving_entries=" + action.argument;
+                case ELECT_LEADER -> " surviving_entries=" + action.argument();
                 case START_READER, FETCH_READ_TICK -> " R" + id;
-                case RECEIVE_READ, RETURN_READ -> " R" + id + " key=" + action.argument;
+                case RECEIVE_READ, RETURN_READ -> " R" + id + " key=" + action.argument();
                 default -> " T" + id;
               });
-    Leader leader = action.term == 0 ? null : getMutableLeader(action.shard, action.term);
-    switch (action.kind) {
+    Leader leader = action.term() == 0 ? null : getMutableLeader(action.shard(), action.term());
+    switch (action.kind()) {
       case BEGIN_ATTEMPT -> beginAttempt(leader, id);
       case END_ATTEMPT -> leader.endAttempt(id);
-      case FETCH_TICK -> leader.attemptTick[id] = fetchTick(action.argument == 1);
+      case FETCH_TICK -> leader.attemptTick[id] = fetchTick(action.argument() == 1);
       case DELIVER -> {
-        network.remove(action.message);
-        receiveRequest(leader, action.message);
+        network.remove(action.message());
+        receiveRequest(leader, action.message());
       }
       case DELIVER_AND_DUPLICATE -> {
         duplicates--;
-        receiveRequest(leader, action.message);
+        receiveRequest(leader, action.message());
       }
       case PROPOSE_FLIP -> {
         int key = findConflictingKey(leader, id);
@@ -566,11 +566,11 @@ final class State implements Cloneable {
               leader, id, key, getVersion(leader.appliedTimestamp, key, Integer.MAX_VALUE, -1));
         else {
           leader.endAttempt(id);
-          propose(leader, action.message);
+          propose(leader, action.message());
         }
       }
       case ABORT_ON_CONFLICT ->
-          abortOnConflict(leader, id, action.message.index, action.message.timestamp);
+          abortOnConflict(leader, id, action.message().index(), action.message().timestamp());
       case GET_STATUS -> {
         fences--;
         leader.endAttempt(id);
@@ -581,15 +581,15 @@ final class State implements Cloneable {
         applyEntry(leader, leader.proposed.removeFirst());
         checkDurability();
       }
-      case SETTLE -> send(action.message);
+      case SETTLE -> send(action.message());
       case PUSH -> {
         if (isEnabled(Rule.PUSH_RAISES_FLOOR))
-          leader.floor = Math.max(leader.floor, action.message.timestamp);
-        send(action.message);
+          leader.floor = Math.max(leader.floor, action.message().timestamp());
+        send(action.message());
       }
-      case PROPOSE_RESOLUTION -> propose(leader, action.message);
+      case PROPOSE_RESOLUTION -> propose(leader, action.message());
       case PROPOSE_SHRINK -> propose(leader, new Message(Kind.SHRINK, id, 0, leader.shard, 0, 0));
-      case ELECT_LEADER -> electLeader(leader, action.argument);
+      case ELECT_LEADER -> electLeader(leader, action.argument());
       case START_SERVING -> {
         leader.floor =
             isEnabled(Rule.NEW_LEADER_FLOOR) ? fetchTick(false) : leader.maxAppliedTimestamp;
@@ -601,14 +601,15 @@ final class State implements Cloneable {
         readTimestamp[id] = WAITING_FOR_TICK;
         if (!scenario.sharesTicks) fetchReadTick(id, false);
       }
-      case FETCH_READ_TICK -> fetchReadTick(id, action.argument == 1);
+      case FETCH_READ_TICK -> fetchReadTick(id, action.argument() == 1);
       case RECEIVE_READ -> {
         leader.floor = Math.max(leader.floor, readTimestamp[id]);
-        readTerm[getSlot(id, action.argument)] = leader.term;
+        readTerm[getSlot(id, action.argument())] = leader.term;
       }
       case RETURN_READ -> {
-        checkRead(id, action.argument, evaluateRead(leader, action.argument, readTimestamp[id]));
-        readTerm[getSlot(id, action.argument)] = READ_RETURNED;
+        checkRead(
+            id, action.argument(), evaluateRead(leader, action.argument(), readTimestamp[id]));
+        readTerm[getSlot(id, action.argument())] = READ_RETURNED;
         maxAcknowledgedTimestamp = Math.max(maxAcknowledgedTimestamp, readTimestamp[id]);
       }
     }
@@ -619,12 +620,13 @@ final class State implements Cloneable {
    * Returns whether message can never enable an action again. Removing it reduces the state count.
    */
   boolean isObsolete(Message message) {
-    if (message.kind == Kind.STAGE || message.kind == Kind.VALIDATE) return false;
-    if (message.kind == Kind.VALIDATED || message.kind == Kind.CONFLICT)
-      return getCurrentLeader(scenario.home[message.id]).liveAttempt[message.id] != message.attempt;
+    if (message.kind() == Kind.STAGE || message.kind() == Kind.VALIDATE) return false;
+    if (message.kind() == Kind.VALIDATED || message.kind() == Kind.CONFLICT)
+      return getCurrentLeader(scenario.home[message.id()]).liveAttempt[message.id()]
+          != message.attempt();
     if (!isEnabled(Rule.RESOLUTION_LOG_INDEX)) return false;
-    for (Leader leader : leaders[message.shard])
-      if (isTarget(message, leader.intents[message.id])) return false;
+    for (Leader leader : leaders[message.shard()])
+      if (isTarget(message, leader.intents[message.id()])) return false;
     return true;
   }
 
@@ -672,9 +674,9 @@ final class State implements Cloneable {
 
   void applyEntry(Leader leader, Message entry) {
     appendTrace("", entry);
-    int id = entry.id;
+    int id = entry.id();
     Intent intent = leader.intents[id];
-    switch (entry.kind) {
+    switch (entry.kind()) {
       case STAGE -> {
         if (intent == null || !isEnabled(Rule.STAGE_KEEPS_VALIDATED))
           leader.intents[id] = new Intent(STAGED, 0, 0);
@@ -683,37 +685,39 @@ final class State implements Cloneable {
       case VALIDATE -> {
         if (scenario.staged[id] && intent == null) return;
         if (intent == null
-            || intent.attempt < entry.attempt
+            || intent.attempt() < entry.attempt()
             || !isEnabled(
-                intent.attempt == entry.attempt ? Rule.IDEMPOTENT_VALIDATION : Rule.ATTEMPT_ORDER))
+                intent.attempt() == entry.attempt()
+                    ? Rule.IDEMPOTENT_VALIDATION
+                    : Rule.ATTEMPT_ORDER))
           intent =
               leader.intents[id] =
-                  new Intent(entry.attempt, ++leader.appliedIndex, entry.timestamp);
-        if (leader.serving && intent.attempt == entry.attempt)
+                  new Intent(entry.attempt(), ++leader.appliedIndex, entry.timestamp());
+        if (leader.serving && intent.attempt() == entry.attempt())
           send(
               new Message(
                   Kind.VALIDATED,
                   id,
-                  intent.attempt,
+                  intent.attempt(),
                   leader.shard,
-                  intent.index,
-                  intent.minCommitTimestamp));
+                  intent.index(),
+                  intent.minCommitTimestamp()));
       }
       case FLIP, ABORT -> {
         if (leader.outcome[id] != ABSENT && isEnabled(Rule.FIRST_OUTCOME_WINS)) return;
-        leader.outcome[id] = entry.kind == Kind.FLIP ? entry.timestamp : ABORTED;
-        leader.participantIndexes[id] = entry.index;
+        leader.outcome[id] = entry.kind() == Kind.FLIP ? entry.timestamp() : ABORTED;
+        leader.participantIndexes[id] = entry.index();
         acknowledgeOutcome(id, leader.outcome[id]);
-        if (entry.kind == Kind.FLIP) applySteps(leader, id, entry.timestamp);
+        if (entry.kind() == Kind.FLIP) applySteps(leader, id, entry.timestamp());
       }
       case SHRINK -> leader.participantIndexes[id] = SHRUNK;
       default -> {
         if (!isTarget(entry, intent)) return;
         leader.intents[id] =
-            entry.kind == Kind.DEAD_ATTEMPT && scenario.staged[id]
+            entry.kind() == Kind.DEAD_ATTEMPT && scenario.staged[id]
                 ? new Intent(STAGED, 0, 0)
                 : null;
-        if (entry.kind == Kind.COMMIT_INTENT) applySteps(leader, id, entry.timestamp);
+        if (entry.kind() == Kind.COMMIT_INTENT) applySteps(leader, id, entry.timestamp());
       }
     }
   }

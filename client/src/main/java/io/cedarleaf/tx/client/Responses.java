@@ -69,7 +69,7 @@ final class Responses {
     };
   }
 
-  /** Applies the rule on doubt to the response of a commit that an earlier send may yet apply. */
+  /** Converts a refusal to UNKNOWN, for a commit that an earlier send may yet apply. */
   static Response convertToUnknownOutcome(Response response) {
     Refusal refusal = response.getRefusal();
     return response.hasRefusal()

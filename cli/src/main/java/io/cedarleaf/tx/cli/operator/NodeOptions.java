@@ -98,7 +98,7 @@ final class NodeOptions {
   @Option(
       names = "--store-memory-mib",
       paramLabel = "MIB",
-      description = "Cache and write buffers, outside the heap. Default: a quarter of the memory.")
+      description = "The store's caches and write buffers. Default: a quarter of the memory.")
   private @Nullable Integer storeMemoryMib;
 
   @Option(

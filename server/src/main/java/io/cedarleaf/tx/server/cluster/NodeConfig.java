@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param joinAddresses instead of peers, the peer addresses of any nodes of an existing cluster
  * @param shardCount null accepts the cluster's count, or the default for a new cluster
  * @param loopCount null accepts the data directory's count, or the default for a new directory
- * @param storeMemoryBytes the size of RocksDB's cache and write buffers, outside the heap
+ * @param storeMemoryBytes the size of the store's caches and write buffers
  * @param securityDirectory holds the certificates and tokens; null selects plaintext
  * @param insecure permits plaintext on addresses other than loopback
  */

@@ -4,9 +4,9 @@
 
 A throughput figure means little without the same save on an existing system, on the same cores and with the same durability. [tools/peers](../tools/peers/README.md) runs one save (a 1 KiB note with a version check, a counter increment and a log entry, fsynced on 2 of 3 replicas) on each candidate, and verifies the totals. Its README gives the profiles, versions and method. The servers had 12 cores of one 32-vCPU AMD EPYC virtual machine, on loopback.
 
-## Results
+## First results
 
-The run with the highest throughput for each peer and profile. `tools/peers/results.csv` has every run.
+The run with the highest throughput for each peer and profile. `tools/peers/results.csv` has every run of this first series.
 
 | Peer | Profile | Saves/s | Concurrency | p50 ms | p99 ms | p50 ms at concurrency 1 | Attempts per commit | Server CPU ms per save |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -22,13 +22,13 @@ The run with the highest throughput for each peer and profile. `tools/peers/resu
 
 All 36 MongoDB and PostgreSQL runs passed verification, with no unknown outcomes.
 
-**Ignite has no valid result.** Two `uniform` runs at concurrency 64 completed. The second reached 2,908 saves/s
+**Ignite had no valid result.** Two `uniform` runs at concurrency 64 completed. The second reached 2,908 saves/s
 (p50 21 ms, p99 44 ms, 3.5 ms of CPU per save; the JIT compiler may not have been warm). Both failed verification: the
 counter sum equalled the acknowledged commits, but `SELECT COUNT(*)` on the log was 5.4% lower. The cause is not
 determined. Ignite may answer `COUNT(*)` from a size estimate, so this does not establish data loss; verify with a
 full scan first. In the next run, at concurrency 256, the client connections closed and no further run completed.
 
-**etcd is not measured.** `EtcdPeer` compiles, but neither it nor `scripts/etcd.sh` has been run.
+etcd was not run.
 
 ## Decision
 
@@ -37,7 +37,7 @@ full scan first. In the next run, at concurrency 256, the client connections clo
 - MongoDB was starved of CPU in this setup, so a ratio against it would flatter this project.
 - Every measured peer lost more than half of its throughput on `viral`, where saves contend for one counter. That supports commuting counter intents.
 
-## Limitations
+## Limitations of the first series
 
 - Each number is a single run on a shared machine: other work used the disk and 5-87% of the other 16 cores. The
   variance is large: at concurrency 16, unsharded PostgreSQL measured 3,358 saves/s for `zipf` and 5,787 for the more
@@ -50,3 +50,51 @@ full scan first. In the next run, at concurrency 256, the client connections clo
 - The two-phase commit client has no coordinator recovery and no cross-shard snapshot, so a reader can see part of a
   save. No peer was run at serializable isolation, with stalled clients, or with faults.
 - With 3 shards, only 2 of 9 saves touch three distinct shards. With 60 shards nearly all would.
+
+## Making Ignite's runs valid
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| The log was 5% short | `COUNT(*)` is not exact: it gave 13,766 where a full scan gave all 14,524 | Verify by a full scan |
+| Connections closed, with `IllegalReferenceCountException` | When a blocking call gets an error, such as a lock conflict, `TcpClientChannel.send` releases a buffer that the write has already released | Asynchronous calls |
+| Connections still closed | From the client's source and the `AssertionError` in its log: a rollback forgets the writes in flight, and a late acknowledgement of one closes the channel | One client per node, which sends no direct writes |
+| On `viral`, saves stalled for more than 30 s | Not found. Writing the log last did not help, nor did taking the exclusive lock at once (31 saves/s, then a stall) | Saves queue for their counter in the generator |
+| Verification failed with one client per node | Apparently a query's snapshot lags behind other clients' commits | Wait 3 s before the scan; it has not failed since |
+
+## Tuning
+
+Single runs of 4 or 5 s on an idle machine, on `uniform`: saves/s, and µs of CPU per save.
+
+| Clients | 128 | 192 | 256 | 512 | 1,024 | 4,096 |
+| --- | --- | --- | --- | --- | --- | --- |
+| PostgreSQL | 23,264, 343 | | 22,329, 374 | 23,213, 401 | 20,434, 481 | |
+| PostgreSQL, `commit_delay=200` | | | 21,825, 381 | 21,963, 417 | 20,324, 491 | |
+| PostgreSQL, 2PC | | 9,758, 1,060 | | 10,098, 1,078 | | |
+| etcd | | | 3,019, 2,991 | | 3,020, 3,049 | |
+| cedartx, 1 loop | | | | | 31,465, 217 | 31,868, 224 |
+| cedartx, 2 loops | | | | | 48,833, 179 | 39,576, 286 |
+
+PostgreSQL got larger buffers and WAL limits, generic plans, and standbys that serve no reads. The two-phase commit now
+sends each participant's writes and `PREPARE TRANSACTION` in one round trip, in parallel, as cached statements. These
+changes were not measured one by one. On an overloaded machine, `commit_delay=200` had seemed to gain 10-29%; on the idle
+one it gained nothing. On `viral`, two-phase commit did 4,215 saves/s with 32 clients and 3,768 with 64.
+
+The other client counts were chosen from runs on the overloaded machine. Ignite's are the least certain: it was not run
+validly above 256 clients, and there it did more on `viral` with 64 clients than with 16 (372 and 274 saves/s).
+
+## Side by side
+
+[docs/performance.md](../docs/performance.md#side-by-side) has the medians and the single runs. The alternating rounds, each
+on new data and in this order: saves/s, p99 in ms, and µs of CPU per save.
+
+| Round | PostgreSQL `uniform` | cedartx `uniform` | cedartx `viral` | cedartx `zipf` |
+| --- | --- | --- | --- | --- |
+| 1 | 15,829, 114, 425 | 30,896, 115, 347 | 40,499, 59, 238 | 29,876, 114, 368 |
+| 2 | 22,330, 24, 358 | 46,743, 45, 178 | 33,153, 75, 333 | |
+| 3 | 22,353, 24, 355 | 51,308, 44, 168 | 34,238, 77, 312 | |
+
+In round 1 both systems were slow, and the virtual CPUs waited 5.6 s for the host, against 0.5 s or less in the others.
+
+Open: with 2 loops, a cluster's second run cost 286 to 333 µs per save in three of four cases, also on `uniform` (with 4,096
+clients), where the first cost 168 to 179. Garbage collection of versions begins after the snapshot lifetime of 60 s, and
+compaction grows with the data; either may be the cause. Running `viral` first, and one long `uniform` run, would tell.

@@ -25,10 +25,10 @@ final class Admission {
   /** A shard without progress for this long may be electing a leader. */
   private static final long FAILOVER_SUSPICION_NANOS = MILLISECONDS.toNanos(300);
 
-  /** The queue delay that is allowed during a failover, and for FAILOVER_MILLIS after it. */
+  /** The queue delay that is allowed during a failover, and while the new leaders warm up. */
   private static final long FAILOVER_DELAY_NANOS = SECONDS.toNanos(3);
 
-  private static final long FAILOVER_MILLIS = 8_000;
+  private static final long FAILOVER_NANOS = SECONDS.toNanos(8);
 
   /** The queue delay that is allowed until no request has been refused for OVERLOAD_MILLIS. */
   private static final long OVERLOADED_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -45,7 +45,9 @@ final class Admission {
   private int requestCount;
   private long requestBytes;
   private long overloadEndNanos;
-  private long failoverEndNanos;
+
+  /** When a shard was last seen without progress. */
+  private long lastStallNanos;
 
   /** Each request that is given to starter must be given to {@link #releaseRequest} later. */
   Admission(LoopContext context, Consumer<ClientRequest> starter) {
@@ -56,7 +58,7 @@ final class Admission {
     this.requestCounts = new int[context.map.getShardsCount()];
     this.progressNanos = new long[context.map.getShardsCount()];
     this.overloadEndNanos = context.getNowNanos();
-    this.failoverEndNanos = context.getNowNanos();
+    this.lastStallNanos = context.getNowNanos() - FAILOVER_NANOS;
   }
 
   void addRequest(ClientRequest client) {
@@ -94,8 +96,12 @@ final class Admission {
         progressNanos[shard] = nowNanos;
       }
     }
-    // A conflict may have been delayed on purpose.
-    if (answered && outcome.getStatus() != TransactionStatus.ABORTED) {
+    // A conflict may have been delayed on purpose, and a wait for an election is no sign of load.
+    boolean waitedForElection =
+        nowNanos - client.startNanos > FAILOVER_SUSPICION_NANOS
+            && client.startNanos - lastStallNanos < 0
+            && !context.hasPassed(lastStallNanos + FAILOVER_SUSPICION_NANOS);
+    if (answered && outcome.getStatus() != TransactionStatus.ABORTED && !waitedForElection) {
       limit.recordLatency(nowNanos - client.startNanos);
     }
     startRequests();
@@ -105,7 +111,7 @@ final class Admission {
     limit.tick();
     for (int shard = 0; shard < requestCounts.length && limit.getCost() > 0; shard++) {
       if (hasNoProgress(shard, FAILOVER_SUSPICION_NANOS)) {
-        failoverEndNanos = context.getDeadlineNanos(FAILOVER_MILLIS);
+        lastStallNanos = context.getNowNanos();
       }
     }
     startRequests();
@@ -146,7 +152,9 @@ final class Admission {
     if (!context.hasPassed(overloadEndNanos)) {
       return OVERLOADED_DELAY_NANOS;
     }
-    return context.hasPassed(failoverEndNanos) ? MAX_DELAY_NANOS : FAILOVER_DELAY_NANOS;
+    return context.hasPassed(lastStallNanos + FAILOVER_NANOS)
+        ? MAX_DELAY_NANOS
+        : FAILOVER_DELAY_NANOS;
   }
 
   private void refuseDelayed(ClientRequest client) {

@@ -59,7 +59,7 @@ final class ConcurrencyLimit {
     if (slowCount > promptCount) {
       limit = Math.min(limit, peakCost) * 7 / 8;
     } else if (promptCount > 0) {
-      limit = Math.max(limit, slowCount * 10 < promptCount ? peakCost * 3 / 2 : peakCost);
+      limit = Math.max(limit, slowCount * 10 < promptCount ? peakCost * 3 / 2 : peakCost * 9 / 8);
     } else if (!hasCapacity()) {
       // Nothing finished. Requests for a shard that is down must not lock out all others.
       limit += MIN_LIMIT / 4;

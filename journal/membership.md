@@ -87,3 +87,13 @@ The target of 95% during growth was missed in every run. The protocol's own paus
 simulation the worst second keeps 399 of 400 commits. The likely cause is a new JVM that leads shards before its
 code is compiled, while its compiler threads wait for cores. That was not profiled. Measure on idle machines
 first; if the dip remains, give a new node its leaderships more slowly.
+
+## On a quieter machine
+
+The drills that missed 95% at a load average of 75 to 120 were repeated with 14 cores for themselves, after a restarted node
+was made to take back one leadership a second per loop instead of ten. `grow` kept 99.5%, `restart` 96.5% and `rebuild` 77%,
+with no client error. The two changes were not measured apart.
+
+A model that did not write the change reviewed the 8 s rule above. It is weaker than the check that it replaced: the
+simulation no longer shows that moves end while load continues. No safety check changed, and the drills and the growth on
+real machines do end under load.

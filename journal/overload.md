@@ -56,3 +56,19 @@ On three 8-core virtual machines, one run each, with the nodes pinned to 5 cores
 
 Ratios this far above 1 mean that the closed-loop phase underestimated the capacity on these machines, whose JVMs were
 probably still compiling. [docs/fault-testing.md](../docs/fault-testing.md) has the current figures.
+
+## The limit fell just when a failover's backlog had to drain
+
+On twelve 8-core machines at 24,000 `cedarleaf` saves/s, two pauses, a kill and a restart caused about 28,000 refused saves,
+in four bursts. The suspected causes were two rules of `ConcurrencyLimit`. Requests that had waited for the election counted as
+slow, which lowered the limit; and the limit could not grow while a tenth of the requests took over 100 ms, which is normal
+for a viral counter's loop on that network.
+
+Such waits are now ignored, and the limit grows by an eighth while most requests are prompt. The same faults at the same
+load, on nine of those machines, then caused no refusal. That is one run on each side, with both changes together.
+
+The overload scenario, on an idle machine, gave ratios of 0.91, 1.00 and 1.15 afterward. Before this change and on a busier
+machine it gave 1.01, 0.93 and 0.91. The margin is thin, and the second second of overload is usually the worst.
+
+**Left open.** In both failover runs, single clients saw gaps of 2.6 to 3.8 s on the three home shards that shared a loop
+with the viral counter, although other clients committed there. The cause was not found.

@@ -36,11 +36,13 @@ These three are arguments from the code, not measurements. The two rules about t
 
 ## Results
 
-`tools/mutations/run --jobs 12` caught all 72 patches, in 103 s on a busy 32-core machine. Each test also passed without its patch. The six patches for retention, backup and restore came later, and a separate run caught each by an assertion. The fsync patches run against the in-memory directory that models power loss, so they do not cover the `force` calls of the real one.
+`tools/mutations/run --jobs 8` caught all 80 patches at `c5a1b03`. Each test also passed without its patch. The fsync patches run against the in-memory directory that models power loss, so they do not cover the `force` calls of the real one.
 
 | Patch | Rule | Test | Result |
 |---|---|---|---|
 | client-doubt | Once any send of a commit has gone unanswered, the client reports a later refusal as UNKNOWN. | `DispatcherTest#reportsRefusalAfterUnansweredSendAsUnknown` | caught by an assertion |
+| membership-committed-position | A replica learns the map's committed position before any other input. | `MembershipTest#formsNoSecondGroupFromReplicasThatAreAddedAgain` | caught by an assertion |
+| raft-committed-position-vote | A replica votes for no candidate that lacks an entry that is known to be committed. | `ReplacementTest#formsNoSecondGroupFromReplicasThatAreAddedAgain` | caught by an invariant |
 | raft-earlier-start-acknowledgment | The leader ignores acknowledgments from earlier starts of a follower. | `RecoveryTest#ignoresALateAcknowledgmentOfAnEarlierStart` | caught by an assertion |
 | raft-earlier-start-recovery-point | A recovery point holds only for the start that it names. | `RecoveryTest#ignoresTheRecoveryPointOfAnEarlierStart` | caught by an assertion |
 | raft-earlier-start-term | A recovering replica ignores terms that were reported to an earlier start. | `RecoveryTest#ignoresTermsReportedToAnEarlierStart` | caught by an assertion |
@@ -63,6 +65,8 @@ These three are arguments from the code, not measurements. The two rules about t
 | transaction-absent-since | The version of an absent key also excludes any write since its snapshot. | `OperationTest#absentSinceFailsAfterPutAndDelete` | caught by an assertion |
 | transaction-answer-names-intent | A settle answer applies only to the attempt and log index that it names. | `SettlementTest#lateAnswerAboutEarlierAttemptKeepsIntent` | caught by an assertion |
 | transaction-attempt-numbers | One counter per term numbers all attempts, so none is reused. | `StagingTest#commitAfterRefusalDoesNotAdoptIntentOfRefusedOne` | caught by an assertion |
+| transaction-backup-floor | A pin raises the floor to its snapshot. | `BackupTest#runningCommitLandsAbovePinnedSnapshot` | caught by an assertion |
+| transaction-backup-intents | A page is read only when no intent at or below the snapshot remains. | `BackupTest#pageWaitsForIntentsBelowSnapshot` | caught by an assertion |
 | transaction-check-after-wait | A validation checks its conditions again after any wait. | `ValidationTest#writerIsCheckedAgainAfterWaiting` | caught by an assertion |
 | transaction-check-floor | The floor covers the commit timestamps of check steps. | `TimestampTest#delayedWriteCommitsAboveEarlierCheck` | caught by an assertion |
 | transaction-check-intent | A check leaves an intent. | `ValidationTest#checksPreventWriteSkew` | caught by an assertion |
@@ -98,6 +102,10 @@ These three are arguments from the code, not measurements. The two rules about t
 | transaction-record-names-log-index | An intent is committed only if the record names its log index. | `RetryTest#validationRepeatedAfterResolutionIsDead` | caught by an invariant |
 | transaction-resolve-applied | A participant acknowledges a resolution only once the intent is gone. | `SettlementTest#resolutionIsAcknowledgedOnlyOnceApplied` | caught by an assertion |
 | transaction-resolve-log-index | A participant acknowledges a resolution only once the named log index is applied. | `SettlementTest#deposedParticipantDoesNotAcknowledgeResolution` | caught by an assertion |
+| transaction-restore-delayed-load | A page is loaded only while its restore runs. | `RestoreTest#delayedRequestsChangeNothingAfterFinish` | caught by an assertion |
+| transaction-restore-new-leader | The start of a restore discards the leader's running work and caches. | `RestoreTest#commitThatBeganBeforeRestoreDoesNotApplyAgain` | caught by an assertion |
+| transaction-retention-at-apply | The outcome horizon is checked when a record is created, at apply. | `RetentionTest#flipAfterHorizonIsNotApplied` | caught by an assertion |
+| transaction-retention-resolved | Only fully resolved records are purged. | `RetentionTest#unresolvedRecordIsNotPurged` | caught by an assertion |
 | transaction-same-attempt | A repeated validation of the same attempt repeats the first reply. | `RetryTest#repeatedValidationKeepsIntent` | caught by an assertion |
 | transaction-settle-proposed-flip | A settle answer waits for a proposed flip that names the intent. | `SettlementTest#answerWaitsForProposedFlip` | caught by an assertion |
 | transaction-settle-term | A home leader does not judge an attempt of a later term. | `SettlementTest#deposedHomeDoesNotJudgeAttemptOfLaterTerm` | caught by an assertion |

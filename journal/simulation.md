@@ -43,8 +43,11 @@ segments without the fix, against a bound of 16. The three named tests fail with
 |---|---|---|---|---|---|
 | After the fixes above | 1 to 100,000 | 0 | 17.3 million | 180,724 | 14 min on 11 threads |
 | With the stale-leader fault | 1 to 20,000 | 0 | 3.2 million | not recorded | 145 s on 12 threads; 0.07 s of CPU a seed |
+| With membership changes | 1 to 100,000 | 1 (seed 68564) | not recorded | not recorded | 2 to 4 min on 64 cores |
+| With its fix, at `ae9b0c6` | 1 to 100,000 | 0 | 25.8 million | 372,406 | under 8 min on 64 cores |
 
-Both ran on a shared 32-core AMD EPYC machine. The rarest events of the first run were a tick offset that
+The last run had 93 overflowed tick offsets, 3,202 aborted snapshot installs and 2,542 stale reads.
+The first two ran on a shared 32-core AMD EPYC machine. The rarest events of the first run were a tick offset that
 overflowed (91), an aborted snapshot install (1,766) and a stale read (2,142). `step_missing` never occurred:
 the workload refers only to digests that a reply has returned.
 

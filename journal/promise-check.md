@@ -68,3 +68,8 @@ any violating commit sent before its reply; for the condition `absent`, that com
 | `TimestampTest#readSeesCommitsThatExhaustedOffsetsOfOneTick` (da38b4f) | Yes. Only the load grew. Both assertions are unchanged, one of them that the overflow happened, and the test still catches `transaction-offset-overflow` |
 | The kill in the `stranded-intents` scenario (d71da87) | The limit is stricter: the same 2 s now include the elections. The fault is easier: the first request to a new leader is no longer lost. That loss had exposed a defect, which the same commit fixed; only the simulated `StrandedIntentsTest` still injects it |
 | `PeerProxiesTest` (3281c62) | Yes. The proxy now relays frames, so the test sends a frame instead of a byte. It asserts the same stall and delivery, on all five bytes |
+
+## Repeat after the last changes
+
+`run.py` and `curl-check` were run again from a fresh clone at `ae9b0c6`, which has the last change to the server. The fault
+run had 5,260 commits, 5,520 aborts and no violation, and all 75 curl requests passed.

@@ -27,6 +27,7 @@ import picocli.CommandLine.Spec;
 /** Runs seeds of the deterministic simulation in parallel. */
 @Command(
     name = "simulate",
+    subcommands = SimulateScaleCommand.class,
     description = "Run simulated clusters under random faults, and check every guarantee.")
 final class SimulateCommand implements Callable<Integer> {
   private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
@@ -63,7 +64,7 @@ final class SimulateCommand implements Callable<Integer> {
   private long traceDigest;
 
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
+  public Integer call() throws Exception {
     Matcher range = SEED_RANGE.matcher(seeds);
     checkUsage(range.matches(), "--seeds is '" + seeds + "'; expected SEED or FIRST..LAST");
     long firstSeed = Long.parseLong(range.group(1));
@@ -72,18 +73,25 @@ final class SimulateCommand implements Callable<Integer> {
     checkUsage(threadCount > 0, "--threads is " + threadCount + "; expected at least 1");
     checkUsage(
         maxFailureCount > 0, "--max-failures is " + maxFailureCount + "; expected at least 1");
-    runSeeds(firstSeed, lastSeed);
-    var summary = new Summary(seedCount, Long.toHexString(traceDigest), failures, eventCounts);
+    Summary summary = callWithoutNodeLogs(() -> runSeeds(firstSeed, lastSeed));
     output.printResult(summary, formatSummary(summary));
     return failures.isEmpty() ? 0 : 1;
   }
 
-  private void runSeeds(long firstSeed, long lastSeed)
-      throws InterruptedException, ExecutionException {
-    // The simulated nodes would warn about each injected fault.
+  /** The simulated nodes would warn about each injected fault. */
+  static <T> T callWithoutNodeLogs(Callable<T> simulation) throws Exception {
     var logger = (Logger) LoggerFactory.getLogger("io.cedarleaf.tx");
     Level previousLevel = logger.getLevel();
     logger.setLevel(Level.OFF);
+    try {
+      return simulation.call();
+    } finally {
+      logger.setLevel(previousLevel);
+    }
+  }
+
+  private Summary runSeeds(long firstSeed, long lastSeed)
+      throws InterruptedException, ExecutionException {
     var nextSeed = new AtomicLong(firstSeed);
     Runnable worker =
         () -> {
@@ -100,9 +108,8 @@ final class SimulateCommand implements Callable<Integer> {
       for (Future<?> future : workers) {
         future.get();
       }
-    } finally {
-      logger.setLevel(previousLevel);
     }
+    return new Summary(seedCount, Long.toHexString(traceDigest), failures, eventCounts);
   }
 
   /** Returns whether to run more seeds. */

@@ -67,10 +67,17 @@ public final class SimulatedCluster {
 
   /** Starts every founding node on an empty disk. */
   public SimulatedCluster(ClusterConfig config, long seed) {
+    this(config, config.createMap(), seed);
+  }
+
+  /** firstMap replaces the placement that config describes. */
+  SimulatedCluster(ClusterConfig config, ClusterMap firstMap, long seed) {
     this.config = config;
-    mapsByVersion.put(1L, config.createMap());
+    mapsByVersion.put(firstMap.getVersion(), firstMap);
     random = new SplittableRandom(seed);
-    network = new SimulatedNetwork(events, random.split(), config.networkLatency(), new Hosts());
+    network =
+        new SimulatedNetwork(
+            events, random.split(), config.networkLatency(), config.getNodeCount(), new Hosts());
     for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
       nodes.add(new SimulatedNode(this, nodeId, random.split()));
     }
@@ -118,7 +125,8 @@ public final class SimulatedCluster {
   }
 
   public CedartxClient createClient(UnaryOperator<ClientOptions> customizer) {
-    Preconditions.checkState(getHostCount() < SimulatedNetwork.MAX_HOST_COUNT, "too many clients");
+    Preconditions.checkState(
+        getHostCount() - nodes.size() < SimulatedNetwork.MAX_CLIENT_COUNT, "too many clients");
     var transport = new SimulatedTransport(this, getHostCount());
     transports.add(transport);
     return new CedartxClient(

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -43,7 +44,12 @@ public final class SimulatedNetwork {
     Request duplicateRequest(Request request);
   }
 
-  static final int MAX_HOST_COUNT = 32;
+  /** Sees every frame that a node sends, also one that is then lost. */
+  interface FrameObserver {
+    void recordFrame(int targetId, Frame frame);
+  }
+
+  static final int MAX_CLIENT_COUNT = 64;
 
   private static final long MAX_REORDERING_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_LATENESS_NANOS = Duration.ofSeconds(10).toNanos();
@@ -54,16 +60,21 @@ public final class SimulatedNetwork {
   private long minLatencyNanos;
   private final Hosts hosts;
   private final List<MessageRule> rules = new ArrayList<>();
-  private final long[][] lastArrivalNanos = new long[MAX_HOST_COUNT][MAX_HOST_COUNT];
-  private int[][] blockCounts = new int[MAX_HOST_COUNT][MAX_HOST_COUNT];
+  private final long[][] lastArrivalNanos;
+  private final int[][] blockCounts;
+  private FrameObserver frameObserver = (_, _) -> {};
   private Conditions conditions = Conditions.RELIABLE;
 
-  SimulatedNetwork(EventQueue events, RandomGenerator random, Duration latency, Hosts hosts) {
+  SimulatedNetwork(
+      EventQueue events, RandomGenerator random, Duration latency, int nodeCount, Hosts hosts) {
     this.events = events;
     this.random = random;
     this.latencyNanos = latency.toNanos();
     this.minLatencyNanos = latencyNanos / 10;
     this.hosts = hosts;
+    int hostCount = nodeCount + MAX_CLIENT_COUNT;
+    lastArrivalNanos = new long[hostCount][hostCount];
+    blockCounts = new int[hostCount][hostCount];
   }
 
   /** Gives every later packet the longest delay instead of a random one, for measurements. */
@@ -95,7 +106,7 @@ public final class SimulatedNetwork {
   }
 
   public void unblockAllLinks() {
-    blockCounts = new int[MAX_HOST_COUNT][MAX_HOST_COUNT];
+    Arrays.stream(blockCounts).forEach(counts -> Arrays.fill(counts, 0));
   }
 
   /** Keeps the matching messages until the rule is released. */
@@ -121,6 +132,10 @@ public final class SimulatedNetwork {
         sourceId, envelope.targetId(), packet, drawDelay(sourceId, envelope.targetId()));
   }
 
+  void setFrameObserver(FrameObserver observer) {
+    frameObserver = observer;
+  }
+
   void removeRule(MessageRule rule) {
     rules.remove(rule);
   }
@@ -128,6 +143,9 @@ public final class SimulatedNetwork {
   /** packet is a Frame, a Request or a Response. */
   void sendPacket(int sourceId, int targetId, Message packet) {
     events.addToTrace(packet.getSerializedSize());
+    if (packet instanceof Frame frame) {
+      frameObserver.recordFrame(targetId, frame);
+    }
     if (blockCounts[sourceId][targetId] > 0) {
       return;
     }
@@ -203,7 +221,7 @@ public final class SimulatedNetwork {
     return probability > 0 && random.nextDouble() < probability;
   }
 
-  private static List<Message> listMessages(Message packet) {
+  static List<Message> listMessages(Message packet) {
     return packet instanceof Frame frame
         ? Lists.newArrayList(
             Iterables.<Message>concat(

@@ -1,0 +1,173 @@
+package io.cedarleaf.tx.simulation;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.cluster.Placement;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.simulation.SaveGenerator.Sample;
+import io.cedarleaf.tx.simulation.ScaleReport.Phase;
+import io.cedarleaf.tx.simulation.ScaleReport.Traffic;
+import io.cedarleaf.tx.workload.history.CheckResult;
+import io.cedarleaf.tx.workload.history.FinalPhase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Measures a large cluster with the production placement and options: its formation, its traffic
+ * when idle and under load, and the loss of nodes. CPU time is not simulated, so the result has
+ * counts of frames and the latencies of an unsaturated cluster.
+ */
+public final class ScaleSimulation {
+  private static final int ZONE_COUNT = 3;
+  private static final int LOST_NODE_PERCENT = 5;
+  private static final Duration DISK_LATENCY = Duration.ofNanos(400_000);
+
+  /** Lets leadership reach the preferred leaders. */
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
+
+  private static final Duration WARM_UP_TIME = Duration.ofMillis(200);
+
+  private final ScaleOptions options;
+  private final Consumer<String> progress;
+  private final ClusterMap map;
+  private final SimulatedCluster cluster;
+  private final List<CedartxClient> clients;
+  private final SaveGenerator generator;
+
+  private ScaleSimulation(ScaleOptions options, Consumer<String> progress) {
+    this.options = options;
+    this.progress = progress;
+    map =
+        Placement.createMap(
+            "simulation",
+            IntStream.range(0, options.nodeCount()).mapToObj(this::describeNode).toList(),
+            options.shardCount());
+    var config =
+        new ClusterConfig(
+            Collections.nCopies(options.nodeCount(), options.loopCount()),
+            options.shardCount(),
+            map.getMetadata().getNodeIdsCount(),
+            LoopOptions.DEFAULT,
+            options.roundTripTime().dividedBy(2),
+            DISK_LATENCY,
+            0,
+            MoveSettings.getDefaultInstance());
+    var random = new SplittableRandom(options.seed());
+    cluster = new SimulatedCluster(config, map, random.nextLong());
+    cluster.disableJitter();
+    clients = Stream.generate(cluster::createClient).limit(options.clientCount()).toList();
+    generator = new SaveGenerator(cluster.getEvents(), clients, options, random);
+  }
+
+  /**
+   * Runs on the calling thread, and passes the name of each phase to progress. Throws {@link
+   * SimulationFailure} if a node fails or the history violates a guarantee.
+   */
+  public static ScaleReport runSimulation(ScaleOptions options, Consumer<String> progress) {
+    return new ScaleSimulation(options, progress).runPhases();
+  }
+
+  private ScaleReport runPhases() {
+    progress.accept("formation");
+    cluster.waitUntilReady();
+    long formationMillis = cluster.getEvents().getNowNanos() / 1_000_000;
+    cluster.runFor(SETTLING_TIME);
+    List<Phase> phases = new ArrayList<>();
+    progress.accept("idle");
+    phases.add(
+        new Phase(
+            "idle", new Sample().createReport(), new Sample().createReport(), measureTraffic()));
+    phases.add(runLoadPhase("load", List.of()));
+    if (options.withFaults()) {
+      phases.add(runLoadPhase("machine-loss", listOracleMachineNodes()));
+      phases.add(runLoadPhase("zone-loss", listOracleZoneNodes()));
+    }
+    progress.accept("verification");
+    return new ScaleReport(formationMillis, phases, verifyHistory());
+  }
+
+  /** Cuts the power of lostNodes under load, and restarts them when all requests have ended. */
+  private Phase runLoadPhase(String name, List<SimulatedNode> lostNodes) {
+    progress.accept(name);
+    generator.setSamples(new Sample(), new Sample());
+    generator.generateUntil(
+        cluster.getEvents().getNowNanos() + WARM_UP_TIME.plus(options.duration()).toNanos());
+    cluster.runFor(WARM_UP_TIME);
+    var saves = new Sample();
+    var reads = new Sample();
+    generator.setSamples(saves, reads);
+    lostNodes.forEach(SimulatedNode::cutPower);
+    Traffic traffic = measureTraffic();
+    cluster.waitUntil("every request has ended", () -> !generator.hasPendingRequests());
+    if (!lostNodes.isEmpty()) {
+      lostNodes.forEach(SimulatedNode::start);
+      cluster.waitUntilReady();
+      cluster.runFor(SETTLING_TIME);
+    }
+    return new Phase(name, saves.createReport(), reads.createReport(), traffic);
+  }
+
+  private Traffic measureTraffic() {
+    var meter = new TrafficMeter(options.nodeCount());
+    cluster.getNetwork().setFrameObserver(meter);
+    cluster.runFor(options.duration());
+    cluster.getNetwork().setFrameObserver((_, _) -> {});
+    return meter.createReport(options.duration(), map.getMetadata().getNodeIdsList());
+  }
+
+  /** Returns the number of committed saves. */
+  private long verifyHistory() {
+    cluster.waitFor(
+        FinalPhase.completeHistory(
+            cluster.getHistory(),
+            clients.getFirst(),
+            cluster.getEvents()::schedule,
+            /* concurrency= */ 2_048));
+    CheckResult result = cluster.checkHistory();
+    if (!result.isValidAndComplete()) {
+      throw new SimulationFailure(result.formatReport());
+    }
+    return result.committedCount();
+  }
+
+  private List<SimulatedNode> listOracleMachineNodes() {
+    String machineId = findOracleLeader().getMachineId();
+    return map.getNodesList().stream()
+        .filter(node -> node.getMachineId().equals(machineId))
+        .map(node -> cluster.getNode(node.getNodeId()))
+        .toList();
+  }
+
+  /** Returns the oracle's leader and the first other nodes of its zone. */
+  private List<SimulatedNode> listOracleZoneNodes() {
+    NodeDescriptor leader = findOracleLeader();
+    return map.getNodesList().stream()
+        .filter(node -> node.getZone().equals(leader.getZone()))
+        .sorted(Comparator.comparing(node -> !node.equals(leader)))
+        .limit(Math.ceilDiv(options.nodeCount() * LOST_NODE_PERCENT, 100))
+        .map(node -> cluster.getNode(node.getNodeId()))
+        .toList();
+  }
+
+  private NodeDescriptor findOracleLeader() {
+    return map.getNodes(cluster.waitForLeader(Sharding.getMetadataGroup(map)));
+  }
+
+  private NodeDescriptor describeNode(int nodeId) {
+    int machineIndex = nodeId / options.nodesPerMachine();
+    return ClusterConfig.describeNode(nodeId).toBuilder()
+        .setMachineId("machine" + machineIndex)
+        .setZone("zone" + machineIndex % ZONE_COUNT)
+        .build();
+  }
+}

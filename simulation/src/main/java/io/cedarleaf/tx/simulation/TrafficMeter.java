@@ -1,0 +1,109 @@
+package io.cedarleaf.tx.simulation;
+
+import com.google.protobuf.Message;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.simulation.ScaleReport.MessageType;
+import io.cedarleaf.tx.simulation.ScaleReport.Traffic;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Counts the frames between nodes, by node and by the types of their messages. */
+final class TrafficMeter implements SimulatedNetwork.FrameObserver {
+  private static final class TypeCounts {
+    long messageCount;
+    double frameShare;
+    long exclusiveFrameCount;
+    long byteCount;
+  }
+
+  private final Map<String, TypeCounts> countsByType = new TreeMap<>();
+  private final long[] nodeFrameCounts;
+  private final long[] tickRequestCounts;
+  private long frameCount;
+  private long byteCount;
+
+  TrafficMeter(int nodeCount) {
+    nodeFrameCounts = new long[nodeCount];
+    tickRequestCounts = new long[nodeCount];
+  }
+
+  @Override
+  public void recordFrame(int targetId, Frame frame) {
+    frameCount++;
+    byteCount += frame.getSerializedSize();
+    nodeFrameCounts[frame.getSourceNodeId()]++;
+    nodeFrameCounts[targetId]++;
+    Set<TypeCounts> frameTypes = new LinkedHashSet<>();
+    for (Message message : SimulatedNetwork.listMessages(frame)) {
+      TypeCounts counts = countsByType.computeIfAbsent(getTypeName(message), _ -> new TypeCounts());
+      counts.messageCount++;
+      counts.byteCount += message.getSerializedSize();
+      frameTypes.add(counts);
+      if (message instanceof TransactionMessage transaction && transaction.getCall().hasGetTick()) {
+        tickRequestCounts[targetId]++;
+      }
+    }
+    for (TypeCounts counts : frameTypes) {
+      counts.frameShare += 1.0 / frameTypes.size();
+      counts.exclusiveFrameCount += frameTypes.size() == 1 ? 1 : 0;
+    }
+  }
+
+  /** duration is the time over which frames were recorded. */
+  Traffic createReport(Duration duration, List<Integer> oracleNodeIds) {
+    double seconds = duration.toNanos() / 1e9;
+    double nodeSeconds = nodeFrameCounts.length * seconds;
+    return new Traffic(
+        frameCount,
+        frameCount / nodeSeconds,
+        byteCount / nodeSeconds,
+        Arrays.stream(nodeFrameCounts).max().orElseThrow() / seconds,
+        oracleNodeIds.stream().mapToLong(id -> nodeFrameCounts[id]).max().orElseThrow() / seconds,
+        Arrays.stream(tickRequestCounts).max().orElseThrow() / seconds,
+        countsByType.entrySet().stream()
+            .map(entry -> createMessageType(entry.getKey(), entry.getValue()))
+            .sorted(Comparator.comparingDouble(MessageType::frameShare).reversed())
+            .toList());
+  }
+
+  private static MessageType createMessageType(String name, TypeCounts counts) {
+    return new MessageType(
+        name.toLowerCase(Locale.ROOT),
+        counts.messageCount,
+        counts.frameShare,
+        counts.exclusiveFrameCount,
+        counts.byteCount);
+  }
+
+  private static String getTypeName(Message message) {
+    return switch (message) {
+      case RaftMessage raft
+          when raft.hasAppendRequest() && raft.getAppendRequest().getEntriesCount() == 0 ->
+          "raft append without entries";
+      case RaftMessage raft -> "raft " + raft.getBodyCase();
+      case TransactionMessage transaction when transaction.hasCall() -> {
+        Call call = transaction.getCall();
+        yield "call " + (call.hasRequest() ? call.getRequest().getBodyCase() : call.getBodyCase());
+      }
+      case TransactionMessage transaction -> {
+        Reply reply = transaction.getReply();
+        yield "reply "
+            + (reply.hasResponse() ? reply.getResponse().getBodyCase() : reply.getBodyCase());
+      }
+      case MembershipMessage membership -> "membership " + membership.getBodyCase();
+      default -> message.getDescriptorForType().getName();
+    };
+  }
+}

@@ -2,9 +2,11 @@ package io.cedarleaf.tx.server.http;
 
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.InvalidRequestException;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The HTTP/JSON interface: translates each request for a {@link RequestExecutor}. */
-public final class HttpApi {
+public final class HttpApi implements HttpService {
   /** Larger bodies count toward the buffer limit, and are converted off the network threads. */
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
@@ -55,11 +57,18 @@ public final class HttpApi {
         .pathPrefix("/v1/")
         .maxRequestLength(Limits.MAX_MESSAGE_BYTES)
         .requestTimeoutMillis(UPLOAD_TIMEOUT_MILLIS)
-        .build((HttpService) this::serveRequest);
+        .build(this);
     builder.decorator(new CrossSiteGuard()).errorHandler(new JsonErrorHandler());
   }
 
-  private HttpResponse serveRequest(ServiceRequestContext context, HttpRequest request) {
+  /** A response is one message, which Armeria then writes without its streaming machinery. */
+  @Override
+  public ExchangeType exchangeType(RoutingContext routingContext) {
+    return ExchangeType.REQUEST_STREAMING;
+  }
+
+  @Override
+  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     List<String> segments = RequestTarget.splitPath(context.rawPath());
     Route route = Route.findRoute(segments);
     if (route == null) {

@@ -1,7 +1,13 @@
 package io.cedarleaf.tx.transaction;
 
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What the parts of one shard leader share during one term. Nothing here outlives the term: pending
@@ -76,5 +82,24 @@ final class Leadership {
   void confirmLeadership(Runnable callback) {
     Consumer<Runnable> runner = guardCallback(Runnable::run);
     log.confirmLeadership(() -> runner.accept(callback));
+  }
+
+  /**
+   * Calls back with the transaction's staged steps on this shard, at once if all are in memory.
+   * They are in no order, and a step may appear twice.
+   */
+  void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
+    UUID uuid = Messages.toUuid(id);
+    OpenRecord staged = state.stagedIntents.get(uuid);
+    List<StagedStep> buffered = state.stagedSteps.getBufferedSteps(uuid);
+    if (staged == null || buffered.size() == staged.getStepsCount()) {
+      callback.accept(buffered);
+    } else {
+      store.loadStagedSteps(
+          id,
+          guardCallback(
+              stored ->
+                  callback.accept(Stream.concat(stored.stream(), buffered.stream()).toList())));
+    }
   }
 }

@@ -170,7 +170,7 @@ final class Participant {
   void getStagedSteps(TransactionId id, Responder responder) {
     leadership.confirmLeadership(
         () ->
-            leadership.store.loadStagedSteps(
+            leadership.loadStagedSteps(
                 id,
                 steps ->
                     responder.sendResponse(

@@ -38,6 +38,7 @@ final class ShardState {
       new CheckpointTable<>(4, Participants.parser());
 
   final MaintenanceTable maintenance;
+  final StagedStepBuffer stagedSteps;
 
   private final List<CheckpointTable<?>> tables =
       List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
@@ -49,6 +50,7 @@ final class ShardState {
   ShardState(ShardStore store) {
     this.store = store;
     this.maintenance = new MaintenanceTable(store);
+    this.stagedSteps = new StagedStepBuffer(store);
   }
 
   /** Returns the timestamp below which versions may have been removed. */
@@ -164,24 +166,28 @@ final class ShardState {
 
   private void applyStage(Stage stage) {
     StagedStep step = stage.getStep();
-    store.putStagedStep(stage.getId(), step.getStepIndex(), step.getDigest(), step.getStep());
-    addSteps(
-        stagedIntents,
+    OpenRecord addition =
         OpenRecord.newBuilder()
             .setId(stage.getId())
             .setDeadline(stage.getDeadline())
             .addSteps(step.toBuilder().clearStep())
-            .build());
+            .build();
+    if (addSteps(stagedIntents, addition)) {
+      stagedSteps.addStep(stage.getId(), step);
+    }
   }
 
-  private static void addSteps(CheckpointTable<OpenRecord> table, OpenRecord command) {
+  /** Returns false if table already lists the steps. */
+  private static boolean addSteps(CheckpointTable<OpenRecord> table, OpenRecord command) {
     // A digest shares the memory of the frame in which it arrived, and may be kept for hours.
     OpenRecord addition = Protos.parse(OpenRecord.parser(), command.toByteString());
     UUID id = Messages.toUuid(addition.getId());
     OpenRecord existing = table.get(id);
     if (existing == null) {
       table.put(id, addition);
-    } else if (!existing.getStepsList().containsAll(addition.getStepsList())) {
+    } else if (existing.getStepsList().containsAll(addition.getStepsList())) {
+      return false;
+    } else {
       table.put(
           id,
           existing.toBuilder()
@@ -189,19 +195,19 @@ final class ShardState {
               .setSizeBytes(existing.getSizeBytes() + addition.getSizeBytes())
               .build());
     }
+    return true;
   }
 
   private void dropStagedIntents(UUID id) {
     OpenRecord staged = stagedIntents.remove(id);
     if (staged != null) {
-      for (StagedStep step : staged.getStepsList()) {
-        store.deleteStagedStep(staged.getId(), step.getStepIndex(), step.getDigest());
-      }
+      stagedSteps.deleteSteps(staged);
     }
   }
 
   void writeCheckpoint() {
     tables.forEach(table -> table.writeCheckpoint(store));
+    stagedSteps.writeCheckpoint();
     maintenance.writeCheckpoint();
     writeTimestamp(HORIZON_KEY, horizon);
     writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
@@ -213,6 +219,7 @@ final class ShardState {
 
   void restore(List<StateRow> rows) {
     tables.forEach(table -> table.restore(rows));
+    stagedSteps.clear();
     maintenance.restore(rows);
     horizon = findTimestamp(rows, HORIZON_KEY);
     newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY);

@@ -74,8 +74,7 @@ final class Validation implements Waiter {
   void start() {
     for (IndexedStep step : request.getStepsList()) {
       if (step.getStep().getOperation() == Operation.STAGED) {
-        leadership.store.loadStagedSteps(
-            request.getId(), leadership.guardCallback(this::substituteStagedSteps));
+        leadership.loadStagedSteps(request.getId(), this::substituteStagedSteps);
         return;
       }
     }

@@ -11,12 +11,18 @@ import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.STAGE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** Transactions whose steps arrive one by one. */
@@ -36,6 +42,34 @@ class StagingTest extends Scenario {
     assertThat(read(KEY).getValue()).isEqualTo(NEW);
     assertThat(read(HOME_KEY).getCounter()).isEqualTo(1);
     assertDrained();
+  }
+
+  @Test
+  void commitCombinesCheckpointedLargeAndBufferedSteps() {
+    ByteString largeValue = ByteString.copyFrom(new byte[8 << 10]);
+    Key largeKey = createKey(PARTICIPANT, "large");
+    Step checkpointed = stage(0, step);
+    participant.replicas.get(1).writeCheckpoint();
+    participant.replicas.get(1).restoreCheckpoint();
+    participant.replaceLeader();
+    Step large = stage(1, put(largeKey, largeValue, ABSENT));
+    Step buffered = stage(2, add(KEY, 2));
+    stage(0, step);
+    assertThat(loadStoredSteps()).extracting(StagedStep::getStepIndex).containsExactly(0, 1);
+
+    startCommit(id, checkpointed, large, buffered).awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(3);
+    assertThat(read(largeKey).getValue()).isEqualTo(largeValue);
+    assertDrained();
+    participant.getLeader().writeCheckpoint();
+    assertThat(loadStoredSteps()).isEmpty();
+  }
+
+  private List<StagedStep> loadStoredSteps() {
+    var steps = new AtomicReference<List<StagedStep>>();
+    participant.getLeader().store.loadStagedSteps(id, steps::set);
+    cluster.advanceMillis(10);
+    return requireNonNull(steps.get());
   }
 
   @Test

@@ -26,7 +26,7 @@ final class TestReplica implements ReplicatedLog {
   boolean majorityContact = true;
 
   List<Integer> voterIds;
-  private final ReplicaStore store;
+  final ReplicaStore store;
   private final List<Runnable> heldLoads = new ArrayList<>();
   private String heldLoadMethod = "";
   private boolean proposalRequested;

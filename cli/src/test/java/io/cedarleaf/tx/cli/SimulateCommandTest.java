@@ -32,6 +32,20 @@ class SimulateCommandTest {
         .contains("expected SEED or FIRST..LAST", "FIRST must not exceed LAST");
   }
 
+  @Test
+  void printsFramesPerSaveOfOneCluster() {
+    assertThat(runCommand("simulate", "scale", "--nodes", "6", "--rate", "200")).isZero();
+
+    assertThat(output.toString()).contains("per save", "call validate", "committed saves");
+  }
+
+  @Test
+  void refusesClusterWithFewerThanThreeMachines() {
+    assertThat(runCommand("simulate", "scale", "--nodes", "6", "--nodes-per-machine", "3"))
+        .isEqualTo(2);
+    assertThat(errors.toString()).contains("nodesPerMachine is 3; expected 1 to 2");
+  }
+
   private int runCommand(String... arguments) {
     return Main.createCommandLine()
         .setOut(new PrintWriter(output, true))

@@ -58,7 +58,7 @@ public record ClusterConfig(
 
   /** Returns a small cluster whose limits are often so low that a short run reaches them. */
   public static ClusterConfig createRandom(RandomGenerator random) {
-    int nodeCount = chooseValue(random, 1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7);
+    int nodeCount = chooseValue(random, 1, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 6, 7, 7, 8);
     int replicaCount = nodeCount >= 5 && random.nextInt(4) == 0 ? 5 : Math.min(nodeCount, 3);
     int maxLoopCount = chooseValue(random, 1, 1, 2, 3);
     return new ClusterConfig(
@@ -156,7 +156,8 @@ public record ClusterConfig(
             chooseValue(random, 4, 16_384, 16_384, 16_384),
             TransactionOptions.DEFAULT.maxRequestBytes(),
             chooseValue(random, 1, 4, 16_384),
-            chooseValue(random, 2, 4, 32)),
+            chooseValue(random, 2, 4, 32),
+            chooseValue(random, 0, 0, 0, TransactionOptions.DEFAULT.maxDirectTickNodeCount())),
         new RaftOptions(
             raft.heartbeatTicks(),
             raft.minElectionTicks(),

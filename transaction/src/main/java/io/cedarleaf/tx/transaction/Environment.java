@@ -8,6 +8,12 @@ public interface Environment {
 
   int getLoopIndex();
 
+  /** Returns whether this is the loop of its node that gets the calls for group. */
+  boolean ownsGroup(int group);
+
+  /** Makes the loop run a turn after delayNanos, even if it has no input. */
+  void requestTurn(long delayNanos);
+
   /** Returns a random number that differs between starts of the process. */
   long getIncarnation();
 

@@ -1,66 +1,65 @@
 package io.cedarleaf.tx.transaction;
 
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TickReply;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
-/** Fetches one tick from the oracle for all callers that were waiting when the request left. */
+/**
+ * Fetches one tick for all callers that were waiting when the request left. Other loops and nodes
+ * can be among those callers, which makes this loop their relay.
+ */
 final class TickClient {
-  /** A second round halves the wait of a caller that just missed the first. */
-  private static final int MAX_ROUND_COUNT = 2;
-
+  private static final int MAX_ROUND_COUNT = 16;
   private static final long RESEND_TIMEOUT_MILLIS = 20;
 
   private record Caller(BooleanSupplier isActive, LongConsumer callback) {}
 
+  /** Another loop, of this node or another, that asks this one for ticks. */
+  private record Asker(int nodeId, int loopIndex) {}
+
+  /** One request, and those who waited when it was first sent. */
   private static final class Round {
-    final List<Caller> callers;
+    final List<Caller> callers = new ArrayList<>();
 
-    /** The lowest term that each replica that is not recovering reported during this round. */
-    final Map<Integer, Long> terms = new HashMap<>();
+    /** One reply per asker suffices, because it also ends the asker's earlier rounds. */
+    final Map<Asker, Responder> askers = new LinkedHashMap<>();
 
-    Reply leaderReply = Reply.getDefaultInstance();
-    long resendNanos;
-
-    Round(List<Caller> callers) {
-      this.callers = callers;
-    }
+    final TickQuorum quorum = new TickQuorum();
+    long callId;
   }
 
   private final LoopContext context;
-  private final int group;
+  private final TickSender sender;
 
-  private final Map<Long, Round> rounds = new LinkedHashMap<>();
-  private List<Caller> waitingCallers = new ArrayList<>();
+  /** Oldest first. */
+  private final ArrayDeque<Round> sentRounds = new ArrayDeque<>();
 
-  /** The replicas that confirmed the last tick, which are asked first. */
-  private List<Integer> responsiveIds;
-
+  private Round nextRound = new Round();
+  private long nextRoundNanos;
+  private boolean turnRequested;
+  private long resendNanos;
   private long newestTick;
   private long usedTimestamp;
 
   TickClient(LoopContext context) {
     this.context = context;
-    this.group = Sharding.getMetadataGroup(context.map);
-    this.responsiveIds = Sharding.getReplicaNodes(context.map, group);
+    this.sender = new TickSender(context);
+    this.nextRoundNanos = context.getNowNanos();
   }
 
   long getNewestTick() {
     return newestTick;
   }
 
-  /** Asks all replicas next, because the responsive ones may no longer include a majority. */
-  void resetResponsiveReplicas() {
-    responsiveIds = Sharding.getReplicaNodes(context.map, group);
+  /** Must be called when the map has changed. */
+  void updateRoute() {
+    sender.updateRoute();
   }
 
   /** Takes note of a tick that another loop has accepted. */
@@ -78,71 +77,93 @@ final class TickClient {
 
   /** Calls back with a tick above every timestamp that anyone had acknowledged before this call. */
   void fetchTick(BooleanSupplier isActive, LongConsumer callback) {
-    waitingCallers.add(new Caller(isActive, callback));
+    nextRound.callers.add(new Caller(isActive, callback));
+  }
+
+  /** Answers a relay_tick call. A round that is already sent may bring a tick that is too old. */
+  void relayTick(Call call, Responder responder) {
+    reportUsedTimestamp(call.getUsedTimestamp());
+    nextRound.askers.put(new Asker(responder.nodeId(), responder.loopIndex()), responder);
   }
 
   void finishTurn() {
-    if (waitingCallers.isEmpty() || rounds.size() >= MAX_ROUND_COUNT) {
+    if ((nextRound.callers.isEmpty() && nextRound.askers.isEmpty())
+        || sentRounds.size() >= MAX_ROUND_COUNT) {
       return;
     }
-    var round = new Round(waitingCallers);
-    waitingCallers = new ArrayList<>();
-    long callId = context.allocateCallId();
-    rounds.put(callId, round);
-    sendRound(callId, round, responsiveIds);
+    boolean isPaced = sender.getRoute().isPaced();
+    if (context.hasPassed(nextRoundNanos) || (sentRounds.isEmpty() && !isPaced)) {
+      sendNextRound();
+    } else if (isPaced && !turnRequested) {
+      turnRequested = true;
+      context.environment.requestTurn(nextRoundNanos - context.getNowNanos());
+    }
+  }
+
+  private void sendNextRound() {
+    if (sentRounds.isEmpty()) {
+      resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
+    }
+    nextRound.callId = context.allocateCallId();
+    sender.sendRequest(nextRound.callId, getUsedTimestamp());
+    sentRounds.add(nextRound);
+    nextRound = new Round();
+    nextRoundNanos = context.getNowNanos() + sender.getRoute().intervalNanos();
+    turnRequested = false;
   }
 
   void tick() {
-    rounds.forEach(
-        (callId, round) -> {
-          if (context.hasPassed(round.resendNanos)) {
-            waitingCallers.removeIf(caller -> !caller.isActive.getAsBoolean());
-            sendRound(callId, round, Sharding.getReplicaNodes(context.map, group));
-          }
-        });
-  }
-
-  private void sendRound(long callId, Round round, List<Integer> nodeIds) {
-    round.resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
-    Call call =
-        Call.newBuilder()
-            .setGetTick(Empty.getDefaultInstance())
-            .setUsedTimestamp(Math.max(usedTimestamp, newestTick))
-            .build();
-    for (int nodeId : nodeIds) {
-      context.sendCall(nodeId, group, callId, call);
+    if (!sentRounds.isEmpty() && context.hasPassed(resendNanos)) {
+      resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
+      nextRound.callers.removeIf(caller -> !caller.isActive.getAsBoolean());
+      sender.resendRequest(sentRounds.getLast().callId, getUsedTimestamp());
     }
   }
 
   void receiveReply(int sourceNodeId, long callId, Reply reply) {
-    Round round = rounds.get(callId);
-    if (round == null || !reply.hasTick() || reply.getTick().getRecovering()) {
-      return;
+    if (reply.hasRelayedTick()) {
+      sender.recordRelayReply(sourceNodeId);
     }
-    round.terms.merge(sourceNodeId, reply.getTerm(), Math::min);
-    // The newest tick names the newest voters; those of an earlier reply may since have left.
-    if (reply.getTick().getTick() > round.leaderReply.getTick().getTick()) {
-      round.leaderReply = reply;
-    }
-    // A newer leader needs a majority at a higher term, so none existed when this round began.
-    TickReply issued = round.leaderReply.getTick();
-    List<Integer> confirmingIds = new ArrayList<>();
-    for (int voterId : issued.getVoterIdsList()) {
-      if (round.terms.getOrDefault(voterId, Long.MAX_VALUE) <= round.leaderReply.getTerm()) {
-        confirmingIds.add(voterId);
+    for (Round round : sentRounds) {
+      if (round.callId == callId) {
+        receiveRoundReply(sourceNodeId, round, reply);
+        return;
       }
     }
-    if (confirmingIds.size() <= issued.getVoterIdsCount() / 2) {
+  }
+
+  private void receiveRoundReply(int sourceNodeId, Round round, Reply reply) {
+    if (reply.hasRelayedTick()) {
+      finishRounds(round, reply.getRelayedTick());
       return;
     }
-    rounds.remove(callId);
-    responsiveIds = confirmingIds;
-    learnTick(issued.getTick());
-    context.countEvent(Event.TICK_FETCHED);
-    for (Caller caller : round.callers) {
-      if (caller.isActive.getAsBoolean()) {
-        caller.callback.accept(issued.getTick());
+    List<Integer> confirmingIds = round.quorum.addReply(sourceNodeId, reply);
+    if (!confirmingIds.isEmpty()) {
+      context.countEvent(Event.TICK_FETCHED);
+      sender.recordConfirmation(confirmingIds);
+      finishRounds(round, round.quorum.getTick());
+    }
+  }
+
+  /** The tick of answered is new enough for the earlier rounds too, but not for later ones. */
+  private void finishRounds(Round answered, long tick) {
+    learnTick(tick);
+    resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
+    while (sentRounds.contains(answered)) {
+      Round round = sentRounds.remove();
+      for (Responder responder : round.askers.values()) {
+        context.countEvent(Event.TICK_RELAYED);
+        responder.sendReply(Reply.newBuilder().setRelayedTick(tick));
+      }
+      for (Caller caller : round.callers) {
+        if (caller.isActive.getAsBoolean()) {
+          caller.callback.accept(tick);
+        }
       }
     }
+  }
+
+  private long getUsedTimestamp() {
+    return Math.max(usedTimestamp, newestTick);
   }
 }

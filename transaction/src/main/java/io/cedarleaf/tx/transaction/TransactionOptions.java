@@ -11,13 +11,16 @@ import java.time.Duration;
  * @param maxRequestBytes the total size of those requests
  * @param cachedKeyCount keys whose newest version each shard leader keeps in memory
  * @param foldDeltaCount adds to a counter between folds
+ * @param maxDirectTickNodeCount the largest cluster in which every node asks the oracle for ticks
+ *     itself; in a larger one most nodes ask a relay
  */
 public record TransactionOptions(
     Duration snapshotLifetime,
     int maxRequestCount,
     long maxRequestBytes,
     int cachedKeyCount,
-    int foldDeltaCount) {
+    int foldDeltaCount,
+    int maxDirectTickNodeCount) {
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 1 << 17, 32);
+      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 1 << 17, 32, 12);
 }

@@ -45,7 +45,7 @@ public final class TransactionService {
   /** Adopts a newer map with the same shard count. */
   public void updateMap(ClusterMap map) {
     context.map = map;
-    ticks.resetResponsiveReplicas();
+    ticks.updateRoute();
   }
 
   /** Returns the group to whose loop a request is best submitted. Any loop can serve it. */
@@ -83,7 +83,9 @@ public final class TransactionService {
               message.getLoopIndex(),
               message.getCallId(),
               replica == null ? 0 : replica.getTerm());
-      if (replica == null) {
+      if (message.getCall().hasRelayTick()) {
+        ticks.relayTick(message.getCall(), responder);
+      } else if (replica == null) {
         responder.sendNotLeader(-1);
       } else {
         replica.handleCall(message.getCall(), responder);

@@ -44,7 +44,7 @@ abstract class Scenario {
 
   /** A small cache, so that keys are evicted and loaded again. */
   private static final TransactionOptions OPTIONS =
-      new TransactionOptions(Duration.ofSeconds(20), 16_384, 256 << 20, 4, 8);
+      new TransactionOptions(Duration.ofSeconds(20), 16_384, 256 << 20, 4, 8, 12);
 
   final TestCluster cluster = new TestCluster(OPTIONS);
   final TestNetwork network = cluster.network;

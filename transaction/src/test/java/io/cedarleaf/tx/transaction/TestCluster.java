@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.MemberState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Three shards and the oracle on one thread. Each replica has a node to itself, so no two share a
@@ -63,6 +65,21 @@ final class TestCluster {
       currentMap.setShards(shard, GroupPlacement.newBuilder().addAllNodeIds(nodeIds));
     }
     return addNode(currentMap.build(), options);
+  }
+
+  /** Adds nodes without replicas, whose map makes them choose relays among themselves. */
+  List<TestNode> addGatewaysWithRelays(int count) {
+    ClusterMap.Builder relayMap = map.toBuilder();
+    for (int nodeId = 0; nodeId < nodes.size() + count; nodeId++) {
+      relayMap
+          .addNodesBuilder()
+          .setNodeId(nodeId)
+          .setState(nodeId < nodes.size() ? MemberState.DECOMMISSIONED : MemberState.ACTIVE);
+    }
+    var options =
+        new TransactionOptions(
+            Duration.ofMinutes(1), 1_024, 1 << 20, 1, 1, /* maxDirectTickNodeCount= */ 0);
+    return Stream.generate(() -> addNode(relayMap.build(), options)).limit(count).toList();
   }
 
   long getNowNanos() {

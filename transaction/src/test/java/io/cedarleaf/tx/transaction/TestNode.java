@@ -46,6 +46,16 @@ final class TestNode implements Environment, StorageEnvironment {
   }
 
   @Override
+  public boolean ownsGroup(int group) {
+    return true;
+  }
+
+  @Override
+  public void requestTurn(long delayNanos) {
+    // TestCluster runs a turn of every node whenever time passes.
+  }
+
+  @Override
   public long getIncarnation() {
     return 1;
   }

@@ -399,6 +399,16 @@ public final class NodeLoop implements AutoCloseable {
     }
 
     @Override
+    public boolean ownsGroup(int group) {
+      return !isOnSibling(group);
+    }
+
+    @Override
+    public void requestTurn(long delayNanos) {
+      context.schedule(delayNanos, () -> {});
+    }
+
+    @Override
     public long getIncarnation() {
       return identity.incarnation();
     }

@@ -1,0 +1,139 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.RELAY_TICK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A gateway with two relays. A read of two shards makes the gateway itself fetch the tick. */
+class TickRelayTest extends Scenario {
+  private final List<TestNode> gateways = cluster.addGatewaysWithRelays(3);
+  private final TestNode asker = gateways.get(1);
+  private final TestNode firstRelay = gateways.get(2);
+  private final TestNode secondRelay = gateways.get(0);
+
+  @Test
+  void relayAnswersOnlyWithTickRequestedAfterCallArrived() {
+    Filter oldTick = network.hold(isTickReplyTo(firstRelay));
+    PendingResponse earlierRead = startSnapshotRead(firstRelay);
+    oldTick.remove();
+    commit(HOME, add(HOME_KEY, 1));
+    PendingResponse laterRead = startSnapshotRead(asker);
+    oldTick.release();
+
+    assertThat(earlierRead.awaitRecord().getCounter()).isZero();
+    assertThat(laterRead.awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void tickOfEarlierRoundDoesNotFinishLaterRound() {
+    Filter oldTick = network.hold(isTickReplyTo(asker));
+    startSnapshotRead(asker);
+    oldTick.remove();
+    commit(HOME, add(HOME_KEY, 1));
+    Filter laterRequest = network.hold(isCall(RELAY_TICK, ORACLE));
+    PendingResponse laterRead = startSnapshotRead(asker);
+    cluster.advanceMillis(10);
+    assertThat(laterRequest.getMessageCount()).isEqualTo(1);
+    oldTick.release();
+    laterRequest.release();
+
+    assertThat(laterRead.awaitRecord().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void tickOfLaterRoundFinishesEarlierRound() {
+    Filter lostReply = network.hold(isTickReplyTo(asker));
+    PendingResponse earlierRead = startSnapshotRead(asker);
+    lostReply.remove();
+    startSnapshotRead(asker);
+    cluster.advanceMillis(10);
+
+    assertThat(earlierRead.isDone()).isTrue();
+    assertThat(cluster.getEventCount(Event.TICK_RELAY_TIMED_OUT)).isZero();
+  }
+
+  @Test
+  void relayTellsOracleOfAskersTimestamp() {
+    long snapshot = startSnapshotRead(asker).awaitRead().getSnapshot();
+    network.hold(isTo(firstRelay));
+    cluster.stepWallClock(Duration.ofHours(-1));
+    // No checkpoint was written, so this empties each replica as an old disk would.
+    oracle.replicas.forEach(replica -> replica.stateMachine.restore(() -> {}));
+    cluster.runUntilIdle();
+    oracle.replaceLeader();
+    network.hold(isCall(GET_TICK, ORACLE).and(isFrom(asker)));
+
+    assertThat(startSnapshotRead(asker).awaitRead().getSnapshot()).isGreaterThan(snapshot);
+  }
+
+  @Test
+  void askerUsesSecondRelayUntilFirstAnswersAgain() {
+    Filter outage = network.hold(isTo(firstRelay));
+    Filter directRequests = network.duplicate(isCall(GET_TICK, ORACLE).and(isFrom(asker)));
+    assertReadEndsWithin(20);
+    assertReadEndsWithin(10);
+    assertThat(outage.getMessageCount()).isEqualTo(1);
+
+    outage.remove();
+    cluster.advanceMillis(1_000);
+    assertReadEndsWithin(10);
+    Filter secondRelayRequests = network.duplicate(isTo(secondRelay));
+    assertReadEndsWithin(10);
+
+    assertThat(secondRelayRequests.getMessageCount()).isZero();
+    assertThat(directRequests.getMessageCount()).isZero();
+  }
+
+  @Test
+  void askerUsesOracleWhileNoRelayAnswers() {
+    network.hold(isTo(firstRelay).or(isTo(secondRelay)));
+
+    assertReadEndsWithin(40);
+    assertReadEndsWithin(10);
+  }
+
+  @Test
+  void relayKeepsOneCallPerAskerWhileOracleIsUnreachable() {
+    Filter outage = network.hold(isCall(GET_TICK, ORACLE));
+    network.hold(isTo(secondRelay).or(isCall(GET_TICK, ORACLE).and(isFrom(asker))));
+    startSnapshotRead(asker);
+    cluster.advanceMillis(3_000);
+    outage.remove();
+    cluster.advanceMillis(100);
+
+    // One for each of the relay's rounds, and one for all calls that came after the last.
+    assertThat(cluster.getEventCount(Event.TICK_RELAYED)).isBetween(1L, 18L);
+  }
+
+  private void assertReadEndsWithin(long millis) {
+    PendingResponse read = startSnapshotRead(asker);
+    cluster.advanceMillis(millis);
+    assertThat(read.isDone()).as("done after %d ms", millis).isTrue();
+    read.awaitRead();
+  }
+
+  private PendingResponse startSnapshotRead(TestNode gateway) {
+    return submit(gateway, createRead(0, HOME_KEY, KEY));
+  }
+
+  private static Predicate<Envelope> isTickReplyTo(TestNode node) {
+    return isTo(node).and(envelope -> envelope.message().getGroup() == ORACLE);
+  }
+
+  private static Predicate<Envelope> isTo(TestNode node) {
+    return envelope -> envelope.targetId() == node.getNodeId();
+  }
+
+  private static Predicate<Envelope> isFrom(TestNode node) {
+    return envelope -> envelope.sourceId() == node.getNodeId();
+  }
+}

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
@@ -10,6 +12,7 @@ import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.transport.PeerServer;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -33,14 +36,17 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       List<ReplicaStatus> replicas, Map<String, Long> eventCounts, boolean draining) {}
 
   private final int nodeId;
+  private final long startNanos = System.nanoTime();
   private volatile @Nullable LoopGroup loops;
+  private volatile @Nullable PeerServer peerServer;
   private volatile boolean stopping;
 
   AdminService(int nodeId) {
     this.nodeId = nodeId;
   }
 
-  void attachLoops(LoopGroup startedLoops) {
+  void attachLoops(LoopGroup startedLoops, PeerServer startedPeerServer) {
+    peerServer = startedPeerServer;
     loops = startedLoops;
   }
 
@@ -119,13 +125,20 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   /** Returns the status, which has no replicas while the node is starting. */
   CompletableFuture<NodeStatus> collectStatus() {
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    var status = NodeStatus.newBuilder().setNodeId(nodeId).setCpuTimeNanos(cpuTime.toNanos());
+    var status =
+        NodeStatus.newBuilder()
+            .setNodeId(nodeId)
+            .setCpuTimeNanos(cpuTime.toNanos())
+            .setUptimeNanos(System.nanoTime() - startNanos);
     LoopGroup current = loops;
     if (current == null) {
       return CompletableFuture.completedFuture(status.build());
     }
+    requireNonNull(peerServer).fillStatus(status);
     status
         .setNodeId(current.getNodeId())
+        .setOutboundConnectionCount(
+            current.getThreads().stream().mapToInt(LoopThread::getConnectionCount).sum())
         .putEventCounts(
             "frame_dropped",
             current.getThreads().stream().mapToLong(LoopThread::getDroppedFrameCount).sum())

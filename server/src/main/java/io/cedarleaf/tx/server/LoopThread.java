@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.server.transport.LinkTimeouts;
 import io.cedarleaf.tx.server.transport.PeerLink;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
@@ -25,10 +26,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -52,7 +53,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final EventLoop eventLoop;
   private final ExecutorService diskThreads;
   private final RandomGenerator random = new SplittableRandom();
-  private final Map<Integer, PeerLink> links = new HashMap<>();
+  private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final AtomicInteger queuedSiblingFrameCount = new AtomicInteger();
   private final LongAdder droppedFrameCount = new LongAdder();
   private final LongAdder sentByteCount = new LongAdder();
@@ -110,6 +111,10 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   long getSentByteCount() {
     return sentByteCount.sum();
+  }
+
+  int getConnectionCount() {
+    return (int) links.values().stream().filter(PeerLink::isConnected).count();
   }
 
   long getDroppedFrameCount() {
@@ -258,7 +263,12 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
             .setSourceLoopIndex(identity.loopIndex())
             .setTargetNodeId(nodeId)
             .build();
-    return new PeerLink(eventLoop, map.getNodes(nodeId).getPeerAddress(), security, hello);
+    return new PeerLink(
+        eventLoop,
+        map.getNodes(nodeId).getPeerAddress(),
+        security,
+        hello,
+        () -> LinkTimeouts.computeForCluster(maps.getMap().getNodesCount()));
   }
 
   /** Netty would log an exception and continue, with the replicas in an undefined state. */

@@ -17,7 +17,6 @@ import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
-import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
@@ -96,11 +95,7 @@ public final class Node implements Closeable {
     stored.ifPresent(this::checkMetadata);
     int loopCount = stored.map(NodeMetadata::getLoopCount).orElseGet(this::chooseLoopCount);
 
-    var description =
-        PeerDescription.newBuilder()
-            .setNode(config.createDescriptor())
-            .addAllPeerAddresses(config.peers());
-    var peerServer = new PeerServer(description.build(), peerSecurity);
+    var peerServer = new PeerServer(Bootstrap.createDescription(config), peerSecurity);
     resources.register(peerServer::close);
     // A node that has a map must never answer that it has none.
     stored.ifPresent(known -> peerServer.publishMap(known.getClusterMap(), known.getNodeId()));
@@ -141,7 +136,7 @@ public final class Node implements Closeable {
             loopGroup.changeMembership(
                 MembershipCommand.newBuilder().setJoin(node).build(), callback));
     dispatcher.attachLoops(loopGroup.getThreads(), metadata.getClusterMap().getShardsCount());
-    admin.attachLoops(loopGroup);
+    admin.attachLoops(loopGroup, peerServer);
     logger.info(
         "Node {} of cluster {} started with {} loops; clients connect to {}",
         metadata.getNodeId(),
@@ -166,6 +161,7 @@ public final class Node implements Closeable {
             .build();
     checkMetadata(metadata);
     directory.writeMetadata(metadata);
+    peerServer.publishMap(map, metadata.getNodeId());
     return metadata;
   }
 

@@ -1,15 +1,21 @@
 package io.cedarleaf.tx.server.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -24,15 +30,35 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The node adopts the map of any peer that has one. Only node 0 creates a map, and only after
  * every peer has answered that it has none, so a wiped node 0 cannot found a second cluster.
+ *
+ * <p>The other nodes poll their parent in a tree whose root is node 0, so that no node's load grows
+ * with the cluster. While its parent does not answer, a node also polls all peers in rotation.
  */
 public final class Bootstrap {
   private static final Logger logger = LoggerFactory.getLogger(Bootstrap.class);
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
   private static final int ROUNDS_PER_LOG_LINE = 50;
+  private static final int MAX_REQUESTS_PER_ROUND = 20;
+  private static final int MAX_PENDING_REQUEST_COUNT = 400;
+  private static final int CHILDREN_PER_PARENT = 8;
+
+  /** A poll is due every round in a small cluster, and one round later per this many nodes. */
+  private static final int NODES_PER_POLL_ROUND = 100;
+
+  private static final int MAX_POLL_ROUND_COUNT = 10;
 
   private final NodeConfig config;
+  private final int nodeId;
+  private final PeerDescription ownDescription;
   private final IntFunction<CompletableFuture<PeerDescription>> describePeer;
-  private final TreeMap<Integer, NodeDescriptor> nodesWithoutMap = new TreeMap<>();
+  private final Map<Integer, CompletableFuture<PeerDescription>> requests = new TreeMap<>();
+  private final Map<Integer, NodeDescriptor> nodesWithoutMap = new TreeMap<>();
+
+  /** On node 0, the nodes that have neither answered nor a pending request. */
+  private final Queue<Integer> unaskedIds = new ArrayDeque<>();
+
+  private boolean parentAnswered = true;
+  private int rotationOffset;
   private int roundCount;
   private String lastFailure = "none";
 
@@ -41,7 +67,22 @@ public final class Bootstrap {
       NodeConfig config, IntFunction<CompletableFuture<PeerDescription>> describePeer) {
     this.config = config;
     this.describePeer = describePeer;
-    nodesWithoutMap.put(config.getNodeId(), config.createDescriptor());
+    nodeId = config.getNodeId();
+    ownDescription = createDescription(config);
+    nodesWithoutMap.put(nodeId, ownDescription.getNode());
+    if (nodeId == 0) {
+      unaskedIds.addAll(listSilentNodes());
+    }
+  }
+
+  /** Returns what a node with config answers until it has a map. */
+  public static PeerDescription createDescription(NodeConfig config) {
+    byte[] hash = Hashing.sha256().hashString(String.join(",", config.peers()), UTF_8).asBytes();
+    return PeerDescription.newBuilder()
+        .setNode(config.createDescriptor())
+        .setPeerCount(config.peers().size())
+        .setPeersHash(ByteString.copyFrom(hash))
+        .build();
   }
 
   /** Blocks until a map is adopted or created. */
@@ -52,46 +93,32 @@ public final class Bootstrap {
         return map.get();
       }
       if (roundCount % ROUNDS_PER_LOG_LINE == 0) {
-        logger.info(
-            "Waiting for the cluster map; no answer yet from {}; last failure: {}."
-                + " If these nodes have left a running cluster, replace --peers with --join",
-            listSilentNodes().stream().limit(10).map(config.peers()::get).toList(),
-            lastFailure);
+        logProgress();
       }
       Thread.sleep(ROUND_INTERVAL);
     }
   }
 
+  /** Sends the requests that are due, and handles the answers that have arrived. */
   Optional<ClusterMap> runRound() {
-    var answers = new TreeMap<Integer, CompletableFuture<PeerDescription>>();
-    chooseNodesToAsk().forEach(nodeId -> answers.put(nodeId, describePeer.apply(nodeId)));
-    roundCount++;
-    for (var answer : answers.entrySet()) {
-      PeerDescription description;
-      try {
-        description = answer.getValue().join();
-      } catch (CompletionException e) {
-        logger.debug("Node {} did not answer", answer.getKey(), e);
-        lastFailure = config.peers().get(answer.getKey()) + ": " + Throwables.getRootCause(e);
-        continue;
-      }
-      if (description.hasClusterMap()) {
-        return Optional.of(description.getClusterMap());
-      }
-      if (!description.getPeerAddressesList().equals(config.peers())) {
-        throw new ConfigurationException(
-            "--peers is %s here, but %s on %s; all nodes need the same list in the same order"
-                .formatted(
-                    config.peers(),
-                    description.getPeerAddressesList(),
-                    config.peers().get(answer.getKey())));
-      }
-
-      nodesWithoutMap.put(description.getNode().getNodeId(), description.getNode());
+    if (nodeId == 0) {
+      askSilentNodes();
+    } else {
+      pollForMap();
     }
-    if (config.getNodeId() != 0 || !listSilentNodes().isEmpty()) {
+    roundCount++;
+    for (var request : new TreeMap<>(requests).entrySet()) {
+      if (request.getValue().isDone()) {
+        Optional<ClusterMap> map = handleAnswer(request.getKey(), request.getValue());
+        if (map.isPresent()) {
+          return map;
+        }
+      }
+    }
+    if (nodeId != 0 || nodesWithoutMap.size() < config.peers().size()) {
       return Optional.empty();
     }
+    logger.info("All {} nodes have answered; creating the cluster map", nodesWithoutMap.size());
     return Optional.of(
         Placement.createMap(
             UUID.randomUUID().toString(),
@@ -99,20 +126,86 @@ public final class Bootstrap {
             requireNonNullElse(config.shardCount(), NodeConfig.DEFAULT_SHARD_COUNT)));
   }
 
-  /** Other nodes ask node 0 and one peer in rotation, which keeps a round linear in total. */
-  private List<Integer> chooseNodesToAsk() {
-    int nodeId = config.getNodeId();
-    if (nodeId == 0) {
-      return listSilentNodes();
+  private void askSilentNodes() {
+    int count = Math.min(MAX_REQUESTS_PER_ROUND, MAX_PENDING_REQUEST_COUNT - requests.size());
+    for (; count > 0 && !unaskedIds.isEmpty(); count--) {
+      askNode(unaskedIds.remove());
     }
+  }
+
+  private void pollForMap() {
     int nodeCount = config.peers().size();
-    int rotatingNodeId = (nodeId + 1 + roundCount % (nodeCount - 1)) % nodeCount;
-    return rotatingNodeId == 0 ? List.of(0) : List.of(0, rotatingNodeId);
+    if (roundCount % Math.clamp(nodeCount / NODES_PER_POLL_ROUND, 1, MAX_POLL_ROUND_COUNT) != 0) {
+      return;
+    }
+    if (!parentAnswered) {
+      askNode((nodeId + 1 + rotationOffset) % nodeCount);
+      rotationOffset = (rotationOffset + 1) % (nodeCount - 1);
+    }
+    parentAnswered = false;
+    askNode(getParentId());
+  }
+
+  private void askNode(int peerId) {
+    var _ = requests.computeIfAbsent(peerId, describePeer::apply);
+  }
+
+  private Optional<ClusterMap> handleAnswer(int peerId, CompletableFuture<PeerDescription> answer) {
+    var _ = requests.remove(peerId);
+    PeerDescription description;
+    try {
+      description = answer.join();
+    } catch (CompletionException e) {
+      logger.debug("Node {} did not answer", peerId, e);
+      lastFailure = config.peers().get(peerId) + ": " + Throwables.getRootCause(e);
+      if (nodeId == 0) {
+        unaskedIds.add(peerId);
+      }
+      return Optional.empty();
+    }
+    if (description.hasClusterMap()) {
+      return Optional.of(description.getClusterMap());
+    }
+    if (!description.getPeersHash().equals(ownDescription.getPeersHash())) {
+      throw new ConfigurationException(
+          ("--peers is different on %s (%d addresses there, %d here); all nodes need the same list"
+                  + " in the same order")
+              .formatted(
+                  config.peers().get(peerId), description.getPeerCount(), config.peers().size()));
+    }
+    parentAnswered |= peerId == getParentId();
+    nodesWithoutMap.put(description.getNode().getNodeId(), description.getNode());
+    return Optional.empty();
+  }
+
+  private void logProgress() {
+    String advice = "If these nodes have left a running cluster, replace --peers with --join";
+    if (nodeId != 0) {
+      logger.info(
+          "Waiting for the cluster map from {}; the log of {} names the nodes that it waits for;"
+              + " last failure: {}. {}",
+          config.peers().get(getParentId()),
+          config.peers().getFirst(),
+          lastFailure,
+          advice);
+      return;
+    }
+    List<Integer> silentIds = listSilentNodes();
+    logger.info(
+        "Waiting for the cluster map; no answer yet from {} nodes, such as {}; last failure: {}. {}",
+        silentIds.size(),
+        silentIds.stream().limit(10).map(config.peers()::get).toList(),
+        lastFailure,
+        advice);
+  }
+
+  private int getParentId() {
+    return (nodeId - 1) / CHILDREN_PER_PARENT;
   }
 
   private List<Integer> listSilentNodes() {
     return IntStream.range(0, config.peers().size())
-        .filter(nodeId -> !nodesWithoutMap.containsKey(nodeId))
+        .filter(peerId -> !nodesWithoutMap.containsKey(peerId))
         .boxed()
         .toList();
   }

@@ -8,7 +8,6 @@ import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import io.cedarleaf.tx.server.proto.CommandResult;
-import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,15 +19,16 @@ import org.jspecify.annotations.Nullable;
  * Keeps one node's map current, and forwards its operator commands.
  *
  * <p>Each node sends heartbeats to the metadata group's leader, which sends each change to each
- * node once. Any two nodes that find their versions different exchange the difference. So a map
- * also spreads without a leader, whose election may need a replica that only a newer map creates.
+ * node. The heartbeat interval grows with the node count, so the leader's load does not. Any two
+ * nodes that find their versions different exchange the difference. So a map also spreads without a
+ * leader, whose election may need a replica that only a newer map creates.
  */
 public final class MapAgent {
-  static final int HEARTBEAT_INTERVAL_TICKS = 50;
+  static final int MIN_HEARTBEAT_INTERVAL_TICKS = 50;
 
-  private static final int LEADER_TIMEOUT_TICKS = 2 * HEARTBEAT_INTERVAL_TICKS;
-  private static final int WHOLE_MAP_INTERVAL_TICKS = 4 * HEARTBEAT_INTERVAL_TICKS;
-  private static final int COMMAND_TIMEOUT_TICKS = 10 * HEARTBEAT_INTERVAL_TICKS;
+  private static final int WHOLE_MAP_INTERVAL_TICKS = 200;
+  private static final int COMMAND_RESEND_TICKS = 50;
+  private static final int COMMAND_TIMEOUT_TICKS = 500;
   private static final int MAX_COMMAND_COUNT = 64;
 
   private record PendingCommand(
@@ -50,6 +50,7 @@ public final class MapAgent {
 
   private int leaderId = RaftReplica.NO_NODE;
   private long leaderContactTick;
+  private long nextHeartbeatTick;
   private long nowTick;
   private @Nullable MapController controller;
 
@@ -57,6 +58,8 @@ public final class MapAgent {
     this.environment = environment;
     map = storedMap;
     storedVersion = storedMap.getVersion();
+    // Spreads the heartbeats of a large cluster whose nodes start together.
+    nextHeartbeatTick = Math.max(0, environment.getNodeId() - MIN_HEARTBEAT_INTERVAL_TICKS);
   }
 
   /** Returns whether the stored map has been current at some time since the start. */
@@ -90,11 +93,15 @@ public final class MapAgent {
   }
 
   public void tick() {
-    if (leaderId != RaftReplica.NO_NODE && nowTick - leaderContactTick > LEADER_TIMEOUT_TICKS) {
+    if (leaderId != RaftReplica.NO_NODE
+        && nowTick - leaderContactTick > 2L * getHeartbeatIntervalTicks()) {
       leaderId = RaftReplica.NO_NODE;
     }
-    if (nowTick % HEARTBEAT_INTERVAL_TICKS == 0) {
+    if (nowTick >= nextHeartbeatTick) {
+      nextHeartbeatTick = nowTick + getHeartbeatIntervalTicks();
       sendHeartbeats();
+    }
+    if (nowTick % COMMAND_RESEND_TICKS == 0) {
       resendCommands();
     }
     nowTick++;
@@ -104,7 +111,8 @@ public final class MapAgent {
         && nowTick % WHOLE_MAP_INTERVAL_TICKS == 0
         && getMetadataNodeIds().contains(environment.getNodeId())) {
       // A replica with an old disk may know the address of no other replica.
-      sendWholeMap(getMetadataNodeIds());
+      getMetadataNodeIds()
+          .forEach(nodeId -> sendChanges(nodeId, 0, MembershipMessage.newBuilder()));
     }
   }
 
@@ -123,12 +131,17 @@ public final class MapAgent {
     }
     if ((message.hasHeartbeat() && controller != null)
         || message.getMapVersion() != map.getVersion()) {
-      sendReply(sourceId, message.getMapVersion(), MembershipMessage.newBuilder());
+      sendChanges(sourceId, message.getMapVersion(), MembershipMessage.newBuilder());
     }
   }
 
   ClusterMap getMap() {
     return map;
+  }
+
+  /** Returns the interval at which the leader receives at most one heartbeat per tick. */
+  int getHeartbeatIntervalTicks() {
+    return Math.max(MIN_HEARTBEAT_INTERVAL_TICKS, map.getNodesCount());
   }
 
   /** Adopts committedMap if it is newer. */
@@ -145,22 +158,11 @@ public final class MapAgent {
   }
 
   /** Sends message together with the changes that a node at peerVersion lacks. */
-  void sendReply(int nodeId, long peerVersion, MembershipMessage.Builder message) {
+  void sendChanges(int nodeId, long peerVersion, MembershipMessage.Builder message) {
     if (peerVersion < map.getVersion()) {
       message.setMapChange(MapChanges.createChange(map, peerVersion));
     }
     sendMessage(nodeId, message);
-  }
-
-  /** Sends this node's version, and change unless it is null. */
-  void sendChange(int nodeId, @Nullable MapChange change) {
-    var message = MembershipMessage.newBuilder();
-    sendMessage(nodeId, change == null ? message : message.setMapChange(change));
-  }
-
-  void sendWholeMap(List<Integer> nodeIds) {
-    MapChange change = MapChanges.createChange(map, 0);
-    nodeIds.forEach(nodeId -> sendChange(nodeId, change));
   }
 
   private void storeNewestMap() {

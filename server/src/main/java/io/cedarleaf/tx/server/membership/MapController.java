@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MapController {
   private static final int PLAN_INTERVAL_TICKS = 10;
-  private static final int LIVENESS_TIMEOUT_TICKS = 4 * MapAgent.HEARTBEAT_INTERVAL_TICKS;
+  private static final int HEARTBEATS_PER_LIVENESS_TIMEOUT = 4;
   private static final int MAX_QUEUED_COMMAND_COUNT = 256;
 
   private record QueuedCommand(int nodeId, long mapVersion, CommandRequest request) {}
@@ -43,28 +43,35 @@ final class MapController {
 
   private final MapAgent agent;
   private final ReplicatedLog log;
+  private final MapAnnouncer announcer;
   private final Map<Integer, Long> contactTicks = new HashMap<>();
   private final Map<Integer, MoveResult> moveResults = new TreeMap<>();
   private final Map<Long, QueuedCommand> queuedCommands = new LinkedHashMap<>();
   private final List<PendingResult> pendingResults = new ArrayList<>();
   private @Nullable PlanInput lastPlanInput;
   private long nowTick;
+  private long wholeMapTick;
   private boolean planDue;
   private boolean changeInFlight;
 
   MapController(MapAgent agent, ReplicatedLog log) {
     this.agent = agent;
     this.log = log;
+    announcer = new MapAnnouncer(agent);
   }
 
   /** Introduces this leader, so that the nodes need no timeout to find it. */
   void start() {
-    listMemberIds().forEach(nodeId -> agent.sendChange(nodeId, null));
+    listMemberIds().forEach(nodeId -> announcer.queueChanges(nodeId, MapAnnouncer.NO_CHANGE));
+    announcer.sendQueuedChanges();
   }
 
   void receive(int sourceId, MembershipMessage message) {
     contactTicks.put(sourceId, nowTick);
-    if (message.hasMoveResult()) {
+    if (message.hasHeartbeat()) {
+      // The answer carries what the node lacks.
+      announcer.removeNode(sourceId);
+    } else if (message.hasMoveResult()) {
       MoveResult result = message.getMoveResult();
       moveResults.merge(result.getGroup(), result, (a, b) -> a.getEpoch() > b.getEpoch() ? a : b);
     } else if (message.hasCommandRequest() && queuedCommands.size() < MAX_QUEUED_COMMAND_COUNT) {
@@ -80,10 +87,14 @@ final class MapController {
       planDue = true;
       log.requestProposal();
     }
-    if (nowTick % LIVENESS_TIMEOUT_TICKS == 0) {
+    if (nowTick - wholeMapTick >= getLivenessTimeoutTicks()) {
+      wholeMapTick = nowTick;
       // A node that was down may know no current replica of this group, nor this node's address.
-      agent.sendWholeMap(listMemberIds().stream().filter(nodeId -> !isLive(nodeId)).toList());
+      listMemberIds().stream()
+          .filter(nodeId -> !isLive(nodeId))
+          .forEach(nodeId -> announcer.queueChanges(nodeId, 0));
     }
+    announcer.tick();
   }
 
   /** Returns the change to propose on top of map, the group's applied state, or null. */
@@ -110,7 +121,16 @@ final class MapController {
     if (change.getBaseVersion() > 0) {
       IntStream.range(0, agent.getMap().getNodesCount())
           .filter(this::isLive)
-          .forEach(nodeId -> agent.sendChange(nodeId, change));
+          .forEach(nodeId -> announcer.queueChanges(nodeId, change.getBaseVersion()));
+      // A move waits for the nodes of its group.
+      List<Integer> groups = new ArrayList<>(change.getShardNumbersList());
+      if (change.getChanged().hasMetadata()) {
+        groups.add(Sharding.getMetadataGroup(agent.getMap()));
+      }
+      for (int group : groups) {
+        Sharding.getReplicaNodes(agent.getMap(), group).forEach(announcer::prioritizeNode);
+      }
+      announcer.sendQueuedChanges();
     }
   }
 
@@ -120,7 +140,7 @@ final class MapController {
     moveResults.clear();
     NodeHealth health = assessHealth(map);
     // Before that, a node may be missing only because its first heartbeat is still to come.
-    if (nowTick < LIVENESS_TIMEOUT_TICKS / 2) {
+    if (nowTick < getLivenessTimeoutTicks() / 2) {
       return editor.getMap();
     }
     var commands = new MembershipCommands(editor, health);
@@ -150,7 +170,13 @@ final class MapController {
   }
 
   private NodeHealth assessHealth(ClusterMap map) {
-    long delayTicks = map.getMoveSettings().getRebuildDelayMillis() / RaftOptions.TICK_MILLIS;
+    // In a large cluster, a short rebuild delay could pass between two heartbeats.
+    int addedIntervalTicks =
+        agent.getHeartbeatIntervalTicks() - MapAgent.MIN_HEARTBEAT_INTERVAL_TICKS;
+    long delayTicks =
+        Math.max(
+            map.getMoveSettings().getRebuildDelayMillis() / RaftOptions.TICK_MILLIS,
+            (long) HEARTBEATS_PER_LIVENESS_TIMEOUT * addedIntervalTicks);
     var health = new NodeHealth(new BitSet(), new BitSet());
     for (int nodeId = 0; nodeId < map.getNodesCount(); nodeId++) {
       boolean dead = nowTick - contactTicks.getOrDefault(nodeId, 0L) >= delayTicks;
@@ -162,7 +188,11 @@ final class MapController {
 
   private boolean isLive(int nodeId) {
     Long contactTick = contactTicks.get(nodeId);
-    return contactTick != null && nowTick - contactTick < LIVENESS_TIMEOUT_TICKS;
+    return contactTick != null && nowTick - contactTick < getLivenessTimeoutTicks();
+  }
+
+  private int getLivenessTimeoutTicks() {
+    return HEARTBEATS_PER_LIVENESS_TIMEOUT * agent.getHeartbeatIntervalTicks();
   }
 
   private List<Integer> listMemberIds() {
@@ -175,7 +205,7 @@ final class MapController {
   private void sendResults() {
     for (PendingResult result : pendingResults) {
       QueuedCommand command = result.command();
-      agent.sendReply(
+      agent.sendChanges(
           command.nodeId(),
           command.mapVersion(),
           MembershipMessage.newBuilder()

@@ -56,6 +56,10 @@ final class ReportMetrics {
     metrics.addEvents(report.getStatus().getEventCountsMap());
     metrics.addReplicas(report.getStatus().getReplicasList());
     metrics.addDisk(report.getDisk());
+    Gauge connections =
+        metrics.createGauge("peer_connections", "Open connections that carry frames", "direction");
+    connections.labelValues("inbound").set(report.getStatus().getInboundConnectionCount());
+    connections.labelValues("outbound").set(report.getStatus().getOutboundConnectionCount());
     metrics.createGauge("shards", "Shards in the cluster").set(map.getShardsCount());
     if (certificateExpiry != null) {
       metrics
@@ -70,9 +74,16 @@ final class ReportMetrics {
     Counter aborts = createCounter("aborts", "Transactions that this node aborted", "reason");
     Map<String, Counter> ownCounters =
         Map.of(
-            "committed", createCounter("commits", "Transactions that this node committed"),
-            "frame_sent", createCounter("sent_frames", "Frames sent to other nodes"),
-            "byte_sent", createCounter("sent_bytes", "Bytes of frames sent to other nodes"));
+            "committed",
+            createCounter("commits", "Transactions that this node committed"),
+            "frame_sent",
+            createCounter("sent_frames", "Frames sent to other nodes"),
+            "byte_sent",
+            createCounter("sent_bytes", "Bytes of frames sent to other nodes"),
+            "frame_received",
+            createCounter("received_frames", "Frames received from other nodes"),
+            "byte_received",
+            createCounter("received_bytes", "Bytes of frames received from other nodes"));
     counts.forEach(
         (name, count) -> {
           Counter ownCounter = ownCounters.get(name);

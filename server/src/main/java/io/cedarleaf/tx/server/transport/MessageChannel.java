@@ -35,12 +35,16 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   /** Returns the largest length that the next message may have. */
   abstract int getMaxMessageBytes();
 
-  abstract void onMessage(CodedInputStream message) throws IOException;
+  abstract void onMessage(CodedInputStream message, int sizeBytes) throws IOException;
 
   abstract void onClosed(Throwable cause);
 
   final Channel getChannel() {
     return requireNonNull(channel);
+  }
+
+  final boolean hasPartialMessage() {
+    return body != null;
   }
 
   final void writeMessage(MessageLite message) {
@@ -90,10 +94,11 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
         body = ByteBuffer.allocate(length);
       }
       if (fillBuffer(body, input)) {
+        int length = body.capacity();
         CodedInputStream message = UnsafeByteOperations.unsafeWrap(body.array()).newCodedInput();
         message.enableAliasing(true);
         body = null;
-        onMessage(message);
+        onMessage(message, length);
       }
     }
   }

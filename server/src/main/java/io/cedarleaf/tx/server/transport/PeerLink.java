@@ -12,13 +12,15 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends frames from one event loop to one node, and connects on demand. All methods must be called
- * on that event loop.
+ * Sends frames from one event loop to one node, on a connection that opens on demand and closes
+ * when idle. sendFrame must be called on that event loop.
  *
  * <p>After a silent partition, TCP's retransmission backoff would keep a connection stalled long
  * after the network has healed. So the receiver acknowledges data, and the link replaces a
@@ -27,25 +29,33 @@ import org.slf4j.LoggerFactory;
 public final class PeerLink {
   private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
   private static final int MAX_QUEUED_BYTES = 64 << 20;
-  private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(50);
-
-  /** Checks are counted, so that a pause of this process is not taken for a silent peer. */
-  private static final int MAX_SILENT_CHECK_COUNT = 5;
 
   private final EventLoop eventLoop;
   private final String address;
   private final PeerSecurity security;
   private final Hello hello;
+  private final Supplier<LinkTimeouts> timeouts;
   private @Nullable Connection connection;
+  private volatile boolean connected;
   private long nextConnectNanos = System.nanoTime();
   private boolean failureLogged;
 
   /** hello identifies both ends; the link sets its wire version. */
-  public PeerLink(EventLoop eventLoop, String address, PeerSecurity security, Hello hello) {
+  public PeerLink(
+      EventLoop eventLoop,
+      String address,
+      PeerSecurity security,
+      Hello hello,
+      Supplier<LinkTimeouts> timeouts) {
+    this.timeouts = timeouts;
     this.security = security;
     this.eventLoop = eventLoop;
     this.address = address;
     this.hello = hello.toBuilder().setWireVersion(MessageChannel.WIRE_VERSION).build();
+  }
+
+  public boolean isConnected() {
+    return connected;
   }
 
   /** Returns false if frame was dropped. A frame that was accepted may still be lost. */
@@ -62,7 +72,8 @@ public final class PeerLink {
         return false;
       }
       connection = new Connection();
-      Sockets.connect(eventLoop, address, security, connection, connection::onClosed);
+      Sockets.connect(
+          eventLoop, address, security, timeouts.get(), connection, connection::onClosed);
     }
     return connection.sendFrame(frame);
   }
@@ -73,11 +84,21 @@ public final class PeerLink {
     private boolean established;
     private boolean acknowledgmentExpected;
     private boolean checkScheduled;
+    private int unacknowledgedFrameCount;
+
+    /** Checks are counted, so that a pause of this process is not taken for a silent peer. */
     private int silentCheckCount;
+
+    private boolean usedSinceIdleCheck;
+    private @Nullable Future<?> idleCheck;
 
     boolean sendFrame(Frame frame) {
       if (established) {
-        expectAcknowledgment();
+        usedSinceIdleCheck = true;
+        // The receiver counts from an earlier moment, so it reaches this count no later.
+        if (++unacknowledgedFrameCount >= PeerServer.FRAMES_PER_ACKNOWLEDGMENT) {
+          expectAcknowledgment();
+        }
         if (!getChannel().isWritable()) {
           return false;
         }
@@ -107,9 +128,10 @@ public final class PeerLink {
     }
 
     @Override
-    void onMessage(CodedInputStream message) throws IOException {
+    void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
       acknowledgmentExpected = false;
       silentCheckCount = 0;
+      unacknowledgedFrameCount = 0;
       if (established) {
         return;
       }
@@ -118,6 +140,10 @@ public final class PeerLink {
         throw new IOException(refusal);
       }
       established = true;
+      connected = true;
+      int idleMillis = timeouts.get().idleMillis();
+      idleCheck =
+          eventLoop.scheduleWithFixedDelay(this::closeIfIdle, idleMillis, idleMillis, MILLISECONDS);
       if (failureLogged) {
         logger.info("Connected to node {} at {}", hello.getTargetNodeId(), address);
         failureLogged = false;
@@ -131,8 +157,8 @@ public final class PeerLink {
       if (!equals(connection)) {
         return;
       }
-      connection = null;
-      nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+      detachFromLink();
+      nextConnectNanos = System.nanoTime() + MILLISECONDS.toNanos(timeouts.get().reconnectMillis());
       if (!failureLogged && !eventLoop.isShuttingDown()) {
         logger.warn(
             "No connection to node {} at {}: {}",
@@ -140,6 +166,22 @@ public final class PeerLink {
             address,
             cause.toString());
         failureLogged = true;
+      }
+    }
+
+    private void closeIfIdle() {
+      if (!usedSinceIdleCheck) {
+        detachFromLink();
+        var _ = getChannel().close();
+      }
+      usedSinceIdleCheck = false;
+    }
+
+    private void detachFromLink() {
+      connection = null;
+      connected = false;
+      if (idleCheck != null) {
+        idleCheck.cancel(false);
       }
     }
 
@@ -158,7 +200,8 @@ public final class PeerLink {
       if (!acknowledgmentExpected || !getChannel().isOpen()) {
         return;
       }
-      if (++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
+      if (++silentCheckCount
+          > timeouts.get().responseMillis() / PeerServer.ACKNOWLEDGMENT_DELAY_MILLIS) {
         closeChannel(new IOException("sent data was not acknowledged"));
       } else {
         expectAcknowledgment();

@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
@@ -17,6 +18,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +40,10 @@ import org.slf4j.LoggerFactory;
 public final class PeerServer implements AutoCloseable {
   static final int MAX_HELLO_BYTES = 4 << 10;
   static final int ACKNOWLEDGMENT_DELAY_MILLIS = 250;
-  private static final int HANDSHAKE_TIMEOUT_SECONDS = 2;
+
+  /** Fewer frames get no acknowledgment, which would double the packets of sparse traffic. */
+  static final int FRAMES_PER_ACKNOWLEDGMENT = 4;
+
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
 
   /** An event loop that takes frames. */
@@ -57,6 +63,8 @@ public final class PeerServer implements AutoCloseable {
 
   private final EventLoopGroup acceptor = Sockets.createEventLoop("peer-acceptor");
   private final ConcurrentHashMap<Source, Channel> channels = new ConcurrentHashMap<>();
+  private final LongAdder receivedFrameCount = new LongAdder();
+  private final LongAdder receivedByteCount = new LongAdder();
   private final PeerSecurity security;
   private volatile PeerDescription description;
   private volatile List<? extends FrameReceiver> receivers = List.of();
@@ -76,6 +84,8 @@ public final class PeerServer implements AutoCloseable {
         new ServerBootstrap()
             .group(acceptor)
             .channel(Sockets.getServerChannelType())
+            // Nothing else would close an idle connection from a machine that is gone.
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -106,6 +116,14 @@ public final class PeerServer implements AutoCloseable {
     return description.getNode().getNodeId();
   }
 
+  /** Adds the counts of inbound connections and of their traffic to status. */
+  public void fillStatus(NodeStatus.Builder status) {
+    status
+        .setInboundConnectionCount(channels.size())
+        .putEventCounts("frame_received", receivedFrameCount.sum())
+        .putEventCounts("byte_received", receivedByteCount.sum());
+  }
+
   /** Answers requestReport of other nodes with the results of collector. */
   public void serveReports(Supplier<CompletableFuture<NodeReport>> collector) {
     reportCollector = collector;
@@ -120,7 +138,7 @@ public final class PeerServer implements AutoCloseable {
     receivers = List.copyOf(loops);
   }
 
-  /** Asks the node at address for its description. Completes or fails within a few seconds. */
+  /** Asks the node at address for its description. Completes or fails in bounded time. */
   public CompletableFuture<PeerDescription> describePeer(String address) {
     return requestDescription(address, Hello.newBuilder());
   }
@@ -143,6 +161,7 @@ public final class PeerServer implements AutoCloseable {
         acceptor.next(),
         address,
         security,
+        computeTimeouts(),
         new DescriptionRequest(hello, result),
         result::completeExceptionally);
     return result;
@@ -156,6 +175,11 @@ public final class PeerServer implements AutoCloseable {
         var _ = channel.close();
       }
     }
+  }
+
+  private LinkTimeouts computeTimeouts() {
+    return LinkTimeouts.computeForCluster(
+        Math.max(description.getPeerCount(), getPublishedMap().getNodesCount()));
   }
 
   private @Nullable String findRefusal(Hello hello) {
@@ -196,6 +220,7 @@ public final class PeerServer implements AutoCloseable {
     private @Nullable FrameReceiver receiver;
     private @Nullable Source source;
     private boolean acknowledgmentScheduled;
+    private int unacknowledgedFrameCount;
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -205,7 +230,8 @@ public final class PeerServer implements AutoCloseable {
               closeChannel(new IOException("the handshake timed out"));
             }
           };
-      var _ = acceptor.schedule(checkHandshake, HANDSHAKE_TIMEOUT_SECONDS, SECONDS);
+      var _ =
+          acceptor.schedule(checkHandshake, computeTimeouts().getHandshakeMillis(), MILLISECONDS);
     }
 
     @Override
@@ -214,20 +240,26 @@ public final class PeerServer implements AutoCloseable {
     }
 
     @Override
-    void onMessage(CodedInputStream message) throws IOException {
+    void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
       if (receiver == null) {
         answerHello(Hello.parseFrom(message));
       } else if (receiver.getEventLoop().inEventLoop()) {
+        unacknowledgedFrameCount++;
+        receivedFrameCount.increment();
+        receivedByteCount.add(sizeBytes);
         receiver.receiveFrame(Frame.parseFrom(message));
       } else {
         throw new IOException("a frame arrived before the handshake ended");
       }
     }
 
-    /** Acknowledges bytes, not frames, because a large frame can take long on a slow network. */
+    /** Acknowledges a partial frame too, because a large frame can take long on a slow network. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      if (receiver != null && receiver.getEventLoop().inEventLoop() && !acknowledgmentScheduled) {
+      if (receiver != null
+          && receiver.getEventLoop().inEventLoop()
+          && !acknowledgmentScheduled
+          && (unacknowledgedFrameCount >= FRAMES_PER_ACKNOWLEDGMENT || hasPartialMessage())) {
         acknowledgmentScheduled = true;
         var _ =
             receiver
@@ -246,6 +278,7 @@ public final class PeerServer implements AutoCloseable {
 
     private void sendAcknowledgment() {
       acknowledgmentScheduled = false;
+      unacknowledgedFrameCount = 0;
       if (getChannel().isWritable()) {
         writeMessage(Empty.getDefaultInstance());
       }
@@ -296,7 +329,7 @@ public final class PeerServer implements AutoCloseable {
     }
   }
 
-  private static final class DescriptionRequest extends MessageChannel {
+  private final class DescriptionRequest extends MessageChannel {
     private final CompletableFuture<PeerDescription> result;
 
     private final Hello hello;
@@ -310,7 +343,10 @@ public final class PeerServer implements AutoCloseable {
     public void channelActive(ChannelHandlerContext context) {
       writeMessage(hello);
       Runnable timeOut = () -> closeChannel(new IOException("the handshake timed out"));
-      var _ = context.executor().schedule(timeOut, HANDSHAKE_TIMEOUT_SECONDS, SECONDS);
+      var _ =
+          context
+              .executor()
+              .schedule(timeOut, computeTimeouts().getHandshakeMillis(), MILLISECONDS);
     }
 
     @Override
@@ -319,7 +355,7 @@ public final class PeerServer implements AutoCloseable {
     }
 
     @Override
-    void onMessage(CodedInputStream message) throws IOException {
+    void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
       HelloReply reply = HelloReply.parseFrom(message);
       if (!reply.hasDescription()) {
         throw new IOException(reply.getRefusal());

@@ -24,7 +24,6 @@ import java.util.function.Consumer;
 
 /** Creates Netty's event loops and sockets, with epoll where it is available. */
 public final class Sockets {
-  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
   private Sockets() {}
 
@@ -45,6 +44,7 @@ public final class Sockets {
       EventLoop eventLoop,
       String address,
       PeerSecurity security,
+      LinkTimeouts timeouts,
       ChannelHandler handler,
       Consumer<Throwable> onFailure) {
     HostAndPort target = HostAndPort.fromString(address);
@@ -64,7 +64,7 @@ public final class Sockets {
           new Bootstrap()
               .group(eventLoop)
               .channel(channelType)
-              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeouts.responseMillis())
               .handler(
                   new ChannelInitializer<>() {
                     @Override

@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,9 +63,50 @@ class BootstrapTest {
     assertThat(createBootstrap(2).obtainMap()).isEqualTo(EXISTING_MAP);
   }
 
+  /** The nodes start in random order over 30 s, and a round stands for 100 ms. */
+  @Test
+  void formsAThousandNodesWithBoundedLoadOnEach() {
+    int nodeCount = 1_000;
+    List<String> peers =
+        IntStream.range(0, nodeCount).mapToObj(id -> "127.0.0.1:" + (2_000 + id)).toList();
+    int[] startRounds = new Random(1).ints(nodeCount, 0, 300).toArray();
+    int[] requestCounts = new int[nodeCount];
+    Map<Integer, Bootstrap> waitingNodes = new TreeMap<>();
+    int roundCount = 450;
+    for (int round = 0; round < roundCount; round++) {
+      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+        if (startRounds[nodeId] == round) {
+          NodeConfig config = createConfig(peers, nodeId);
+          runningPeers.put(nodeId, Bootstrap.createDescription(config).toBuilder());
+          waitingNodes.put(
+              nodeId,
+              new Bootstrap(
+                  config,
+                  id -> {
+                    requestCounts[id]++;
+                    return describePeer(id);
+                  }));
+        }
+        Bootstrap bootstrap = waitingNodes.get(nodeId);
+        Optional<ClusterMap> map = bootstrap == null ? Optional.empty() : bootstrap.runRound();
+        if (map.isPresent()) {
+          runningPeers.get(nodeId).setClusterMap(map.get());
+          waitingNodes.remove(nodeId);
+        }
+      }
+    }
+    assertThat(waitingNodes).isEmpty();
+    assertThat(
+            runningPeers.values().stream()
+                .map(peer -> peer.getClusterMap().getClusterId())
+                .distinct())
+        .hasSize(1);
+    assertThat(IntStream.of(requestCounts).max().orElseThrow()).isLessThan(roundCount);
+  }
+
   @Test
   void refusesDifferentPeerList() {
-    startPeer(1).clearPeerAddresses().addAllPeerAddresses(PEERS.reversed());
+    runningPeers.put(1, Bootstrap.createDescription(createConfig(PEERS.reversed(), 1)).toBuilder());
     assertThatThrownBy(createBootstrap(0)::runRound).hasMessageContaining("--peers is");
   }
 
@@ -79,30 +123,32 @@ class BootstrapTest {
   }
 
   private PeerDescription.Builder startPeer(int nodeId) {
-    var description =
-        PeerDescription.newBuilder()
-            .setNode(createConfig(nodeId).createDescriptor())
-            .addAllPeerAddresses(PEERS);
+    var description = Bootstrap.createDescription(createConfig(nodeId)).toBuilder();
     runningPeers.put(nodeId, description);
     return description;
   }
 
   private Bootstrap createBootstrap(int nodeId) {
-    return new Bootstrap(
-        createConfig(nodeId),
-        id ->
-            runningPeers.containsKey(id)
-                ? CompletableFuture.completedFuture(runningPeers.get(id).build())
-                : CompletableFuture.failedFuture(new ConnectException()));
+    return new Bootstrap(createConfig(nodeId), this::describePeer);
+  }
+
+  private CompletableFuture<PeerDescription> describePeer(int nodeId) {
+    return runningPeers.containsKey(nodeId)
+        ? CompletableFuture.completedFuture(runningPeers.get(nodeId).build())
+        : CompletableFuture.failedFuture(new ConnectException());
   }
 
   private static NodeConfig createConfig(int nodeId) {
+    return createConfig(PEERS, nodeId);
+  }
+
+  private static NodeConfig createConfig(List<String> peers, int nodeId) {
     String client = "127.0.0.1:" + (nodeId + 1);
     return new NodeConfig(
         Path.of("unused"),
         new NodeConfig.Endpoint(client, client),
-        new NodeConfig.Endpoint(PEERS.get(nodeId), PEERS.get(nodeId)),
-        PEERS,
+        new NodeConfig.Endpoint(peers.get(nodeId), peers.get(nodeId)),
+        peers,
         List.of(),
         "east",
         "machine-" + nodeId,

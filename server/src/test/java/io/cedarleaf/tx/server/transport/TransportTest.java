@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.raft.proto.AppendRequest;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
@@ -70,6 +71,7 @@ class TransportTest {
   private final List<Receiver> receivers = List.of(new Receiver(), new Receiver());
   private PeerServer server;
   private int port;
+  private LinkTimeouts timeouts = LinkTimeouts.computeForCluster(2);
 
   @BeforeEach
   void startServer() throws IOException {
@@ -134,6 +136,54 @@ class TransportTest {
   }
 
   @Test
+  void closesIdleConnectionAndReopensIt() throws Exception {
+    timeouts = new LinkTimeouts(1_000, /* reconnectMillis= */ 600_000, /* idleMillis= */ 50);
+    PeerLink link = createLink(port);
+    for (int round = 0; round < 2; round++) {
+      assertThat(sendFrame(link, createFrame(round))).isTrue();
+      assertThat(receivers.get(1).frames.take()).isEqualTo(createFrame(round));
+      while (link.isConnected() || getServerStatus().getInboundConnectionCount() > 0) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  @Test
+  void keepsConnectionWithSparseFrames() throws Exception {
+    try (var listener = new ServerSocket(0, 8, LOOPBACK)) {
+      timeouts = new LinkTimeouts(500, 50, 600_000);
+      PeerLink link = createLink(listener.getLocalPort());
+      for (int count = 1; count < PeerServer.FRAMES_PER_ACKNOWLEDGMENT; count++) {
+        sendFrame(link, createFrame(1));
+      }
+      try (Socket silent = listener.accept()) {
+        new DataOutputStream(silent.getOutputStream()).writeInt(0);
+        assertThat(sender.schedule(link::isConnected, 1_200, MILLISECONDS).get()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void acceptsAThousandNodesAtOnce() throws Exception {
+    int nodeCount = 1_000;
+    LinkTimeouts largeTimeouts = LinkTimeouts.computeForCluster(nodeCount);
+    Frame frame = createFrame(100);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      Hello hello = HELLO.toBuilder().setSourceNodeId(nodeId).build();
+      sendFrame(
+          new PeerLink(sender, "127.0.0.1:" + port, PeerSecurity.NONE, hello, () -> largeTimeouts),
+          frame);
+    }
+    for (int count = 0; count < nodeCount; count++) {
+      assertThat(receivers.get(1).frames.take()).isEqualTo(frame);
+    }
+    assertThat(getServerStatus().getInboundConnectionCount()).isEqualTo(nodeCount);
+    assertThat(getServerStatus().getEventCountsMap())
+        .containsEntry("frame_received", (long) nodeCount)
+        .containsEntry("byte_received", (long) nodeCount * frame.getSerializedSize());
+  }
+
+  @Test
   void acknowledgesData() throws IOException {
     try (var socket = new Socket(LOOPBACK, port)) {
       assertThat(exchangeHello(socket, HELLO).getRefusal()).isEmpty();
@@ -165,8 +215,15 @@ class TransportTest {
     assertThat(server.describePeer("127.0.0.1:" + port).get().getClusterMap()).isEqualTo(MAP);
   }
 
+  private NodeStatus getServerStatus() {
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    server.fillStatus(status);
+    return status.build();
+  }
+
   private PeerLink createLink(int targetPort) {
-    return new PeerLink(sender, "127.0.0.1:" + targetPort, PeerSecurity.NONE, HELLO);
+    return new PeerLink(
+        sender, "127.0.0.1:" + targetPort, PeerSecurity.NONE, HELLO, () -> timeouts);
   }
 
   private boolean sendFrame(PeerLink link, Frame frame) throws Exception {

@@ -36,6 +36,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       List<ReplicaStatus> replicas, Map<String, Long> eventCounts, boolean draining) {}
 
   private final int nodeId;
+  private final long startTimeMillis = System.currentTimeMillis();
   private final long startNanos = System.nanoTime();
   private volatile @Nullable LoopGroup loops;
   private volatile @Nullable PeerServer peerServer;
@@ -129,6 +130,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
         NodeStatus.newBuilder()
             .setNodeId(nodeId)
             .setCpuTimeNanos(cpuTime.toNanos())
+            .setStartTimeMillis(startTimeMillis)
             .setUptimeNanos(System.nanoTime() - startNanos);
     LoopGroup current = loops;
     if (current == null) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.operator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
@@ -20,6 +21,7 @@ import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.transport.LinkTimeouts;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -38,17 +40,30 @@ public final class AdminClient {
   /** Exceeds the time after which a node gives up on the metadata group. */
   private static final int COMMAND_TIMEOUT_SECONDS = 10;
 
+  /** With more, requests could time out while they wait for this process's CPU. */
+  private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
+
   private final Credentials credentials;
 
   public AdminClient(Credentials credentials) {
     this.credentials = credentials;
   }
 
-  /** Gets the map from the first of endpoints that answers, then asks all nodes in parallel. */
+  /** Gets the map from the first of endpoints that answers, then asks all nodes. */
   public ClusterStatus fetchClusterStatus(List<String> endpoints) {
     ClusterMap map = fetchClusterMap(endpoints);
+    return ClusterStatus.create(map, fetchNodeStatuses(map));
+  }
+
+  /** Returns the status of each node of map that answers, by ID. */
+  Map<Integer, NodeStatus> fetchNodeStatuses(ClusterMap map) {
+    int timeoutMillis =
+        Math.max(
+            TIMEOUT_SECONDS * 1_000,
+            LinkTimeouts.computeForCluster(map.getNodesCount()).responseMillis());
     Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var executor =
+        Executors.newFixedThreadPool(MAX_CONCURRENT_REQUEST_COUNT, Thread.ofVirtual().factory())) {
       for (NodeDescriptor node : map.getNodesList()) {
         if (node.getState() == MemberState.DECOMMISSIONED) {
           continue;
@@ -56,16 +71,25 @@ public final class AdminClient {
         // A node whose request fails stays absent from statuses, and is reported as down.
         var _ =
             executor.submit(
-                () -> statuses.put(node.getNodeId(), fetchNodeStatus(node.getClientAddress())));
+                () ->
+                    statuses.put(
+                        node.getNodeId(), fetchNodeStatus(node.getClientAddress(), timeoutMillis)));
       }
     }
-    return ClusterStatus.create(map, statuses);
+    return statuses;
   }
 
   public NodeStatus fetchNodeStatus(String endpoint) {
+    return fetchNodeStatus(endpoint, TIMEOUT_SECONDS * 1_000);
+  }
+
+  private NodeStatus fetchNodeStatus(String endpoint, int timeoutMillis) {
     return callNode(
         endpoint,
-        channel -> createStub(channel).getNodeStatus(NodeStatusRequest.getDefaultInstance()));
+        channel ->
+            createStub(channel)
+                .withDeadlineAfter(timeoutMillis, MILLISECONDS)
+                .getNodeStatus(NodeStatusRequest.getDefaultInstance()));
   }
 
   public NodeStatus trustDisk(String endpoint) {
@@ -88,7 +112,7 @@ public final class AdminClient {
                 .changeMembership(command.build()));
   }
 
-  private ClusterMap fetchClusterMap(List<String> endpoints) {
+  ClusterMap fetchClusterMap(List<String> endpoints) {
     Request request =
         Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance()).build();
     return callAnyNode(

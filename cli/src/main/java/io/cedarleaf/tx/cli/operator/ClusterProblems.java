@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 
 /** Describes the problems of a cluster, each with its remedy. */
 final class ClusterProblems {
+  private static final int MAX_NODE_PROBLEM_COUNT = 10;
+
   private ClusterProblems() {}
 
   static List<String> findProblems(List<NodeSummary> nodes, List<GroupSummary> groups) {
@@ -26,6 +28,14 @@ final class ClusterProblems {
             problems.add(subject + "is recovering, and does not vote until it has caught up.");
         case UP, DRAINING, DECOMMISSIONING, DECOMMISSIONED -> {}
       }
+    }
+    if (problems.size() > MAX_NODE_PROBLEM_COUNT) {
+      List<String> omitted = problems.subList(MAX_NODE_PROBLEM_COUNT, problems.size());
+      int omittedCount = omitted.size();
+      omitted.clear();
+      problems.add(
+          "%d more nodes are down, starting or recovering; 'cedartx status --nodes' lists them."
+              .formatted(omittedCount));
     }
     groups.stream()
         .filter(group -> group.leaderId() == null)

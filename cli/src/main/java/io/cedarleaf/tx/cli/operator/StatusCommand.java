@@ -1,15 +1,24 @@
 package io.cedarleaf.tx.cli.operator;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,20 +30,47 @@ import picocli.CommandLine.Option;
         "Show nodes, shards, leaders, lag, intents and problems. Exits with 1 if a shard does not"
             + " serve.")
 public final class StatusCommand implements Callable<Integer> {
+  private static final int MAX_LISTED_NODE_COUNT = 50;
+
+  record StatusWithLoad(ClusterStatus status, LoadReport load) {}
+
   @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
 
   @Option(names = "--shards", description = "List every shard.")
   private boolean listShards;
 
+  @Option(
+      names = "--nodes",
+      description = "List every node, also if there are more than " + MAX_LISTED_NODE_COUNT + ".")
+  private boolean listNodes;
+
+  @Option(
+      names = "--measure-load",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Also measure the nodes' CPU use, traffic and connections for this long.")
+  private @Nullable Duration loadDuration;
+
   @Override
-  public Integer call() {
-    ClusterStatus status =
-        new AdminClient(endpoints.loadCredentials()).fetchClusterStatus(endpoints.getEndpoints());
+  public Integer call() throws InterruptedException {
+    var admin = new AdminClient(endpoints.loadCredentials());
+    ClusterMap map = admin.fetchClusterMap(endpoints.getEndpoints());
+    ClusterStatus status = ClusterStatus.create(map, admin.fetchNodeStatuses(map));
+    LoadReport load = null;
+    if (loadDuration != null) {
+      // The requests above have loaded the code that answers them, which would count as load.
+      Map<Integer, NodeStatus> first = admin.fetchNodeStatuses(map);
+      Thread.sleep(loadDuration);
+      load = LoadReport.create(first, admin.fetchNodeStatuses(map), status.metadata().leaderId());
+    }
     if (output.isJson()) {
-      output.printJson(status);
+      output.printJson(load == null ? status : new StatusWithLoad(status, load));
     } else {
       printStatus(status, output.getOut());
+      if (load != null) {
+        load.printTable(output.getOut());
+      }
     }
     return status.serving() ? 0 : 1;
   }
@@ -52,7 +88,11 @@ public final class StatusCommand implements Callable<Integer> {
         shards.stream().mapToLong(GroupSummary::validatedIntentCount).sum(),
         shards.stream().mapToLong(GroupSummary::stagedIntentCount).sum(),
         shards.stream().mapToLong(GroupSummary::openTransactionCount).sum());
-    printNodes(status.nodes(), out);
+    if (listNodes || status.nodes().size() <= MAX_LISTED_NODE_COUNT) {
+      printNodes(status.nodes(), out);
+    } else {
+      printZones(status.nodes(), out);
+    }
     if (!status.listMovingGroups().isEmpty()) {
       out.println();
     }
@@ -95,6 +135,30 @@ public final class StatusCommand implements Callable<Integer> {
           node.leaderCount(),
           node.maxLag());
     }
+  }
+
+  private static void printZones(List<NodeSummary> nodes, PrintWriter out) {
+    String format =
+        "%-" + computeWidth("ZONE", nodes, NodeSummary::zone) + "s  %-15s  %5s  %8s  %7s  %7s%n";
+    out.printf(format, "ZONE", "STATE", "NODES", "REPLICAS", "LEADERS", "LAG");
+    nodes.stream()
+        .sorted(Comparator.comparing(NodeSummary::zone).thenComparing(NodeSummary::state))
+        .collect(
+            Collectors.groupingBy(
+                node -> List.of(node.zone(), node.state()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .values()
+        .forEach(
+            members ->
+                out.printf(
+                    format,
+                    members.getFirst().zone(),
+                    members.getFirst().state().name().toLowerCase(Locale.ROOT),
+                    members.size(),
+                    members.stream().mapToInt(NodeSummary::replicaCount).sum(),
+                    members.stream().mapToInt(NodeSummary::leaderCount).sum(),
+                    members.stream().mapToLong(NodeSummary::maxLag).max().orElseThrow()));
   }
 
   private static int computeWidth(

@@ -16,11 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next replica moves and preferred leaders: a function of the map and the nodes'
  * health. Repairs come first, then zone diversity, then equal replica and leader counts.
+ *
+ * <p>It runs on the oracle's event loop, and rarely, so mostly uncompiled. Its passes over all
+ * groups and nodes therefore use arrays and no streams.
  */
 final class MovePlanner {
   private static final int MIN_REPLICA_COUNT = 3;
@@ -34,30 +39,46 @@ final class MovePlanner {
   /** Exceeds the size of any group, so that a zone offers a machine that the group does not use. */
   private static final int CANDIDATES_PER_ZONE = 6;
 
+  /** Exceeds the size of any group, so that some zone is not used by the group. */
+  private static final int MAX_CANDIDATE_ZONE_COUNT = 8;
+
   private static final int NO_NODE = -1;
 
   /** zoneGain and loadGain are the decreases in shared zones and in the replica count. */
-  private record Replacement(int group, int sourceId, int targetId, int zoneGain, int loadGain) {}
-
-  private static final Comparator<Replacement> GAIN_ORDER =
-      Comparator.comparingInt(Replacement::zoneGain).thenComparingInt(Replacement::loadGain);
+  private record Replacement(int group, int sourceId, int targetId, int zoneGain, int loadGain) {
+    /** A null other stands for no move. */
+    boolean improvesOn(@Nullable Replacement other) {
+      int otherZoneGain = other == null ? 0 : other.zoneGain;
+      return zoneGain > otherZoneGain
+          || (zoneGain == otherZoneGain && loadGain > (other == null ? 0 : other.loadGain));
+    }
+  }
 
   private final MapEditor editor;
   private final NodeHealth health;
   private final List<NodeDescriptor> nodes;
   private final int groupCount;
 
+  // By node ID. Equal indexes stand for equal names.
+  private final int[] zoneIndexes;
+  private final int[] machineIndexes;
+
   // All counts are those after the running moves.
   private final int[] replicaCounts;
   private final int[] incomingCounts;
   private int availableMoveCount;
-  private List<Integer> candidateIds = List.of();
+  private final List<Integer> candidateIds = new ArrayList<>();
+
+  /** The first of candidateIds in each zone. */
+  private final List<Integer> leastLoadedIds = new ArrayList<>();
 
   MovePlanner(MapEditor editor, NodeHealth health) {
     this.editor = editor;
     this.health = health;
     nodes = editor.getMap().getNodesList();
     groupCount = editor.getMap().getShardsCount() + 1;
+    zoneIndexes = indexNames(NodeDescriptor::getZone);
+    machineIndexes = indexNames(NodeDescriptor::getMachineId);
     replicaCounts = new int[nodes.size()];
     incomingCounts = new int[nodes.size()];
   }
@@ -73,7 +94,11 @@ final class MovePlanner {
     repairGroups(nodeId -> nodes.get(nodeId).getState() != MemberState.ACTIVE);
     addMissingReplicas();
     for (int count = 0; count < MAX_BALANCING_MOVES_PER_PLAN && availableMoveCount > 0; count++) {
-      findBalancingMove().ifPresent(move -> startMove(move.group, move.sourceId, move.targetId));
+      Replacement move = findBalancingMove().orElse(null);
+      if (move == null) {
+        break;
+      }
+      startMove(move.group, move.sourceId, move.targetId);
     }
     balanceLeaders();
   }
@@ -90,48 +115,73 @@ final class MovePlanner {
     }
   }
 
+  private int[] indexNames(Function<NodeDescriptor, String> name) {
+    Map<String, Integer> indexesByName = new HashMap<>();
+    int[] indexes = new int[nodes.size()];
+    Arrays.setAll(indexes, id -> indexesByName.computeIfAbsent(name.apply(nodes.get(id)), _ -> id));
+    return indexes;
+  }
+
   private void countReplicas() {
-    Arrays.fill(replicaCounts, 0);
-    Arrays.fill(incomingCounts, 0);
     availableMoveCount = editor.getMap().getMoveSettings().getMaxMoveCount();
     for (int group = 0; group < groupCount; group++) {
-      getTargetIds(group).forEach(nodeId -> replicaCounts[nodeId]++);
-      // A move that waits for a node to return transfers nothing, and must not block a repair.
-      if (getPlacement(group).hasMove() && canProgress(group)) {
-        availableMoveCount--;
-        listIncomingIds(group).forEach(nodeId -> incomingCounts[nodeId]++);
-      }
+      addToCounts(group, 1);
     }
     chooseCandidates();
   }
 
+  /** A weight of -1 takes group out of the counts. */
+  private void addToCounts(int group, int weight) {
+    for (int nodeId : getTargetIds(group)) {
+      replicaCounts[nodeId] += weight;
+    }
+    // A move that waits for a node to return transfers nothing, and must not block a repair.
+    if (getPlacement(group).hasMove() && canProgress(group)) {
+      availableMoveCount -= weight;
+      listIncomingIds(group).forEach(nodeId -> incomingCounts[nodeId] += weight);
+    }
+  }
+
   /** Keeps each zone's least loaded machines, so that a plan is linear in the group count. */
   private void chooseCandidates() {
-    Map<String, Integer> machineLoads = new HashMap<>();
-    nodes.forEach(n -> machineLoads.merge(n.getMachineId(), getLoad(n), Integer::sum));
-    Map<String, Set<String>> machinesByZone = new HashMap<>();
-    List<NodeDescriptor> usableNodes =
-        nodes.stream()
-            .filter(health::isUsable)
-            .sorted(
-                Comparator.comparingInt(this::getLoad)
-                    .thenComparingInt(node -> machineLoads.getOrDefault(node.getMachineId(), 0)))
-            .toList();
-    candidateIds = new ArrayList<>();
-    for (NodeDescriptor node : usableNodes) {
-      Set<String> machines = machinesByZone.computeIfAbsent(node.getZone(), _ -> new HashSet<>());
-      if (machines.size() < CANDIDATES_PER_ZONE && machines.add(node.getMachineId())) {
-        candidateIds.add(node.getNodeId());
+    int[] machineLoads = new int[nodes.size()];
+    for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
+      machineLoads[machineIndexes[nodeId]] += replicaCounts[nodeId];
+    }
+    // Each key holds a node's load, its machine's load and its ID, in 20 bits each.
+    long[] sortKeys = new long[nodes.size()];
+    Arrays.setAll(
+        sortKeys,
+        id -> (long) replicaCounts[id] << 40 | (long) machineLoads[machineIndexes[id]] << 20 | id);
+    Arrays.sort(sortKeys);
+    int[] zoneCandidateCounts = new int[nodes.size()];
+    Set<List<Integer>> zoneMachinePairs = new HashSet<>();
+    candidateIds.clear();
+    leastLoadedIds.clear();
+    for (long sortKey : sortKeys) {
+      int nodeId = (int) (sortKey & 0xFFFFF);
+      int zoneIndex = zoneIndexes[nodeId];
+      int count = zoneCandidateCounts[zoneIndex];
+      if (count < CANDIDATES_PER_ZONE
+          && (count > 0 || leastLoadedIds.size() < MAX_CANDIDATE_ZONE_COUNT)
+          && health.isUsable(nodes.get(nodeId))
+          && zoneMachinePairs.add(List.of(zoneIndex, machineIndexes[nodeId]))) {
+        candidateIds.add(nodeId);
+        if (zoneCandidateCounts[zoneIndex]++ == 0) {
+          leastLoadedIds.add(nodeId);
+        }
       }
     }
   }
 
   /** Also gives a running move another target if its target must be replaced. */
-  private void repairGroups(Predicate<Integer> mustLeave) {
+  private void repairGroups(IntPredicate mustLeave) {
     for (int group = 0; group < groupCount; group++) {
-      int sourceId = getTargetIds(group).stream().filter(mustLeave).findFirst().orElse(NO_NODE);
-      if (sourceId != NO_NODE) {
-        tryMove(group, sourceId);
+      for (int sourceId : getTargetIds(group)) {
+        if (mustLeave.test(sourceId)) {
+          tryMove(group, sourceId);
+          break;
+        }
       }
     }
   }
@@ -160,27 +210,43 @@ final class MovePlanner {
   }
 
   private Optional<Replacement> findBalancingMove() {
-    List<Replacement> moves = new ArrayList<>();
+    Replacement best = null;
     for (int group = 0; group < groupCount; group++) {
-      if (!isSettled(group)) {
-        continue;
-      }
-      for (int sourceId : getTargetIds(group)) {
-        int targetId = chooseTarget(group, sourceId);
-        if (targetId == NO_NODE
-            || incomingCounts[targetId] >= MAX_INCOMING_MOVE_COUNT
-            || shareMachine(sourceId, targetId)) {
+      List<Integer> nodeIds = getTargetIds(group);
+      for (int sourceId : nodeIds) {
+        if (!mayImproveOn(best, group, nodeIds, sourceId) || !isSettled(group)) {
           continue;
         }
-        int zoneGain =
-            countZonePeers(group, sourceId, sourceId) - countZonePeers(group, sourceId, targetId);
-        int loadGain = replicaCounts[sourceId] - replicaCounts[targetId] - 1;
-        if (zoneGain > 0 || (zoneGain == 0 && loadGain > 0)) {
-          moves.add(new Replacement(group, sourceId, targetId, zoneGain, loadGain));
+        int targetId = chooseTarget(group, sourceId);
+        if (targetId != NO_NODE
+            && incomingCounts[targetId] < MAX_INCOMING_MOVE_COUNT
+            && machineIndexes[sourceId] != machineIndexes[targetId]) {
+          Replacement move = assessReplacement(group, nodeIds, sourceId, targetId);
+          best = move.improvesOn(best) ? move : best;
         }
       }
     }
-    return moves.stream().max(GAIN_ORDER);
+    return Optional.ofNullable(best);
+  }
+
+  /** No target gains more than the least loaded node of its zone, and those are few. */
+  private boolean mayImproveOn(
+      @Nullable Replacement best, int group, List<Integer> nodeIds, int sourceId) {
+    for (int targetId : leastLoadedIds) {
+      if (assessReplacement(group, nodeIds, sourceId, targetId).improvesOn(best)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Replacement assessReplacement(
+      int group, List<Integer> nodeIds, int sourceId, int targetId) {
+    int zoneGain =
+        countPeers(zoneIndexes, nodeIds, sourceId, sourceId)
+            - countPeers(zoneIndexes, nodeIds, sourceId, targetId);
+    int loadGain = replicaCounts[sourceId] - replicaCounts[targetId] - 1;
+    return new Replacement(group, sourceId, targetId, zoneGain, loadGain);
   }
 
   /**
@@ -188,18 +254,18 @@ final class MovePlanner {
    * sourceId is the last choice, because that machine would hold two replicas during the move.
    */
   private int chooseTarget(int group, int sourceId) {
+    List<Integer> targetIds = getTargetIds(group);
+    List<Integer> holderIds = Sharding.getReplicaNodes(editor.getMap(), group);
     int bestId = NO_NODE;
     int bestPenalty = Integer.MAX_VALUE;
     for (int candidateId : candidateIds) {
       if (candidateId == sourceId
-          || getTargetIds(group).stream()
-              .anyMatch(nodeId -> nodeId != sourceId && shareMachine(nodeId, candidateId))) {
+          || countPeers(machineIndexes, targetIds, sourceId, candidateId) > 0) {
         continue;
       }
-      boolean sharesMachine =
-          Sharding.getReplicaNodes(editor.getMap(), group).stream()
-              .anyMatch(nodeId -> nodeId != candidateId && shareMachine(nodeId, candidateId));
-      int penalty = 2 * countZonePeers(group, sourceId, candidateId) + (sharesMachine ? 1 : 0);
+      boolean sharesMachine = countPeers(machineIndexes, holderIds, candidateId, candidateId) > 0;
+      int penalty =
+          2 * countPeers(zoneIndexes, targetIds, sourceId, candidateId) + (sharesMachine ? 1 : 0);
       if (penalty < bestPenalty) {
         bestId = candidateId;
         bestPenalty = penalty;
@@ -222,8 +288,10 @@ final class MovePlanner {
     if (!Sharding.getReplicaNodes(editor.getMap(), group).contains(targetId)) {
       move.addAddedNodeIds(targetId);
     }
+    addToCounts(group, -1);
     editor.putPlacement(group, placement);
-    countReplicas();
+    addToCounts(group, 1);
+    chooseCandidates();
   }
 
   /** Changes preferred leaders of shards, where a follower leads at least two shards fewer. */
@@ -264,21 +332,15 @@ final class MovePlanner {
     return getTargetIds(group).stream().filter(addedIds::contains).toList();
   }
 
-  /** Returns how many replicas of group, other than that of sourceId, are in the zone of nodeId. */
-  private int countZonePeers(int group, int sourceId, int nodeId) {
-    String zone = nodes.get(nodeId).getZone();
-    return (int)
-        getTargetIds(group).stream()
-            .filter(peerId -> peerId != sourceId && nodes.get(peerId).getZone().equals(zone))
-            .count();
-  }
-
-  private boolean shareMachine(int nodeId, int otherId) {
-    return nodes.get(nodeId).getMachineId().equals(nodes.get(otherId).getMachineId());
-  }
-
-  private int getLoad(NodeDescriptor node) {
-    return replicaCounts[node.getNodeId()];
+  /** Returns how many of nodeIds, other than excludedId, have the zone or machine of nodeId. */
+  private static int countPeers(
+      int[] nameIndexes, List<Integer> nodeIds, int excludedId, int nodeId) {
+    int count = 0;
+    for (int index = 0; index < nodeIds.size(); index++) {
+      int peerId = nodeIds.get(index);
+      count += peerId != excludedId && nameIndexes[peerId] == nameIndexes[nodeId] ? 1 : 0;
+    }
+    return count;
   }
 
   private GroupPlacement getPlacement(int group) {

@@ -26,8 +26,11 @@ final class ClusterReporter {
   /** Limits a node to 50 peer connections a second on average. */
   private static final long INTERVAL_MILLIS_PER_NODE = 20;
 
+  /** Spreads the connects of a collection, so that they do not starve the event loops. */
+  private static final long DELAY_MILLIS_PER_NODE = 4;
+
   private static final long MIN_TIMEOUT_MILLIS = 1_500;
-  private static final long TIMEOUT_MILLIS_PER_NODE = 5;
+  private static final long TIMEOUT_MILLIS_PER_NODE = 7;
 
   private final NodeMonitor localMonitor;
   private final PeerServer peers;
@@ -75,7 +78,11 @@ final class ClusterReporter {
   private CompletableFuture<List<NodeReport>> collectReport(NodeDescriptor node, ClusterMap map) {
     return (node.getNodeId() == peers.getNodeId()
             ? localMonitor.collectReport()
-            : peers.requestReport(node.getPeerAddress()))
+            : CompletableFuture.supplyAsync(
+                    node::getPeerAddress,
+                    CompletableFuture.delayedExecutor(
+                        DELAY_MILLIS_PER_NODE * node.getNodeId(), MILLISECONDS))
+                .thenCompose(peers::requestReport))
         .orTimeout(MIN_TIMEOUT_MILLIS + TIMEOUT_MILLIS_PER_NODE * map.getNodesCount(), MILLISECONDS)
         .handle(
             (report, failure) ->

@@ -35,8 +35,6 @@ public final class NodeMonitor {
   private final PeerServer peers;
   private final @Nullable NodeSecurity security;
   private final PrometheusRegistry registry = new PrometheusRegistry();
-  private final long startTimeMillis = System.currentTimeMillis();
-  private final long startNanos = System.nanoTime();
 
   public NodeMonitor(
       RequestMetrics requests,
@@ -74,8 +72,8 @@ public final class NodeMonitor {
     var report =
         NodeReport.newBuilder()
             .setClusterId(peers.getPublishedMap().getClusterId())
-            .setStartTimeMillis(startTimeMillis)
-            .setUptimeMillis(NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+            .setStartTimeMillis(status.getStartTimeMillis())
+            .setUptimeMillis(NANOSECONDS.toMillis(status.getUptimeNanos()))
             .setStatus(status);
     requests.fillReport(report);
     return report.setDisk(diskUsage.get()).build();

@@ -116,7 +116,10 @@ class MovePlannerTest {
 
     assertThat(change.getShardNumbersCount()).isEqualTo(map.getMoveSettings().getMaxMoveCount());
     assertThat(change.getSerializedSize()).isLessThan(1_000);
+    long lostReplicaCount =
+        listGroups().stream().flatMap(List::stream).filter(deadIds::get).count();
     settleMap();
+    assertThat(moveCount).isEqualTo(lostReplicaCount);
     assertThat(listGroups()).allMatch(nodeIds -> nodeIds.stream().noneMatch(deadIds::get));
   }
 

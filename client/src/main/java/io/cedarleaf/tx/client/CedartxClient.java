@@ -67,6 +67,11 @@ public final class CedartxClient implements AutoCloseable {
     return new BlockingClient(this);
   }
 
+  /** Returns the scheduler on which futures complete. Its tasks must not block. */
+  public Scheduler getScheduler() {
+    return environment.scheduler();
+  }
+
   /**
    * Executes any request, with routing and resends. The future never fails: every failure, local
    * ones included, is a refusal or an UNKNOWN outcome. A refused commit was not applied by this

@@ -1,14 +1,18 @@
 package io.cedarleaf.tx.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.cedarleaf.tx.workload.Violations.formatKey;
 
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.workload.proto.CounterEvidence;
+import io.cedarleaf.tx.workload.proto.HotCounterEvidence;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Checks the counters against the combined evidence of all generators of a run. */
 final class CounterVerifier {
@@ -23,17 +27,27 @@ final class CounterVerifier {
     this.runId = runId;
     this.evidence = evidence;
     this.violations = violations;
+    List<Integer> setCounts = evidence.stream().map(CounterEvidence::getHotCountersCount).toList();
+    checkArgument(
+        setCounts.stream().distinct().count() == 1,
+        "the generators have %s hot counters; they need the same rates and viral rate",
+        setCounts);
   }
 
-  static CounterEvidence collectEvidence(SaveTable saveTable, Observations observations) {
-    CounterEvidence.Builder result = CounterEvidence.newBuilder();
+  static CounterEvidence collectEvidence(
+      SaveTable saveTable, Observations observations, int counterSetCount) {
+    CounterEvidence.Builder result =
+        CounterEvidence.newBuilder()
+            .addAllHotCounters(
+                Collections.nCopies(counterSetCount, HotCounterEvidence.getDefaultInstance()));
     Map<Integer, Long> totals = new HashMap<>();
     for (int saveIndex = 0; saveIndex < saveTable.getSaveCount(); saveIndex++) {
       int counterIndex = saveTable.getCounterIndex(saveIndex);
       long commitTimestamp = saveTable.getCommitTimestamp(saveIndex);
       totals.merge(counterIndex, commitTimestamp > 0 ? 1L : 0L, Long::sum);
-      if (commitTimestamp > 0 && counterIndex == Profile.HOT_COUNTER_INDEX) {
-        result.addHotCommitTimestamps(commitTimestamp);
+      int counterSet = counterIndex / Profile.COUNTER_COUNT;
+      if (commitTimestamp > 0 && counterIndex == Profile.getHotCounterIndex(counterSet)) {
+        result.getHotCountersBuilder(counterSet).addCommitTimestamps(commitTimestamp);
       }
     }
     observations.copyHotCounterReads(result);
@@ -42,28 +56,36 @@ final class CounterVerifier {
 
   /** Checks that each read counted exactly the commits up to its snapshot. Returns their count. */
   long verifyHotCounterReads() {
+    return IntStream.range(0, evidence.getFirst().getHotCountersCount())
+        .mapToLong(this::verifyHotCounterReads)
+        .sum();
+  }
+
+  private long verifyHotCounterReads(int counterSet) {
+    List<HotCounterEvidence> parts =
+        evidence.stream().map(part -> part.getHotCounters(counterSet)).toList();
     long[] commitTimestamps =
-        evidence.stream()
-            .flatMap(part -> part.getHotCommitTimestampsList().stream())
+        parts.stream()
+            .flatMap(part -> part.getCommitTimestampsList().stream())
             .mapToLong(Long::longValue)
             .sorted()
             .toArray();
     long readCount = 0;
-    for (CounterEvidence part : evidence) {
-      for (int index = 0; index < part.getHotReadSnapshotsCount(); index++) {
-        long snapshot = part.getHotReadSnapshots(index);
+    for (HotCounterEvidence part : parts) {
+      for (int index = 0; index < part.getReadSnapshotsCount(); index++) {
+        long snapshot = part.getReadSnapshots(index);
         int expected =
             BinarySearch.findFirst(0, commitTimestamps.length, i -> commitTimestamps[i] > snapshot);
-        if (part.getHotReadValues(index) != expected) {
+        if (part.getReadValues(index) != expected) {
           violations.addViolation(
               "counter %s at snapshot %d was %d; expected %d",
-              formatKey(DataSet.getCounterKey(runId, Profile.HOT_COUNTER_INDEX)),
+              formatKey(DataSet.getCounterKey(runId, Profile.getHotCounterIndex(counterSet))),
               snapshot,
-              part.getHotReadValues(index),
+              part.getReadValues(index),
               expected);
         }
       }
-      readCount += part.getHotReadSnapshotsCount();
+      readCount += part.getReadSnapshotsCount();
     }
     return readCount;
   }

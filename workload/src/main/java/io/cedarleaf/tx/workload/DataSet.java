@@ -32,7 +32,11 @@ final class DataSet {
   }
 
   static Key getCounterKey(String runId, int counterIndex) {
-    return Steps.key("citation/" + counterIndex, runId);
+    return Steps.key(getCounterPartition(counterIndex), runId);
+  }
+
+  static String getCounterPartition(int counterIndex) {
+    return "citation/" + counterIndex;
   }
 
   /** Returns the save index in the header of value, or PRELOAD_SAVE_INDEX if there is none. */
@@ -47,7 +51,11 @@ final class DataSet {
   }
 
   Key getNoteKey(int userIndex) {
-    return Steps.key("note/" + getAccount(userIndex), options.runId);
+    return Steps.key(getNotePartition(userIndex), options.runId);
+  }
+
+  String getNotePartition(int userIndex) {
+    return "note/" + getAccount(userIndex);
   }
 
   Key getLogKey(int userIndex) {
@@ -60,7 +68,9 @@ final class DataSet {
 
   ByteString generateNote(int userIndex, int saveIndex) {
     var random = new SplittableRandom(getValueSeed(userIndex, saveIndex));
-    return generateValue(userIndex, saveIndex, options.profile.sampleNoteBytes(random), random);
+    int sizeBytes =
+        options.noteBytes > 0 ? options.noteBytes : options.profile.sampleNoteBytes(random);
+    return generateValue(userIndex, saveIndex, sizeBytes, random);
   }
 
   ByteString generateLogEntry(int userIndex, int saveIndex) {

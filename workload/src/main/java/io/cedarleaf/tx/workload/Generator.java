@@ -2,10 +2,15 @@ package io.cedarleaf.tx.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,7 +21,7 @@ import java.util.stream.IntStream;
 
 /** The phases of a run against a cluster: preload, load, and verification. */
 final class Generator {
-  static final int RESULT_FORMAT_VERSION = 1;
+  static final int RESULT_FORMAT_VERSION = 2;
 
   /** Time to build the load's state before its first request is due. */
   private static final Duration SETUP_TIME = Duration.ofMillis(200);
@@ -28,12 +33,43 @@ final class Generator {
    * counters.
    */
   static GeneratorResult runGenerator(
-      List<CedartxClient> clients, WorkloadOptions options, Consumer<String> progress)
-      throws InterruptedException {
-    CedartxClient client = clients.getFirst();
-    ClusterMap map = client.asBlocking().getClusterMap();
+      List<CedartxClient> clients,
+      WorkloadOptions options,
+      OutputStream timelineStream,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    ClusterMap map = clients.getFirst().asBlocking().getClusterMap();
     var dataSet = new DataSet(options);
-    var violations = new Violations();
+    List<Requester> requesters =
+        clients.stream().map(client -> new Requester(client, options.verificationTimeout)).toList();
+    var context =
+        new RunContext(
+            options,
+            requesters.getFirst(),
+            dataSet,
+            new SaveTable(dataSet.getUserCount()),
+            new Violations(),
+            map.getShardsCount());
+    try {
+      if (options.preload) {
+        var _ =
+            new Preloader(dataSet, requesters, context.shardCount())
+                .writeNotes(Versions.ABSENT, context.saveTable()::recordPreload, progress);
+      }
+      return runLoad(context, requesters, selectNodes(map, options), timelineStream, progress);
+    } finally {
+      requesters.forEach(Requester::close);
+    }
+  }
+
+  private static GeneratorResult runLoad(
+      RunContext context,
+      List<Requester> requesters,
+      List<NodeDescriptor> sampledNodes,
+      OutputStream timelineStream,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    WorkloadOptions options = context.options();
     GeneratorResult.Builder result =
         GeneratorResult.newBuilder()
             .setFormatVersion(RESULT_FORMAT_VERSION)
@@ -41,61 +77,60 @@ final class Generator {
             .setRunId(options.runId)
             .setGeneratorIndex(options.generatorIndex)
             .setGeneratorCount(options.generatorCount);
-    try (var requester = new Requester(client, options.verificationTimeout)) {
-      var context =
-          new RunContext(
-              options,
-              client,
-              requester,
-              dataSet,
-              new SaveTable(dataSet.getUserCount()),
-              violations,
-              map.getShardsCount());
-      if (options.preload) {
-        Preloader.preloadNotes(context, progress);
-      }
-      waitForStartTime(options, progress);
-      long startNanos = System.nanoTime() + SETUP_TIME.toNanos();
-      var statistics =
-          new Statistics(
-              System::nanoTime,
-              startNanos + options.warmUp.toNanos(),
-              options.duration,
-              map.getShardsCount());
-      Load load =
-          options.profile == Profile.CONTENDED
-              ? new ContendedLoad(context, statistics)
-              : new SaveLoad(context, statistics, clients);
-      try (var monitor =
-          new Monitor(
-              client,
-              map.getNodesList().stream()
-                  .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
-                  .toList(),
-              statistics,
-              progress)) {
-        TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
-        load.generateLoad(startNanos);
-        result.setCpuUsage(monitor.getCpuUsage());
-      }
-      progress.accept("Waiting for the last outcomes, then verifying");
-      try {
-        load.verifyRun(result);
-      } catch (IllegalStateException exception) {
-        addIncompleteVerification(violations, exception);
-      }
-      result.setMeasurements(statistics.finishMeasurements());
+    Instant startTime = chooseStartTime(context, progress);
+    WallClock clock = WallClock.createFromSystem();
+    long startNanos = clock.toNanoTime(startTime);
+    TimeUnit.NANOSECONDS.sleep(startNanos - SETUP_TIME.toNanos() - System.nanoTime());
+    var timeline =
+        new TimelineRecorder(timelineStream, options, context.shardCount(), clock, startNanos);
+    var statistics =
+        new Statistics(
+            System::nanoTime,
+            startNanos + options.warmUp.toNanos(),
+            options.getMeasuredDuration(),
+            context.shardCount(),
+            timeline);
+    Load load =
+        options.profile == Profile.CONTENDED
+            ? new ContendedLoad(context, statistics)
+            : new SaveLoad(
+                context, statistics, requesters, new RealTimeEvidence(clock, startNanos));
+    List<CedartxClient> clients = Lists.transform(requesters, Requester::getClient);
+    try (var monitor = new Monitor(clients, sampledNodes, statistics, options, progress)) {
+      TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
+      load.generateLoad(startNanos);
+      timeline.finishTimeline(statistics.getEndNanos());
+      result.setCpuUsage(monitor.getCpuUsage());
     }
-    return addViolations(result, violations);
+    progress.accept("Waiting for the last outcomes, then verifying");
+    try {
+      load.verifyRun(result);
+    } catch (IllegalStateException exception) {
+      addIncompleteVerification(context.violations(), exception);
+    }
+    result.setMeasurements(statistics.finishMeasurements());
+    return addViolations(result, context.violations());
+  }
+
+  /** Returns this generator's share of the nodes, whose CPU time it reports. */
+  private static List<NodeDescriptor> selectNodes(ClusterMap map, WorkloadOptions options) {
+    return map.getNodesList().stream()
+        .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
+        .filter(node -> node.getNodeId() % options.generatorCount == options.generatorIndex)
+        .toList();
   }
 
   /** Verifies the counters with the results of all generators of a run, and merges the results. */
   static WorkloadReport completeRun(
-      CedartxClient client, List<GeneratorResult> results, Duration timeout) {
+      CedartxClient client,
+      List<GeneratorResult> results,
+      Duration timeout,
+      Duration clockTolerance) {
     checkSameRun(results);
     GeneratorResult first = results.getFirst();
     GeneratorResult.Builder completed = first.toBuilder();
     var violations = new Violations();
+    RealTimeEvidence.verifyOrder(results, clockTolerance, violations);
     // A generator that lacks an outcome has no evidence, and has reported that as a violation.
     if (results.stream().allMatch(GeneratorResult::hasCounterEvidence)) {
       var verifier =
@@ -135,25 +170,28 @@ final class Generator {
   }
 
   private static String describeRun(GeneratorResult result) {
-    return "run ID %s, profile %s, %d generators, duration %s"
-        .formatted(
-            result.getRunId(),
-            result.getProfile(),
-            result.getGeneratorCount(),
-            Duration.ofNanos(result.getMeasurements().getDurationNanos()));
+    return "run ID %s, profile %s, %d generators"
+        .formatted(result.getRunId(), result.getProfile(), result.getGeneratorCount());
   }
 
-  private static void waitForStartTime(WorkloadOptions options, Consumer<String> progress)
+  private static Instant chooseStartTime(RunContext context, Consumer<String> progress)
       throws InterruptedException {
-    if (options.startTime != null) {
-      Duration delay = Duration.between(Instant.now(), options.startTime);
+    WorkloadOptions options = context.options();
+    Instant startTime = options.startTime;
+    if (startTime != null) {
       checkArgument(
-          !delay.isNegative(),
+          startTime.isAfter(Instant.now()),
           "start time %s passed before this generator was ready",
-          options.startTime);
-      progress.accept("Waiting until " + options.startTime);
-      Thread.sleep(delay);
+          startTime);
+    } else if (options.generatorCount > 1) {
+      progress.accept("Waiting for the other generators");
+      startTime = StartBarrier.agreeOnStartTime(options, context.requester());
+    } else {
+      return Instant.now().plus(SETUP_TIME);
     }
+    progress.accept(
+        "The warm-up begins at %s (Unix time %d)".formatted(startTime, startTime.getEpochSecond()));
+    return startTime;
   }
 
   private static void addIncompleteVerification(Violations violations, Exception cause) {

@@ -13,20 +13,33 @@ final class Latencies {
 
   private static final long INFINITE_MICROS = TimeUnit.HOURS.toMicros(1);
 
-  private final Histogram histogram = new Histogram(INFINITE_MICROS, 3);
+  private final Histogram histogram;
 
-  /** Returns the sum of the results of encodeHistogram. */
-  static Latencies mergeHistograms(Iterable<ByteString> encodedHistograms) {
-    var sum = new Latencies();
+  /** Creates a histogram that is exact to 0.1%. */
+  Latencies() {
+    this(3);
+  }
+
+  private Latencies(int significantDigitCount) {
+    histogram = new Histogram(INFINITE_MICROS, significantDigitCount);
+  }
+
+  /** Returns a histogram that is exact to 1%, and several times smaller when encoded. */
+  static Latencies createCoarse() {
+    return new Latencies(2);
+  }
+
+  /** Adds results of encodeHistogram, and returns this. */
+  Latencies addHistograms(Iterable<ByteString> encodedHistograms) {
     for (ByteString encoded : encodedHistograms) {
       try {
-        sum.histogram.add(
+        histogram.add(
             Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded.toByteArray()), 0));
       } catch (DataFormatException exception) {
         throw new IllegalArgumentException("a latency histogram is corrupt", exception);
       }
     }
-    return sum;
+    return this;
   }
 
   void recordLatency(long nanos) {

@@ -13,7 +13,7 @@ final class Observations {
   private static final int MAX_READ_COUNT = 50_000_000;
 
   private final LongTable noteReads = new LongTable(3, MAX_READ_COUNT);
-  private final LongTable hotCounterReads = new LongTable(2, MAX_READ_COUNT);
+  private final LongTable hotCounterReads = new LongTable(3, MAX_READ_COUNT);
 
   void addNoteRead(NoteRead read) {
     noteReads.appendRowUnlessFull(
@@ -22,8 +22,8 @@ final class Observations {
         read.version());
   }
 
-  void addHotCounterRead(long snapshot, KeyRecord counter) {
-    hotCounterReads.appendRowUnlessFull(snapshot, counter.getCounter());
+  void addHotCounterRead(int counterSet, long snapshot, KeyRecord counter) {
+    hotCounterReads.appendRowUnlessFull(counterSet, snapshot, counter.getCounter());
   }
 
   int getNoteReadCount() {
@@ -46,8 +46,9 @@ final class Observations {
   void copyHotCounterReads(CounterEvidence.Builder evidence) {
     for (int row = 0; row < hotCounterReads.getRowCount(); row++) {
       evidence
-          .addHotReadSnapshots(hotCounterReads.getValue(row, 0))
-          .addHotReadValues(hotCounterReads.getValue(row, 1));
+          .getHotCountersBuilder((int) hotCounterReads.getValue(row, 0))
+          .addReadSnapshots(hotCounterReads.getValue(row, 1))
+          .addReadValues(hotCounterReads.getValue(row, 2));
     }
   }
 }

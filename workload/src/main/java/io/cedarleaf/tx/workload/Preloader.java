@@ -1,70 +1,90 @@
 package io.cedarleaf.tx.workload;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.api.TransactionIds;
-import io.cedarleaf.tx.api.Versions;
-import io.cedarleaf.tx.api.proto.CommitRequest;
-import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.api.proto.Request;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Creates the note of every active user. */
+/** Creates the note of every user of one generator, in transactions of one shard each. */
 final class Preloader {
-  private static final int BATCH_SIZE = 32;
-  private static final int CONCURRENCY = 64;
-  private static final int MAX_ATTEMPT_COUNT = 5;
-  private static final int PROGRESS_INTERVAL_BATCHES = 3_125;
-
-  private Preloader() {}
-
-  static void preloadNotes(RunContext context, Consumer<String> progress) {
-    int userCount = context.dataSet().getUserCount();
-    progress.accept("Preloading %,d notes".formatted(userCount));
-    var batchCount = new AtomicInteger();
-    Batches.runBatches(
-        userCount,
-        BATCH_SIZE,
-        CONCURRENCY,
-        (start, end) -> {
-          long commitTimestamp = writeNotes(context.dataSet(), context.requester(), start, end);
-          for (int userIndex = start; userIndex < end; userIndex++) {
-            context.saveTable().recordPreload(userIndex, commitTimestamp);
-          }
-          int completedCount = batchCount.incrementAndGet();
-          if (completedCount % PROGRESS_INTERVAL_BATCHES == 0) {
-            progress.accept("Preloaded %,d notes".formatted(completedCount * BATCH_SIZE));
-          }
-        });
+  /** Receives the users whose notes one transaction wrote. */
+  interface Listener {
+    void onCommitted(int[] userIndexes, long commitTimestamp);
   }
 
-  private static long writeNotes(DataSet dataSet, Requester requester, int start, int end) {
-    CommitRequest.Builder commit = CommitRequest.newBuilder();
-    for (int userIndex = start; userIndex < end; userIndex++) {
-      commit.addSteps(
-          Steps.put(
-              dataSet.getNoteKey(userIndex),
-              dataSet.generateNote(userIndex, DataSet.PRELOAD_SAVE_INDEX),
-              Versions.ABSENT));
-    }
-    for (int attemptCount = 1; ; attemptCount++) {
-      commit.setId(
-          TransactionIds.generateId(
-              commit.getSteps(0).getKey().getPartition(),
-              System.currentTimeMillis(),
-              ThreadLocalRandom.current()));
-      Outcome outcome =
-          requester.requestFinalOutcome(Request.newBuilder().setCommit(commit).build());
-      if (Replies.isCommitted(outcome)) {
-        return outcome.getCommitTimestamp();
+  private static final int BATCH_SIZE = 64;
+  private static final int CONCURRENCY = 128;
+  private static final int PROGRESS_INTERVAL_NOTES = 500_000;
+
+  private final DataSet dataSet;
+  private final List<Requester> requesters;
+  private final int shardCount;
+
+  /** Each shard's requests go through one of requesters. */
+  Preloader(DataSet dataSet, List<Requester> requesters, int shardCount) {
+    this.dataSet = dataSet;
+    this.requesters = requesters;
+    this.shardCount = shardCount;
+  }
+
+  /** Blocks until every note is written, and returns the total size of their values in bytes. */
+  long writeNotes(Version expectedVersion, Listener listener, Consumer<String> progress) {
+    progress.accept("Loading %,d notes".formatted(dataSet.getUserCount()));
+    List<int[]> batches = groupUsers();
+    var noteCount = new AtomicLong();
+    var sizeBytes = new AtomicLong();
+    Batches.runBatches(
+        batches.size(),
+        1,
+        CONCURRENCY,
+        (index, _) -> {
+          int[] users = batches.get(index);
+          List<Step> steps =
+              Arrays.stream(users).mapToObj(user -> createPut(user, expectedVersion)).toList();
+          Requester requester = requesters.get(getShard(users[0]) % requesters.size());
+          listener.onCommitted(users, requester.commitSteps(steps));
+          sizeBytes.addAndGet(steps.stream().mapToLong(step -> step.getValue().size()).sum());
+          long total = noteCount.addAndGet(users.length);
+          if (total % PROGRESS_INTERVAL_NOTES < users.length) {
+            progress.accept("Loaded %,d notes".formatted(total));
+          }
+        });
+    return sizeBytes.get();
+  }
+
+  private Step createPut(int userIndex, Version expectedVersion) {
+    return Steps.put(
+        dataSet.getNoteKey(userIndex),
+        dataSet.generateNote(userIndex, DataSet.PRELOAD_SAVE_INDEX),
+        expectedVersion);
+  }
+
+  /** Returns the users in batches of one shard each. Consecutive batches vary in their shard. */
+  private List<int[]> groupUsers() {
+    List<int[]> batches = new ArrayList<>();
+    int[][] openBatches = new int[shardCount][BATCH_SIZE];
+    int[] sizes = new int[shardCount];
+    for (int userIndex = 0; userIndex < dataSet.getUserCount(); userIndex++) {
+      int shard = getShard(userIndex);
+      openBatches[shard][sizes[shard]++] = userIndex;
+      if (sizes[shard] == BATCH_SIZE) {
+        batches.add(openBatches[shard].clone());
+        sizes[shard] = 0;
       }
-      checkState(
-          !Replies.isConflict(outcome) && attemptCount < MAX_ATTEMPT_COUNT,
-          "the preload failed: %s",
-          Replies.describeOutcome(outcome));
     }
+    IntStream.range(0, shardCount)
+        .filter(shard -> sizes[shard] > 0)
+        .forEach(shard -> batches.add(Arrays.copyOf(openBatches[shard], sizes[shard])));
+    return batches;
+  }
+
+  private int getShard(int userIndex) {
+    return Sharding.getShard(dataSet.getNotePartition(userIndex), shardCount);
   }
 }

@@ -14,7 +14,9 @@ public enum Profile {
   HOT_COUNTER,
   CONTENDED;
 
+  /** The counters of one set. Set s has the indexes from s * COUNTER_COUNT. */
   static final int COUNTER_COUNT = 100_000;
+
   static final int HOT_COUNTER_INDEX = COUNTER_COUNT - 1;
 
   private static final double VIRAL_FRACTION = 0.125;
@@ -64,6 +66,20 @@ public enum Profile {
     return this == CEDARLEAF ? 2 : 0;
   }
 
+  /** Returns the fraction of saves that add to a hot counter. */
+  double getHotFraction() {
+    return switch (this) {
+      case UNIFORM, ZIPF, CONTENDED -> 0;
+      case CEDARLEAF, VIRAL -> VIRAL_FRACTION;
+      case HOT_COUNTER -> 1;
+    };
+  }
+
+  static int getHotCounterIndex(int counterSet) {
+    return counterSet * COUNTER_COUNT + HOT_COUNTER_INDEX;
+  }
+
+  /** Returns an index within a set. */
   int sampleCounterIndex(RandomGenerator random) {
     return switch (this) {
       case UNIFORM -> random.nextInt(COUNTER_COUNT);

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Sends snapshot reads. It checks at once what a result alone can show, and keeps an observation to
@@ -21,13 +22,24 @@ final class Reader {
   private final RunContext context;
   private final Statistics statistics;
   private final Observations observations;
-  private final Key hotCounterKey;
+  private final RealTimeEvidence realTime;
 
-  Reader(RunContext context, Statistics statistics, Observations observations) {
+  /** By counter set. */
+  private final List<Key> hotCounterKeys;
+
+  Reader(
+      RunContext context,
+      Statistics statistics,
+      Observations observations,
+      RealTimeEvidence realTime) {
+    this.realTime = realTime;
     this.context = context;
     this.statistics = statistics;
     this.observations = observations;
-    hotCounterKey = context.dataSet().getCounterKey(Profile.HOT_COUNTER_INDEX);
+    hotCounterKeys =
+        IntStream.range(0, context.options().getCounterSetCount())
+            .mapToObj(set -> context.dataSet().getCounterKey(Profile.getHotCounterIndex(set)))
+            .toList();
   }
 
   CompletableFuture<?> readNote(int userIndex, long dueNanos) {
@@ -37,23 +49,27 @@ final class Reader {
         result -> observeNote(userIndex, result.getSnapshot(), result.getRecords(0)));
   }
 
-  CompletableFuture<?> readHotCounter(long dueNanos) {
+  CompletableFuture<?> readHotCounter(int counterSet, long dueNanos) {
     return sendRead(
-        List.of(hotCounterKey),
+        List.of(hotCounterKeys.get(counterSet)),
         dueNanos,
-        result -> observations.addHotCounterRead(result.getSnapshot(), result.getRecords(0)));
+        result ->
+            observations.addHotCounterRead(counterSet, result.getSnapshot(), result.getRecords(0)));
   }
 
   /** Reads a note, the newest entry of its user's log and the hot counter at one snapshot. */
-  CompletableFuture<?> readSnapshot(int userIndex, long dueNanos) {
+  CompletableFuture<?> readSnapshot(int userIndex, int counterSet, long dueNanos) {
     DataSet dataSet = context.dataSet();
     return sendRead(
-        List.of(dataSet.getNoteKey(userIndex), dataSet.getLogKey(userIndex), hotCounterKey),
+        List.of(
+            dataSet.getNoteKey(userIndex),
+            dataSet.getLogKey(userIndex),
+            hotCounterKeys.get(counterSet)),
         dueNanos,
         result -> {
           observeNote(userIndex, result.getSnapshot(), result.getRecords(0));
           checkLog(userIndex, result.getSnapshot(), result.getRecords(0), result.getRecords(1));
-          observations.addHotCounterRead(result.getSnapshot(), result.getRecords(2));
+          observations.addHotCounterRead(counterSet, result.getSnapshot(), result.getRecords(2));
         });
   }
 
@@ -72,8 +88,10 @@ final class Reader {
                 statistics.recordFailureMessage("read: " + Replies.describeResponse(response));
                 return;
               }
-              statistics.recordRead(dueNanos, System.nanoTime() - dueNanos);
+              long nowNanos = System.nanoTime();
+              statistics.recordRead(dueNanos, nowNanos - dueNanos);
               ReadResult result = response.getReadResult();
+              realTime.recordTimestamp(dueNanos, nowNanos, result.getSnapshot());
               if (result.getSnapshot() < priorCommitTimestamp) {
                 context
                     .violations()

@@ -6,6 +6,9 @@ import io.cedarleaf.tx.workload.Statistics.Event;
 import io.cedarleaf.tx.workload.proto.CpuUsage;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
 import io.cedarleaf.tx.workload.proto.Measurements;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalDouble;
@@ -25,26 +28,21 @@ final class Reports {
 
   WorkloadReport createReport() {
     GeneratorResult first = results.getFirst();
-    double seconds = first.getMeasurements().getDurationNanos() / 1e9;
+    // A stop file can end the generators' windows at different seconds.
+    Measurements shortest =
+        Collections.min(measurements, Comparator.comparingLong(Measurements::getDurationNanos));
+    double seconds = shortest.getDurationNanos() / 1e9;
     Latencies commits = mergeLatencies(Measurements::getCommitLatency);
     Latencies saves = mergeLatencies(Measurements::getSaveLatency);
     Latencies reads = mergeLatencies(Measurements::getReadLatency);
     List<WorkloadReport.Second> series =
-        IntStream.range(0, first.getMeasurements().getSecondLatenciesCount())
-            .mapToObj(this::mergeSecond)
-            .toList();
+        IntStream.range(0, shortest.getSecondLatenciesCount()).mapToObj(this::mergeSecond).toList();
     long committed = series.stream().mapToLong(WorkloadReport.Second::commits).sum();
     List<Double> shardGaps =
         IntStream.range(0, first.getMeasurements().getLongestShardGapNanosCount())
             .mapToObj(shard -> mergeGapMillis(part -> part.getLongestShardGapNanos(shard)))
             .toList();
-    // Every generator observes the same servers.
-    OptionalDouble serverCores =
-        results.stream()
-            .map(GeneratorResult::getCpuUsage)
-            .filter(CpuUsage::hasServerCores)
-            .mapToDouble(CpuUsage::getServerCores)
-            .average();
+    OptionalDouble serverCores = sumServerCores();
     LongSummaryStatistics clientCommits =
         first.getClientCommitCountsList().stream().mapToLong(Long::longValue).summaryStatistics();
     long violationCount = sumResults(GeneratorResult::getViolationCount);
@@ -101,8 +99,21 @@ final class Reports {
         violationCount == 0);
   }
 
+  /** Each generator reports its share of the nodes, so the sum needs all of them. */
+  private OptionalDouble sumServerCores() {
+    DoubleSummaryStatistics shares =
+        results.stream()
+            .map(GeneratorResult::getCpuUsage)
+            .filter(CpuUsage::hasServerCores)
+            .mapToDouble(CpuUsage::getServerCores)
+            .summaryStatistics();
+    return shares.getCount() >= results.getFirst().getGeneratorCount() && shares.getSum() > 0
+        ? OptionalDouble.of(shares.getSum())
+        : OptionalDouble.empty();
+  }
+
   private Latencies mergeLatencies(Function<Measurements, ByteString> getHistogram) {
-    return Latencies.mergeHistograms(measurements.stream().map(getHistogram).toList());
+    return new Latencies().addHistograms(measurements.stream().map(getHistogram).toList());
   }
 
   private WorkloadReport.Second mergeSecond(int second) {

@@ -1,16 +1,20 @@
 package io.cedarleaf.tx.workload;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.client.CedartxClient;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,6 +23,15 @@ import java.util.function.Supplier;
 final class Requester implements AutoCloseable {
   private static final long RETRY_DELAY_NANOS = 250_000_000;
 
+  private static final int MAX_COMMIT_ATTEMPT_COUNT = 5;
+
+  /** After an outage, the queries for 100,000 unknown outcomes must not displace new saves. */
+  private static final int MAX_QUERY_COUNT = 256;
+
+  private record Query(Request request, CompletableFuture<Outcome> outcome) {}
+
+  private final Queue<Query> waitingQueries = new ArrayDeque<>();
+  private int runningQueryCount;
   private final CedartxClient client;
   private final Duration timeout;
   private volatile boolean closed;
@@ -29,18 +42,46 @@ final class Requester implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  static <T> CompletableFuture<T> runAfterDelay(
-      long delayNanos, Supplier<CompletableFuture<T>> task) {
+  CedartxClient getClient() {
+    return client;
+  }
+
+  /** Starts task on the client's thread. */
+  <T> CompletableFuture<T> runAfterDelay(long delayNanos, Supplier<CompletableFuture<T>> task) {
     return CompletableFuture.completedFuture(task)
         .thenComposeAsync(
-            Supplier::get, CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS));
+            Supplier::get, runnable -> client.getScheduler().schedule(delayNanos, runnable));
   }
 
   /** Asks for the status until it is final. Never completes if this requester is closed first. */
   CompletableFuture<Outcome> resolveOutcome(TransactionId id) {
-    var outcome = new CompletableFuture<Outcome>();
-    queryStatus(Request.newBuilder().setGetStatus(id).build(), outcome);
-    return outcome;
+    var query = new Query(Request.newBuilder().setGetStatus(id).build(), new CompletableFuture<>());
+    synchronized (this) {
+      waitingQueries.add(query);
+    }
+    startQueries(0);
+    return query.outcome();
+  }
+
+  /** Blocks until steps have committed under some ID, and returns the commit timestamp. */
+  long commitSteps(List<Step> steps) {
+    CommitRequest.Builder commit = CommitRequest.newBuilder().addAllSteps(steps);
+    for (int attemptCount = 1; ; attemptCount++) {
+      commit.setId(client.generateId(steps));
+      Outcome outcome = requestFinalOutcome(Request.newBuilder().setCommit(commit).build());
+      if (Replies.isCommitted(outcome)) {
+        return outcome.getCommitTimestamp();
+      }
+      checkState(
+          !Replies.isConflict(outcome),
+          "%s exists; an earlier run has used the run ID",
+          Violations.formatKey(steps.getFirst().getKey()));
+      checkState(
+          attemptCount < MAX_COMMIT_ATTEMPT_COUNT,
+          "%s attempts to commit failed; the last with %s",
+          attemptCount,
+          Replies.describeOutcome(outcome));
+    }
   }
 
   /** Blocks until a commit or status request has a final outcome. */
@@ -66,7 +107,8 @@ final class Requester implements AutoCloseable {
     closed = true;
   }
 
-  private Response sendUntil(Request request, Predicate<Response> isAccepted) {
+  /** Blocks until the response to request is accepted. */
+  Response sendUntil(Request request, Predicate<Response> isAccepted) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Response response = client.execute(request).join();
     while (!isAccepted.test(response)) {
@@ -81,18 +123,33 @@ final class Requester implements AutoCloseable {
     return response;
   }
 
-  private void queryStatus(Request request, CompletableFuture<Outcome> outcome) {
+  private synchronized void startQueries(int endedCount) {
+    runningQueryCount -= endedCount;
+    while (runningQueryCount < MAX_QUERY_COUNT && !waitingQueries.isEmpty() && !closed) {
+      Query query = waitingQueries.remove();
+      runningQueryCount++;
+      client.getScheduler().schedule(0, () -> sendQuery(query));
+    }
+  }
+
+  private void sendQuery(Query query) {
     var _ =
         client
-            .execute(request)
+            .execute(query.request())
             .thenAccept(
                 response -> {
                   if (Replies.isFinal(response.getOutcome())) {
-                    outcome.complete(response.getOutcome());
-                  } else if (!closed) {
-                    CompletableFuture.delayedExecutor(RETRY_DELAY_NANOS, NANOSECONDS)
-                        .execute(() -> queryStatus(request, outcome));
+                    startQueries(1);
+                    query.outcome().complete(response.getOutcome());
+                  } else {
+                    client.getScheduler().schedule(RETRY_DELAY_NANOS, () -> requeueQuery(query));
                   }
                 });
+  }
+
+  /** The query goes last, so that those for a shard that is down starve no others. */
+  private synchronized void requeueQuery(Query query) {
+    waitingQueries.add(query);
+    startQueries(1);
   }
 }

@@ -17,6 +17,7 @@ final class SaveDriver {
   record SharedState(
       IdleUsers idleUsers,
       Observations observations,
+      RealTimeEvidence realTime,
       Semaphore savePermits,
       Semaphore readPermits) {}
 
@@ -46,6 +47,7 @@ final class SaveDriver {
   private final int[] recentUsers = new int[RECENT_USER_COUNT];
 
   private long startedSaveCount;
+  private double counterSetDemand = 1;
 
   SaveDriver(RunContext context, Statistics statistics, SharedState shared, int threadIndex) {
     this.threadIndex = threadIndex;
@@ -54,8 +56,8 @@ final class SaveDriver {
     this.context = context;
     this.statistics = statistics;
     options = context.options();
-    saver = new Saver(context, statistics);
-    reader = new Reader(context, statistics, shared.observations());
+    saver = new Saver(context, statistics, shared.realTime());
+    reader = new Reader(context, statistics, shared.observations(), shared.realTime());
     idleUsers = shared.idleUsers();
     random =
         new SplittableRandom(
@@ -63,14 +65,27 @@ final class SaveDriver {
   }
 
   void generateLoad(long startNanos) throws InterruptedException {
-    var saves = new Schedule(startNanos, getShare(options.rate));
+    long stepStartNanos = startNanos;
+    long stepEndNanos = statistics.getStartNanos();
+    for (int rate : options.rates) {
+      stepEndNanos += options.duration.toNanos();
+      counterSetDemand = options.getCounterSetDemand(rate);
+      generateStep(rate, stepStartNanos, stepEndNanos);
+      stepStartNanos = stepEndNanos;
+    }
+  }
+
+  private void generateStep(int rate, long startNanos, long stepEndNanos)
+      throws InterruptedException {
+    var saves = new Schedule(startNanos, getShare(rate));
     var reads = new Schedule(startNanos, getShare(options.readRate));
     var idleClients = new Semaphore(getShare(options.concurrency));
-    long endNanos = statistics.getEndNanos();
     while (true) {
+      long endNanos = Math.min(stepEndNanos, statistics.getEndNanos());
       long nowNanos = System.nanoTime();
       long nextDueNanos = Math.min(saves.getDueNanos(), reads.getDueNanos());
       if (nextDueNanos <= nowNanos && nextDueNanos < endNanos) {
+        statistics.getTimeline().recordSendLag(nowNanos, nowNanos - nextDueNanos);
         if (nextDueNanos == saves.getDueNanos()) {
           startOpenLoopSave(saves.takeDueNanos());
         } else {
@@ -86,6 +101,11 @@ final class SaveDriver {
 
   private int getShare(int total) {
     return Math.ceilDiv(total - threadIndex, options.getThreadCount());
+  }
+
+  /** Every set but the last gets the same share, so its hot counter runs at the viral rate. */
+  private int sampleCounterSet() {
+    return (int) random.nextDouble(counterSetDemand);
   }
 
   private void startOpenLoopSave(long dueNanos) {
@@ -134,7 +154,7 @@ final class SaveDriver {
     int userIndex = user.getAsInt();
     recentUsers[(int) (startedSaveCount++ % RECENT_USER_COUNT)] = userIndex;
     runOnCompletion(
-        saver.saveNote(userIndex, dueNanos, random, onClientIdle),
+        saver.saveNote(userIndex, sampleCounterSet(), dueNanos, random, onClientIdle),
         () -> {
           idleUsers.releaseUser(userIndex);
           savePermits.release();
@@ -154,7 +174,7 @@ final class SaveDriver {
           }
           return choice < NOTE_READ_FRACTION + SNAPSHOT_READ_FRACTION
               ? readRecentSnapshot(dueNanos)
-              : reader.readHotCounter(dueNanos);
+              : reader.readHotCounter(sampleCounterSet(), dueNanos);
         });
   }
 
@@ -165,11 +185,12 @@ final class SaveDriver {
         () ->
             random.nextDouble() < HOT_SNAPSHOT_READ_FRACTION
                 ? readRecentSnapshot(dueNanos)
-                : reader.readHotCounter(dueNanos));
+                : reader.readHotCounter(sampleCounterSet(), dueNanos));
   }
 
   private CompletableFuture<?> readRecentSnapshot(long dueNanos) {
-    return reader.readSnapshot(recentUsers[random.nextInt(RECENT_USER_COUNT)], dueNanos);
+    return reader.readSnapshot(
+        recentUsers[random.nextInt(RECENT_USER_COUNT)], sampleCounterSet(), dueNanos);
   }
 
   private void startRead(long dueNanos, Runnable onEnd, Supplier<CompletableFuture<?>> sendRead) {

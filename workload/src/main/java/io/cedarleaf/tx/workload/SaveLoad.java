@@ -3,7 +3,6 @@ package io.cedarleaf.tx.workload;
 import static io.cedarleaf.tx.workload.WorkloadOptions.MAX_IN_FLIGHT_COUNT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -19,25 +18,32 @@ final class SaveLoad implements Load {
   private final RunContext context;
   private final WorkloadOptions options;
   private final List<SaveDriver> drivers;
+  private final RealTimeEvidence realTime;
   private final Observations observations = new Observations();
   private final Semaphore savePermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
   private final Semaphore readPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
 
-  SaveLoad(RunContext context, Statistics statistics, List<CedartxClient> clients) {
+  SaveLoad(
+      RunContext context,
+      Statistics statistics,
+      List<Requester> requesters,
+      RealTimeEvidence realTime) {
+    this.realTime = realTime;
     this.context = context;
     options = context.options();
     var shared =
         new SaveDriver.SharedState(
             new IdleUsers(context.dataSet().getUserCount()),
             observations,
+            realTime,
             savePermits,
             readPermits);
     drivers =
-        IntStream.range(0, clients.size())
+        IntStream.range(0, requesters.size())
             .mapToObj(
                 index ->
                     new SaveDriver(
-                        context.withClient(clients.get(index)), statistics, shared, index))
+                        context.withRequester(requesters.get(index)), statistics, shared, index))
             .toList();
   }
 
@@ -78,7 +84,10 @@ final class SaveLoad implements Load {
     var verifier = new UserVerifier(context);
     observations.streamNoteReads().forEach(verifier::verifyNoteRead);
     result
-        .setCounterEvidence(CounterVerifier.collectEvidence(context.saveTable(), observations))
+        .setCounterEvidence(
+            CounterVerifier.collectEvidence(
+                context.saveTable(), observations, options.getCounterSetCount()))
+        .addAllTimestampBounds(realTime.getBounds())
         .setCheckedReadCount(observations.getNoteReadCount())
         .setCheckedRecordCount(verifier.verifyRecords());
   }

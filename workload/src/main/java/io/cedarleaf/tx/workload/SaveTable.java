@@ -23,9 +23,11 @@ final class SaveTable {
     noteVersions = new AtomicLongArray(userCount);
   }
 
-  void recordPreload(int userIndex, long commitTimestamp) {
-    preloadVersions.set(userIndex, commitTimestamp);
-    recordNoteVersion(userIndex, commitTimestamp);
+  void recordPreload(int[] userIndexes, long commitTimestamp) {
+    for (int userIndex : userIndexes) {
+      preloadVersions.set(userIndex, commitTimestamp);
+      recordNoteVersion(userIndex, commitTimestamp);
+    }
   }
 
   /** Returns the index of the new save. */

@@ -34,8 +34,10 @@ final class Saver {
 
   private final RunContext context;
   private final Statistics statistics;
+  private final RealTimeEvidence realTime;
 
-  Saver(RunContext context, Statistics statistics) {
+  Saver(RunContext context, Statistics statistics, RealTimeEvidence realTime) {
+    this.realTime = realTime;
     this.context = context;
     this.statistics = statistics;
   }
@@ -45,13 +47,13 @@ final class Saver {
    * runs onLongWait when a stall or the resolution of an unknown outcome begins.
    */
   CompletableFuture<?> saveNote(
-      int userIndex, long dueNanos, RandomGenerator random, Runnable onLongWait) {
+      int userIndex, int counterSet, long dueNanos, RandomGenerator random, Runnable onLongWait) {
     Profile profile = context.options().profile;
-    var save = new Save(userIndex, dueNanos, random, onLongWait);
+    var save = new Save(userIndex, counterSet, dueNanos, random, onLongWait);
     // Both devices read the note's version before either commit is sent.
     Save concurrentSave =
         random.nextDouble() < profile.getRacedFraction()
-            ? new Save(userIndex, dueNanos, random, onLongWait)
+            ? new Save(userIndex, counterSet, dueNanos, random, onLongWait)
             : null;
     CompletableFuture<Outcome> outcome = save.sendSave();
     if (concurrentSave == null) {
@@ -96,13 +98,14 @@ final class Saver {
     /** 0 unless the commit is sent twice. */
     private final long duplicateDelayNanos;
 
-    Save(int userIndex, long dueNanos, RandomGenerator random, Runnable onLongWait) {
+    Save(
+        int userIndex, int counterSet, long dueNanos, RandomGenerator random, Runnable onLongWait) {
       this.dueNanos = dueNanos;
       this.onLongWait = onLongWait;
       Profile profile = context.options().profile;
       DataSet dataSet = context.dataSet();
       Key noteKey = dataSet.getNoteKey(userIndex);
-      int counterIndex = profile.sampleCounterIndex(random);
+      int counterIndex = counterSet * Profile.COUNTER_COUNT + profile.sampleCounterIndex(random);
       Key counterKey = dataSet.getCounterKey(counterIndex);
       Key homeKey = context.options().homeOnCounter ? counterKey : noteKey;
       // Not from the seed: a repeated run must not reuse IDs.
@@ -151,13 +154,15 @@ final class Saver {
                 }
                 long nowNanos = System.nanoTime();
                 onLongWait.run();
-                return Requester.runAfterDelay(
-                    stallNanos,
-                    () ->
-                        sendCommit(
-                            Steps.staged(response.getDigest()),
-                            nowNanos - dueNanos,
-                            nowNanos + stallNanos));
+                return context
+                    .requester()
+                    .runAfterDelay(
+                        stallNanos,
+                        () ->
+                            sendCommit(
+                                Steps.staged(response.getDigest()),
+                                nowNanos - dueNanos,
+                                nowNanos + stallNanos));
               });
     }
 
@@ -180,8 +185,9 @@ final class Saver {
       if (duplicateDelayNanos > 0) {
         reply =
             reply.thenCombine(
-                Requester.runAfterDelay(
-                    duplicateDelayNanos, () -> context.client().execute(request)),
+                context
+                    .requester()
+                    .runAfterDelay(duplicateDelayNanos, () -> context.client().execute(request)),
                 this::combineDuplicates);
       }
       return reply.thenCompose(
@@ -269,6 +275,7 @@ final class Saver {
                   "transaction %s committed at %d, but started after a commit at %d was confirmed",
                   formatId(id), outcome.getCommitTimestamp(), priorCommitTimestamp);
         }
+        realTime.recordTimestamp(dueNanos, System.nanoTime(), outcome.getCommitTimestamp());
         context.saveTable().recordCommit(saveIndex, outcome.getCommitTimestamp());
       }
       return outcome;

@@ -39,7 +39,8 @@ final class Statistics {
 
   private final LongSupplier clock;
   private final long startNanos;
-  private final long durationNanos;
+  private final TimelineRecorder timeline;
+  private volatile long durationNanos;
   private final Map<Event, Long> eventCounts = new EnumMap<>(Event.class);
   private final Latencies commitLatencies = new Latencies();
   private final Latencies saveLatencies = new Latencies();
@@ -52,12 +53,28 @@ final class Statistics {
   private String firstFailure = "";
 
   /** The measured window begins at startNanos of clock. */
-  Statistics(LongSupplier clock, long startNanos, Duration duration, int shardCount) {
+  Statistics(
+      LongSupplier clock,
+      long startNanos,
+      Duration duration,
+      int shardCount,
+      TimelineRecorder timeline) {
+    this.timeline = timeline;
     this.clock = clock;
     this.startNanos = startNanos;
     durationNanos = duration.toNanos();
     shardGaps = new Gap[shardCount];
     Arrays.setAll(shardGaps, _ -> new Gap());
+  }
+
+  TimelineRecorder getTimeline() {
+    return timeline;
+  }
+
+  /** Shortens the measured window to end with the current second. */
+  synchronized void endWindowEarly() {
+    long secondCount = Math.max(0, clock.getAsLong() - startNanos) / SECOND_NANOS + 1;
+    durationNanos = Math.min(durationNanos, secondCount * SECOND_NANOS);
   }
 
   long getStartNanos() {
@@ -88,6 +105,7 @@ final class Statistics {
   synchronized void recordCommit(long dueNanos, long stageNanos, long commitNanos, int homeShard) {
     long nowNanos = clock.getAsLong();
     recordSave(dueNanos, nowNanos, commitNanos, stageNanos + commitNanos);
+    timeline.recordCommit(nowNanos, commitNanos, stageNanos + commitNanos, homeShard);
     if (isMeasured(nowNanos)) {
       overallGap.endGap(nowNanos - startNanos);
       shardGaps[homeShard].endGap(nowNanos - startNanos);
@@ -95,10 +113,13 @@ final class Statistics {
   }
 
   synchronized void recordFailedSave(long dueNanos) {
-    recordSave(dueNanos, clock.getAsLong(), Latencies.INFINITE_NANOS, Latencies.INFINITE_NANOS);
+    long nowNanos = clock.getAsLong();
+    recordSave(dueNanos, nowNanos, Latencies.INFINITE_NANOS, Latencies.INFINITE_NANOS);
+    timeline.recordSave(nowNanos, Latencies.INFINITE_NANOS, Latencies.INFINITE_NANOS);
   }
 
   synchronized void recordRead(long dueNanos, long latencyNanos) {
+    timeline.recordRead(clock.getAsLong(), latencyNanos);
     if (isMeasured(dueNanos)) {
       readLatencies.recordLatency(latencyNanos);
     }

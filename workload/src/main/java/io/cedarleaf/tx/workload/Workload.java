@@ -4,17 +4,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.RequestInterceptor;
 import io.cedarleaf.tx.workload.history.HistoryRecorder;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,8 +38,8 @@ public final class Workload {
       throws IOException, InterruptedException {
     options.validateOptions();
     // The files are opened first, so that a wrong path fails before the run.
-    try (OutputStream resultStream =
-            options.resultFile == null ? null : Files.newOutputStream(options.resultFile);
+    try (OutputStream resultStream = openOutput(options.resultFile);
+        OutputStream timelineStream = openOutput(options.timelineFile);
         HistoryRecorder recorder =
             options.historyFile == null ? null : HistoryRecorder.createInFile(options.historyFile);
         Closer closer = Closer.create()) {
@@ -46,26 +49,35 @@ public final class Workload {
         closer.register(client::close);
         clients.add(client);
       }
-      GeneratorResult result = Generator.runGenerator(clients, options, progress);
-      if (resultStream != null) {
-        result.writeTo(resultStream);
-      }
+      GeneratorResult result = Generator.runGenerator(clients, options, timelineStream, progress);
+      result.writeTo(resultStream);
       return options.generatorCount == 1
-          ? Generator.completeRun(clients.getFirst(), List.of(result), options.verificationTimeout)
+          ? Generator.completeRun(
+              clients.getFirst(), List.of(result), options.verificationTimeout, Duration.ZERO)
           : new Reports(List.of(result)).createReport();
     }
   }
 
-  /** Merges the result files of all generators of a run, and verifies their shared counters. */
-  public static WorkloadReport mergeResults(ClientOptions clientOptions, List<Path> resultFiles)
+  /**
+   * Merges the result files of all generators of a run, verifies their shared counters, and checks
+   * real-time order between generators, whose clocks must differ by at most clockTolerance.
+   */
+  public static WorkloadReport mergeResults(
+      ClientOptions clientOptions, List<Path> resultFiles, Duration clockTolerance)
       throws IOException {
     List<GeneratorResult> results = new ArrayList<>();
     for (Path file : resultFiles) {
       results.add(readResult(file));
     }
     try (CedartxClient client = connectClient(clientOptions, null)) {
-      return Generator.completeRun(client, results, WorkloadOptions.DEFAULT_VERIFICATION_TIMEOUT);
+      return Generator.completeRun(
+          client, results, WorkloadOptions.DEFAULT_VERIFICATION_TIMEOUT, clockTolerance);
     }
+  }
+
+  /** Returns the shard of the hot counter; of the first one, if a viral rate adds others. */
+  public static int getViralShard(int shardCount) {
+    return Sharding.getShard(DataSet.getCounterPartition(Profile.HOT_COUNTER_INDEX), shardCount);
   }
 
   /** Returns an interceptor that records each request and its response. */
@@ -74,6 +86,12 @@ public final class Workload {
       Consumer<Response> recordResponse = recorder.recordRequest(request);
       return next.apply(request).whenComplete((response, _) -> recordResponse.accept(response));
     };
+  }
+
+  private static OutputStream openOutput(@Nullable Path file) throws IOException {
+    return file == null
+        ? OutputStream.nullOutputStream()
+        : new BufferedOutputStream(Files.newOutputStream(file));
   }
 
   private static CedartxClient connectClient(

@@ -2,10 +2,13 @@ package io.cedarleaf.tx.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +17,26 @@ public final class WorkloadOptions {
   /** Open-loop saves, and reads, beyond this many in flight are not sent and count as failed. */
   static final int MAX_IN_FLIGHT_COUNT = 100_000;
 
-  static final Duration DEFAULT_VERIFICATION_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration DEFAULT_VERIFICATION_TIMEOUT = Duration.ofMinutes(3);
 
   private static final int REQUESTS_PER_SECOND_PER_THREAD = 75_000;
   private static final int CLOSED_LOOP_CLIENTS_PER_THREAD = 2_048;
   private static final int MAX_THREAD_COUNT = 64;
   private static final int MAX_RATE = 1_000_000;
+  private static final int MAX_COUNTER_SET_COUNT = 1_000;
   private static final Duration MAX_DURATION = Duration.ofHours(24);
 
   final Profile profile;
-  int rate;
+
+  /** Saves per second, each for one duration. A closed loop has the single rate 0. */
+  List<Integer> rates = List.of(0);
+
+  /** The limit on the adds per second to one hot counter, or 0 for none. */
+  int viralRate;
+
+  /** 0 selects the profile's sizes. */
+  int noteBytes;
+
   int concurrency;
   int readRate;
   int userCount;
@@ -45,6 +58,8 @@ public final class WorkloadOptions {
   @Nullable Instant startTime;
   @Nullable Path historyFile;
   @Nullable Path resultFile;
+  @Nullable Path timelineFile;
+  @Nullable Path stopFile;
 
   public WorkloadOptions(Profile profile) {
     this.profile = profile;
@@ -55,7 +70,40 @@ public final class WorkloadOptions {
 
   /** Selects open-loop load of this many saves per second. */
   public WorkloadOptions setRate(int rate) {
-    this.rate = checkRange("rate", rate, 1, MAX_RATE);
+    return setRates(List.of(rate));
+  }
+
+  /** Selects open-loop load at each of rates in turn. The warm-up runs at the first. */
+  public WorkloadOptions setRates(List<Integer> rates) {
+    checkRange("rate count", rates.size(), 1, 100);
+    this.rates = rates.stream().map(rate -> checkRange("rate", rate, 1, MAX_RATE)).toList();
+    return this;
+  }
+
+  /**
+   * Holds the hot counter at viralRate adds per second from all generators together. Further saves
+   * go to further sets of counters, each with its own hot counter and its own Zipf distribution.
+   */
+  public WorkloadOptions setViralRate(int viralRate) {
+    this.viralRate = checkRange("viral rate", viralRate, 1, MAX_RATE);
+    return this;
+  }
+
+  /** Gives every note this size, instead of the profile's sizes. */
+  public WorkloadOptions setNoteBytes(int noteBytes) {
+    this.noteBytes = checkRange("note size in bytes", noteBytes, 8, 256 << 10);
+    return this;
+  }
+
+  /** Writes each second's figures to timelineFile during the run, for {@link MergedTimeline}. */
+  public WorkloadOptions setTimelineFile(Path timelineFile) {
+    this.timelineFile = timelineFile;
+    return this;
+  }
+
+  /** Ends the load within two seconds once stopFile exists. Verification follows as usual. */
+  public WorkloadOptions setStopFile(Path stopFile) {
+    this.stopFile = stopFile;
     return this;
   }
 
@@ -105,7 +153,7 @@ public final class WorkloadOptions {
     return this;
   }
 
-  /** Sets the length of the measured window, which follows the warm-up. */
+  /** Sets how long each rate is measured, after the warm-up. */
   public WorkloadOptions setDuration(Duration duration) {
     this.duration = checkRange("duration", duration, Duration.ofMillis(1), MAX_DURATION);
     return this;
@@ -146,7 +194,7 @@ public final class WorkloadOptions {
     return this;
   }
 
-  /** Delays the warm-up until startTime, so that generators measure the same window. */
+  /** Delays the warm-up until startTime. Otherwise it begins once all generators are ready. */
   public WorkloadOptions setStartTime(Instant startTime) {
     this.startTime = startTime;
     return this;
@@ -154,7 +202,16 @@ public final class WorkloadOptions {
 
   /** Throws IllegalArgumentException if the options do not fit together. */
   public void validateOptions() {
+    int rate = getMaxRate();
     checkArgument((rate > 0) != (concurrency > 0), "set exactly one of rate and concurrency");
+    checkArgument(rates.size() == 1 || timelineFile != null, "several rates need a timeline file");
+    checkRange("duration of all rates", getMeasuredDuration(), Duration.ZERO, MAX_DURATION);
+    checkArgument(
+        viralRate == 0 || (rate > 0 && profile.getHotFraction() > 0),
+        "a viral rate needs a rate, and profile cedarleaf, viral or hot-counter");
+    checkRange(
+        "hot counter count for the viral rate", getCounterSetCount(), 1, MAX_COUNTER_SET_COUNT);
+    checkArgument(stopFile == null || !Files.exists(stopFile), "stop file %s exists", stopFile);
     checkArgument(
         generatorCount == 1 || (runIdSet && resultFile != null),
         "a run with several generators needs a run ID and a result file");
@@ -173,12 +230,31 @@ public final class WorkloadOptions {
     }
   }
 
+  Duration getMeasuredDuration() {
+    return duration.multipliedBy(rates.size());
+  }
+
+  /** Returns how many counter sets the saves fill at rate. The last may be filled in part. */
+  double getCounterSetDemand(int rate) {
+    return viralRate == 0
+        ? 1
+        : Math.max(1, profile.getHotFraction() * rate * generatorCount / viralRate);
+  }
+
+  int getCounterSetCount() {
+    return (int) Math.ceil(getCounterSetDemand(getMaxRate()));
+  }
+
+  private int getMaxRate() {
+    return Collections.max(rates);
+  }
+
   int getThreadCount() {
     if (threadCount > 0) {
       return threadCount;
     }
     // More clients than needed would send smaller batches, which cost the servers more.
-    int requestRate = rate * (1 + profile.getReadsPerSave()) + readRate;
+    int requestRate = getMaxRate() * (1 + profile.getReadsPerSave()) + readRate;
     return Math.clamp(
         Math.max(
             Math.ceilDiv(requestRate, REQUESTS_PER_SECOND_PER_THREAD),

@@ -166,6 +166,7 @@ final class FakeStore {
       KeyRecord current = records.getOrDefault(step.getKey(), KeyRecord.getDefaultInstance());
       boolean changed =
           step.hasExpectedVersion()
+              && !step.getExpectedVersion().getAny()
               && step.getExpectedVersion().getTimestamp() != current.getVersion().getTimestamp();
       if ((changed && fault != Fault.IGNORE_CONDITIONS) || active == Fault.FALSE_CONFLICT) {
         return createAbort(AbortReason.ABORT_REASON_CONFLICT)

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload;
 
+import static java.io.OutputStream.nullOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +10,15 @@ import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.HistoryChecker;
 import io.cedarleaf.tx.workload.history.HistoryRecorder;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
+import io.cedarleaf.tx.workload.proto.HotCounterEvidence;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -110,6 +115,67 @@ class GeneratorTest {
   }
 
   @Test
+  void holdsHotCounterAtViralRateAndVerifiesFurtherCounterSets() throws Exception {
+    WorkloadOptions options = createOptions(Profile.HOT_COUNTER).setViralRate(RATE * 2 / 5);
+    try (CedartxClient client = new FakeStore(Fault.NONE).createClient()) {
+      GeneratorResult result =
+          Generator.runGenerator(List.of(client), options, nullOutputStream(), _ -> {});
+      List<HotCounterEvidence> counters = result.getCounterEvidence().getHotCountersList();
+
+      // 4,000 saves with the warm-up, in shares of 40%, 40% and 20%.
+      assertThat(counters).hasSize(3).allMatch(counter -> counter.getReadValuesCount() > 0);
+      assertThat(counters.getFirst().getCommitTimestampsCount()).isBetween(1_450, 1_750);
+      assertThat(counters.getLast().getCommitTimestampsCount()).isBetween(680, 920);
+      assertThat(
+              Generator.completeRun(
+                      client, List.of(result), options.verificationTimeout, Duration.ZERO)
+                  .violations())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void sendsEachRateInTurn() throws Exception {
+    WorkloadOptions options = createOptions(Profile.ZIPF).setRates(List.of(1_000, 3_000));
+    try (CedartxClient client = new FakeStore(Fault.NONE).createClient()) {
+      GeneratorResult result =
+          Generator.runGenerator(List.of(client), options, nullOutputStream(), _ -> {});
+
+      assertThat(result.getMeasurements().getEventCountsMap()).containsEntry("ATTEMPT", 1_200L);
+    }
+  }
+
+  @Test
+  void endsLoadAndVerifiesOnceStopFileExists(@TempDir Path directory) throws Exception {
+    Path stopFile = Files.createFile(directory.resolve("stop"));
+    WorkloadOptions options =
+        createOptions(Profile.ZIPF).setRate(100).setDuration(Duration.ofHours(1));
+    try (CedartxClient client = new FakeStore(Fault.NONE).createClient()) {
+      GeneratorResult result =
+          Generator.runGenerator(
+              List.of(client), options.setStopFile(stopFile), nullOutputStream(), _ -> {});
+
+      assertThat(result.getMeasurements().getSecondLatenciesCount()).isBetween(1, 60);
+      assertThat(result.getCheckedRecordCount()).isPositive();
+      assertThat(result.getViolationExamplesList()).isEmpty();
+    }
+    assertThatThrownBy(options::validateOptions).hasMessageContaining("stop exists");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, true", "DROP_PUT, false", "CORRUPT_NOTE, false"})
+  void loadsAccountsAndVerifiesSample(Fault fault, boolean expected) {
+    try (CedartxClient client = new FakeStore(fault).createClient()) {
+      WorkloadOptions options =
+          createOptions(Profile.CEDARLEAF).setNoteBytes(10).setGenerator(1, 2);
+      AccountLoader.Report report = AccountLoader.loadAccounts(List.of(client), options, _ -> {});
+
+      assertThat(report.sizeBytes()).isEqualTo(25_000);
+      assertThat(report.verified()).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void repeatsRunWithSameSeed() throws Exception {
     var store = new FakeStore(Fault.NONE);
     assertThat(runWorkload(store, createOptions(Profile.VIRAL)).verified()).isTrue();
@@ -157,14 +223,15 @@ class GeneratorTest {
       List<GeneratorResult> results = List.of(task.get(), second);
       Duration timeout = WorkloadOptions.DEFAULT_VERIFICATION_TIMEOUT;
       WorkloadReport partial = new Reports(List.of(second)).createReport();
-      WorkloadReport merged = Generator.completeRun(client, results, timeout);
+      WorkloadReport merged = Generator.completeRun(client, results, timeout, Duration.ZERO);
 
       assertThat(partial.violations()).isEmpty();
       assertThat(partial.countersChecked()).isFalse();
       assertThat(merged.countersChecked()).isTrue();
       assertThat(merged.verified()).isEqualTo(expected);
       assertThat(merged.readsPerSecond()).isEqualTo(2 * partial.readsPerSecond());
-      assertThatThrownBy(() -> Generator.completeRun(client, List.of(second, second), timeout))
+      assertThatThrownBy(
+              () -> Generator.completeRun(client, List.of(second, second), timeout, Duration.ZERO))
           .hasMessageContaining("generators [1, 1]; expected each of 0 to 1 once");
     }
   }
@@ -174,7 +241,9 @@ class GeneratorTest {
     try (HistoryRecorder recorder = HistoryRecorder.createInMemory(System::nanoTime);
         CedartxClient client =
             new FakeStore(Fault.NONE).createClient(Workload.createRecordingInterceptor(recorder))) {
-      var _ = Generator.runGenerator(List.of(client), createOptions(Profile.HOT_COUNTER), _ -> {});
+      var _ =
+          Generator.runGenerator(
+              List.of(client), createOptions(Profile.HOT_COUNTER), nullOutputStream(), _ -> {});
       CheckResult result = HistoryChecker.checkHistory(recorder);
 
       assertThat(result.violations()).isEmpty();
@@ -183,13 +252,13 @@ class GeneratorTest {
   }
 
   private static GeneratorResult runSharedGenerator(CedartxClient client, int generatorIndex)
-      throws InterruptedException {
+      throws Exception {
     WorkloadOptions options =
         createOptions(Profile.CEDARLEAF)
             .setUserCount(10_001)
             .setRunId("shared")
             .setGenerator(generatorIndex, 2);
-    return Generator.runGenerator(List.of(client), options, _ -> {});
+    return Generator.runGenerator(List.of(client), options, nullOutputStream(), _ -> {});
   }
 
   /** There are more users than saves, so none is dropped however slow the machine is. */
@@ -205,13 +274,17 @@ class GeneratorTest {
   }
 
   private static WorkloadReport runWorkload(FakeStore store, WorkloadOptions options)
-      throws InterruptedException {
+      throws Exception {
     options.validateOptions();
     try (CedartxClient client = store.createClient()) {
       GeneratorResult result =
           Generator.runGenerator(
-              Collections.nCopies(options.getThreadCount(), client), options, _ -> {});
-      return Generator.completeRun(client, List.of(result), options.verificationTimeout);
+              Collections.nCopies(options.getThreadCount(), client),
+              options,
+              nullOutputStream(),
+              _ -> {});
+      return Generator.completeRun(
+          client, List.of(result), options.verificationTimeout, Duration.ZERO);
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.cedarleaf.tx.workload.proto.CpuUsage;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,17 @@ class StatisticsTest {
 
   private long nowNanos;
   private final Statistics statistics =
-      new Statistics(() -> nowNanos, 1_000 * MILLISECOND_NANOS, Duration.ofSeconds(3), 2);
+      new Statistics(
+          () -> nowNanos,
+          1_000 * MILLISECOND_NANOS,
+          Duration.ofSeconds(3),
+          2,
+          new TimelineRecorder(
+              OutputStream.nullOutputStream(),
+              new WorkloadOptions(Profile.UNIFORM),
+              2,
+              new WallClock(0),
+              0));
 
   @Test
   void selectsLatenciesByDueTimeAndThroughputByEndTime() {

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.cli.workload;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
 import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.workload.history.CheckResult;
@@ -13,7 +12,6 @@ import io.cedarleaf.tx.workload.history.RecordedClients;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,14 +33,6 @@ final class CheckCommand implements Callable<Integer> {
   private List<Path> files;
 
   @Option(
-      names = "--clock-tolerance",
-      paramLabel = "<duration>",
-      defaultValue = "100ms",
-      converter = DurationConverter.class,
-      description = "The largest difference between the clocks of two files.")
-  private Duration clockTolerance;
-
-  @Option(
       names = "--complete",
       paramLabel = "NEW_FILE",
       showDefaultValue = NEVER,
@@ -51,6 +41,7 @@ final class CheckCommand implements Callable<Integer> {
               + " NEW_FILE. This aborts the run's unfinished transactions.")
   private Optional<Path> completionFile;
 
+  @Mixin private ClockOptions clocks;
   @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
 
@@ -67,7 +58,7 @@ final class CheckCommand implements Callable<Integer> {
       }
       histories.add(History.ofFile(file));
     }
-    CheckResult result = HistoryChecker.checkHistories(histories, clockTolerance);
+    CheckResult result = HistoryChecker.checkHistories(histories, clocks.tolerance);
     if (!result.unresolvedIds().isEmpty() && completionFile.isEmpty()) {
       output.getErr().println("Some outcomes are missing; --complete gets them from the cluster.");
     }

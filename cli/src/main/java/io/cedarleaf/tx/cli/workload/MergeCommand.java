@@ -19,12 +19,14 @@ final class MergeCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "Each generator's --result file.")
   private List<Path> resultFiles;
 
+  @Mixin private ClockOptions clocks;
   @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     return RunCommand.printReport(
-        output, Workload.mergeResults(endpoints.createClientOptions(), resultFiles));
+        output,
+        Workload.mergeResults(endpoints.createClientOptions(), resultFiles, clocks.tolerance));
   }
 }

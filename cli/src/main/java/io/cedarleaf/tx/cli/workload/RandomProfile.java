@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.workload;
 
+import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.HistoryChecker;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
@@ -28,6 +30,8 @@ final class RandomProfile {
           "--seed",
           "--history",
           "--run-id",
+          "--all-shards",
+          "--stop-file",
           "--endpoints",
           "--credentials",
           "--json");
@@ -46,24 +50,31 @@ final class RandomProfile {
     }
   }
 
+  static RandomWorkload.Options createOptions(
+      Optional<String> runId, long seed, Optional<Integer> concurrency) {
+    return RandomWorkload.Options.create(
+        runId.orElseGet(() -> UUID.randomUUID().toString().substring(24)),
+        seed,
+        concurrency.orElse(DEFAULT_SESSION_COUNT));
+  }
+
   static CheckResult runAndCheck(
       ClientOptions clientOptions,
-      Optional<String> runId,
-      long seed,
-      Optional<Integer> concurrency,
+      RandomWorkload.Options options,
       Duration duration,
+      boolean onAllShards,
+      Optional<Path> stopFile,
       Optional<Path> historyFile)
       throws IOException {
-    var options =
-        RandomWorkload.Options.create(
-            runId.orElseGet(() -> UUID.randomUUID().toString().substring(24)),
-            seed,
-            concurrency.orElse(DEFAULT_SESSION_COUNT));
+    BooleanSupplier isStopped = () -> stopFile.filter(Files::exists).isPresent();
+    if (isStopped.getAsBoolean()) {
+      throw new CommandException("stop file " + stopFile.orElseThrow() + " exists");
+    }
     Path file =
         historyFile.isPresent() ? historyFile.get() : Files.createTempFile("cedartx-", ".history");
     try {
       return HistoryChecker.checkHistory(
-          RandomRun.recordHistory(clientOptions, options, duration, file));
+          RandomRun.recordHistory(clientOptions, options, duration, file, onAllShards, isStopped));
     } finally {
       if (historyFile.isEmpty()) {
         Files.delete(file);

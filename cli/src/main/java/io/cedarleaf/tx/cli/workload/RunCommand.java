@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
 import io.cedarleaf.tx.cli.DurationConverter;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -41,8 +43,10 @@ final class RunCommand implements Callable<Integer> {
       names = "--rate",
       paramLabel = "N",
       showDefaultValue = NEVER,
-      description = "Open loop: N saves per second.")
-  private Optional<Integer> rate;
+      split = ",",
+      description =
+          "Open loop: N saves per second. Several rates run in turn, each for --duration.")
+  private List<Integer> rates = List.of();
 
   @Option(
       names = "--concurrency",
@@ -92,6 +96,19 @@ final class RunCommand implements Callable<Integer> {
               + " Default: 1,000 for hot-counter, otherwise 0.")
   private Optional<Integer> readRate;
 
+  @Option(
+      names = "--viral-rate",
+      paramLabel = "N",
+      showDefaultValue = NEVER,
+      description =
+          "Hold the hot counter at N adds per second from all generators, and send further saves to further sets of counters.")
+  private Optional<Integer> viralRate;
+
+  @Option(
+      names = "--all-shards",
+      description = "For random: use keys on every shard, most often on the hot counter's.")
+  private boolean onAllShards;
+
   // Off because it concentrates coordination on a hot counter's shard. See journal/home-shard.md.
   @Option(
       names = "--home-on-counter",
@@ -122,6 +139,20 @@ final class RunCommand implements Callable<Integer> {
   private Optional<Path> resultFile;
 
   @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      showDefaultValue = NEVER,
+      description = "Write each second's figures during the run, for 'workload report'.")
+  private Optional<Path> timelineFile;
+
+  @Option(
+      names = "--stop-file",
+      paramLabel = "FILE",
+      showDefaultValue = NEVER,
+      description = "End the load early once FILE exists, and then verify.")
+  private Optional<Path> stopFile;
+
+  @Option(
       names = "--run-id",
       paramLabel = "ID",
       showDefaultValue = NEVER,
@@ -129,26 +160,14 @@ final class RunCommand implements Callable<Integer> {
   private Optional<String> runId;
 
   @Option(
-      names = "--generator-count",
-      paramLabel = "N",
-      defaultValue = "1",
-      description = "Generators that share the run ID. Rates and concurrency are per generator.")
-  private int generatorCount;
-
-  @Option(
-      names = "--generator-index",
-      paramLabel = "I",
-      defaultValue = "0",
-      description = "Selects this generator's users.")
-  private int generatorIndex;
-
-  @Option(
       names = "--start-time",
       paramLabel = "TIME",
       showDefaultValue = NEVER,
-      description = "When the warm-up begins, such as 2030-01-31T12:00:00Z.")
+      description =
+          "When the warm-up begins, such as 2030-01-31T12:00:00Z. Default: once all generators are ready.")
   private Optional<Instant> startTime;
 
+  @Mixin private GeneratorOptions generator;
   @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
 
@@ -165,7 +184,12 @@ final class RunCommand implements Callable<Integer> {
       return CheckReport.printResult(
           output,
           RandomProfile.runAndCheck(
-              endpoints.createClientOptions(), runId, seed, concurrency, duration, historyFile));
+              endpoints.createClientOptions(),
+              RandomProfile.createOptions(runId, seed, concurrency),
+              duration,
+              onAllShards,
+              stopFile,
+              historyFile));
     }
     WorkloadOptions options;
     try {
@@ -179,14 +203,20 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private WorkloadOptions createOptions() {
+    checkArgument(!onAllShards, "only profile random takes --all-shards");
     WorkloadOptions options =
         new WorkloadOptions(Profile.parseProfile(profile))
             .setDuration(duration)
             .setWarmUp(warmUp)
             .setSeed(seed)
             .setHomeOnCounter(homeOnCounter)
-            .setGenerator(generatorIndex, generatorCount);
-    rate.ifPresent(options::setRate);
+            .setGenerator(generator.index, generator.count);
+    if (!rates.isEmpty()) {
+      options.setRates(rates);
+    }
+    viralRate.ifPresent(options::setViralRate);
+    timelineFile.ifPresent(options::setTimelineFile);
+    stopFile.ifPresent(options::setStopFile);
     concurrency.ifPresent(options::setConcurrency);
     userCount.ifPresent(options::setUserCount);
     preload.ifPresent(options::setPreload);

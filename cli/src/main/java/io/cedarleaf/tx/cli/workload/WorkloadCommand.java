@@ -10,7 +10,11 @@ import picocli.CommandLine.Command;
     subcommands = {
       RunCommand.class,
       MergeCommand.class,
+      ReportCommand.class,
       CheckCommand.class,
+      LoadCommand.class,
+      LeadersCommand.class,
+      StrandCommand.class,
       PathsCommand.class,
     })
 public final class WorkloadCommand {}

@@ -19,11 +19,13 @@ final class KeySpace {
 
   private final String runId;
   private final int partitionCount;
+  private final List<String> extraPartitions;
   private final Map<Key, KeyRecord> lastRecords = new HashMap<>();
   private final long[] recentTimestamps = new long[1_024];
   private long timestampCount;
 
-  KeySpace(String runId, int partitionCount) {
+  KeySpace(String runId, int partitionCount, List<String> extraPartitions) {
+    this.extraPartitions = extraPartitions;
     this.runId = runId;
     this.partitionCount = partitionCount;
   }
@@ -74,6 +76,9 @@ final class KeySpace {
   }
 
   private String drawPartition(RandomGenerator random) {
+    if (!extraPartitions.isEmpty() && random.nextBoolean()) {
+      return extraPartitions.get(random.nextInt(extraPartitions.size()));
+    }
     return getPartition("p" + random.nextInt(partitionCount));
   }
 }

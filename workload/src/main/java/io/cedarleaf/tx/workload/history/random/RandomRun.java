@@ -1,16 +1,25 @@
 package io.cedarleaf.tx.workload.history.random;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.client.Scheduler;
+import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.history.History;
 import io.cedarleaf.tx.workload.history.RecordedClients;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Runs {@link RandomWorkload} against a real cluster. */
 public final class RandomRun {
   private static final int CLIENT_COUNT = 3;
+
+  private static final long STOP_POLL_NANOS = 200_000_000;
 
   private RandomRun() {}
 
@@ -21,11 +30,32 @@ public final class RandomRun {
       Duration duration,
       Path historyFile)
       throws IOException {
+    return recordHistory(
+        clientOptions, options, duration, historyFile, /* onAllShards= */ false, () -> false);
+  }
+
+  /**
+   * Like the other overload, but also ends the load once isStopped returns true.
+   *
+   * @param onAllShards adds keys on every shard, and many on that of the load's hot counter
+   */
+  public static History recordHistory(
+      ClientOptions clientOptions,
+      RandomWorkload.Options options,
+      Duration duration,
+      Path historyFile,
+      boolean onAllShards,
+      BooleanSupplier isStopped)
+      throws IOException {
     History history = History.ofFile(historyFile);
     try (var clients = new RecordedClients(clientOptions, CLIENT_COUNT, historyFile)) {
       // The workload tolerates an unreachable cluster, so a wrong address has to fail here.
-      clients.getClients().getFirst().asBlocking().getClusterMap();
-      var workload = new RandomWorkload(clients.getClients(), clients, options);
+      int shardCount =
+          clients.getClients().getFirst().asBlocking().getClusterMap().getShardsCount();
+      List<String> partitions =
+          onAllShards ? findPartitions(options.runId(), shardCount) : List.of();
+      var workload = new RandomWorkload(clients.getClients(), clients, options, partitions);
+      pollForStop(clients, isStopped, workload);
       clients.schedule(duration.toNanos(), workload::stop);
       CompletableFuture<Void> load = workload.start();
       // After a failure, the checker still needs the outcomes to find a counterexample.
@@ -34,5 +64,25 @@ public final class RandomRun {
       load.join();
     }
     return history;
+  }
+
+  /** Returns one partition for each shard. That of the hot counter is a fifth of the list. */
+  static List<String> findPartitions(String runId, int shardCount) {
+    List<String> partitions = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      partitions.add(Sharding.findPartition(runId + "/s", shard, shardCount));
+    }
+    String viralPartition = partitions.get(Workload.getViralShard(shardCount));
+    partitions.addAll(Collections.nCopies(shardCount / 4, viralPartition));
+    return partitions;
+  }
+
+  private static void pollForStop(
+      Scheduler scheduler, BooleanSupplier isStopped, RandomWorkload workload) {
+    if (isStopped.getAsBoolean()) {
+      workload.stop();
+    } else {
+      scheduler.schedule(STOP_POLL_NANOS, () -> pollForStop(scheduler, isStopped, workload));
+    }
   }
 }

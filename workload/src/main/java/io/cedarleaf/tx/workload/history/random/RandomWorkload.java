@@ -56,9 +56,18 @@ public final class RandomWorkload {
   private volatile boolean stopped;
 
   public RandomWorkload(List<CedartxClient> clients, Scheduler scheduler, Options options) {
+    this(clients, scheduler, options, List.of());
+  }
+
+  /** Draws half of the contended keys from extraPartitions, unless that is empty. */
+  RandomWorkload(
+      List<CedartxClient> clients,
+      Scheduler scheduler,
+      Options options,
+      List<String> extraPartitions) {
     this.scheduler = scheduler;
     var random = new SplittableRandom(options.seed());
-    var keySpace = new KeySpace(options.runId(), options.partitionCount());
+    var keySpace = new KeySpace(options.runId(), options.partitionCount(), extraPartitions);
     for (int index = 0; index < options.sessionCount(); index++) {
       CedartxClient client = clients.get(index % clients.size());
       CedartxClient otherClient = clients.get((index + 1) % clients.size());

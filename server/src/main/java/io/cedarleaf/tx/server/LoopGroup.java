@@ -10,6 +10,7 @@ import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
+import io.cedarleaf.tx.storage.blob.CorruptBlobException;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.Closeable;
@@ -180,9 +181,10 @@ final class LoopGroup implements Closeable {
    * at once, and must not make them all discard their data.
    */
   private static boolean isDamagedBlock(Throwable error) {
-    return error instanceof RocksDBException
-        && isCorruption(error)
-        && DAMAGED_BLOCK_MESSAGE.matcher(String.valueOf(error.getMessage())).find();
+    return error instanceof CorruptBlobException
+        || (error instanceof RocksDBException
+            && isCorruption(error)
+            && DAMAGED_BLOCK_MESSAGE.matcher(String.valueOf(error.getMessage())).find());
   }
 
   private static boolean isCorruption(Throwable error) {

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.cedarleaf.tx.storage.kv.BufferedStore;
+import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Write;
@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 final class AsyncStore {
   private static final long WRITE_DELAY_NANOS = 5_000_000;
   private static final int WRITE_BATCH_BYTES = 256 << 10;
+  private static final long COLLECTION_STEP_DELAY_NANOS = 5_000_000;
 
   /** Also the most loads that wait behind one cold read. */
   private static final int LOADS_PER_TASK = 32;
@@ -57,7 +58,7 @@ final class AsyncStore {
     }
   }
 
-  private final KeyValueStore store;
+  private final BlobStore store;
   private final StorageEnvironment environment;
   private final BackgroundTasks backgroundTasks;
   private final WorkerGroup pointWorkers;
@@ -72,13 +73,14 @@ final class AsyncStore {
   private List<Runnable> readyCallbacks = new ArrayList<>();
   private boolean submitRequested;
   private boolean timerStarted;
+  private boolean collectingBlobs;
   private int pendingPointLoadCount;
   private boolean pointLoadFinished;
 
   AsyncStore(KeyValueStore base, StorageEnvironment environment) {
     this.environment = environment;
     backgroundTasks = new BackgroundTasks(environment);
-    store = new BufferedStore(base, drain -> backgroundTasks.submitTask(drain::run));
+    store = new BlobStore(base, backgroundTasks);
     pointWorkers = new WorkerGroup(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
     flushWorker = new WorkerGroup(backgroundTasks, 1);
@@ -158,9 +160,17 @@ final class AsyncStore {
             flushWorker.submitTask(
                 () -> {
                   store.flush();
-                  environment.execute(callback);
+                  environment.execute(
+                      () -> {
+                        startBlobCollection();
+                        callback.run();
+                      });
                 }));
     requestSubmit();
+  }
+
+  boolean isCollectionPending() {
+    return store.isCollectionPending();
   }
 
   long getBacklogBytes() {
@@ -176,6 +186,27 @@ final class AsyncStore {
   void close() {
     backgroundTasks.close();
     store.close();
+  }
+
+  private void startBlobCollection() {
+    if (!collectingBlobs) {
+      collectingBlobs = true;
+      submitCollectionStep();
+    }
+  }
+
+  private void submitCollectionStep() {
+    backgroundTasks.submitTask(
+        () -> {
+          boolean unfinished = store.collectBlobs();
+          environment.execute(
+              () -> {
+                collectingBlobs = unfinished;
+                if (unfinished) {
+                  environment.schedule(COLLECTION_STEP_DELAY_NANOS, this::submitCollectionStep);
+                }
+              });
+        });
   }
 
   private void requestSubmit() {

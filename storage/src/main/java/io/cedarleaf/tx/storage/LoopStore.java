@@ -5,24 +5,27 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 /** The stores of all replicas of one event loop. Call all methods but close on that loop. */
 public final class LoopStore implements AutoCloseable {
   private final AsyncStore store;
-  private final HeadCache heads;
   private final StorageEnvironment environment;
 
   /** Takes ownership of store: a RocksStore, or a MemoryStore in a simulation. */
   public LoopStore(KeyValueStore store, StorageEnvironment environment) {
     this.store = new AsyncStore(store, environment);
-    this.heads = new HeadCache(store::getWriteBufferBytes);
     this.environment = environment;
   }
 
   /** Returns the store of group. Use one instance per group at a time. */
   public ReplicaStore openReplica(int group) {
-    return new VersionedStore(group, store, heads, environment);
+    return new VersionedStore(group, store, environment);
   }
 
   /** Runs callback once all earlier writes of all groups are durable. Costly: call it rarely. */
   public void flush(Runnable callback) {
     store.flush(callback);
+  }
+
+  /** Returns whether a flush may free disk space, even if nothing was written since the last. */
+  public boolean isCollectionPending() {
+    return store.isCollectionPending();
   }
 
   /** Returns the size of the writes that the key-value store has not yet accepted. */

@@ -76,7 +76,8 @@ final class RecordReader {
   }
 
   /** Reads one key that has a value of version at the snapshot. A get is cheaper than a seek. */
-  Response readValue(ReadRequest request, RecordKey recordKey, long version) {
+  Response readValue(ReadRequest request, long version) {
+    var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
     byte[] row = recordKey.createRow(version, RecordKey.VALUE);
     byte[] value = view.getValue(Table.DATA, row);
     if (value == null) {

@@ -64,6 +64,12 @@ public interface ShardStore {
   void readRecords(ReadRequest request, Consumer<Response> callback);
 
   /**
+   * Like readRecords, and much cheaper, for one key whose newest write at or below the snapshot is
+   * a value of this version. The request has no cursor.
+   */
+  void readValue(ReadRequest request, long version, Consumer<Response> callback);
+
+  /**
    * Like readRecords; skips absent keys. A scan cursor starts with the snapshot as 8 big-endian
    * bytes, which the store writes and does not check.
    */

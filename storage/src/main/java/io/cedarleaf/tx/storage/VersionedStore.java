@@ -45,7 +45,6 @@ final class VersionedStore implements ReplicaStore {
   private final int group;
   private final GroupKeys keys;
   private final AsyncStore store;
-  private final HeadCache heads;
   private final StorageEnvironment environment;
 
   /** Stopped and replaced when the rows are deleted. */
@@ -57,12 +56,11 @@ final class VersionedStore implements ReplicaStore {
   private boolean filterLoaded;
   private boolean filterChanged;
 
-  VersionedStore(int group, AsyncStore store, HeadCache heads, StorageEnvironment environment) {
+  VersionedStore(int group, AsyncStore store, StorageEnvironment environment) {
     checkArgument(group >= 0, "group=%s must not be negative", group);
     this.group = group;
     this.keys = new GroupKeys(group);
     this.store = store;
-    this.heads = heads;
     this.environment = environment;
     this.collector = new GarbageCollector(keys, store, environment);
   }
@@ -71,7 +69,6 @@ final class VersionedStore implements ReplicaStore {
   public void applyMutation(Mutation mutation, long commitTimestamp, TransactionId id) {
     var recordKey = RecordKey.encodeKey(group, mutation.getKey());
     RecordKind kind = mutation.getKind();
-    heads.applyWrite(recordKey, kind, commitTimestamp);
     if (kind == RecordKind.VALUE) {
       putValue(recordKey, mutation, commitTimestamp);
       return;
@@ -104,14 +101,7 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void loadHead(Key key, Consumer<Head> callback) {
     var recordKey = RecordKey.encodeKey(group, key);
-    Head cached = heads.findHead(recordKey);
-    if (cached != null) {
-      completeLoad(cached, callback);
-    } else {
-      loadPoint(
-          view -> new RecordReader(group, view).readHead(recordKey),
-          heads.startLoad(recordKey).andThen(callback));
-    }
+    loadPoint(view -> new RecordReader(group, view).readHead(recordKey), callback);
   }
 
   @Override
@@ -122,20 +112,16 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void readRecords(ReadRequest request, Consumer<Response> callback) {
     Query<Response> query = view -> new RecordReader(group, view).readRecords(request);
-    if (request.getKeysCount() == 1 && request.getCursor().isEmpty()) {
-      var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
-      Head head = heads.findHead(recordKey);
-      if (head != null
-          && head.kind() == RecordKind.VALUE
-          && head.version() <= request.getSnapshot()) {
-        query = view -> new RecordReader(group, view).readValue(request, recordKey, head.version());
-      }
-    }
     if (request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT) {
       loadPoint(query, callback);
     } else {
       loadRange(query, callback);
     }
+  }
+
+  @Override
+  public void readValue(ReadRequest request, long version, Consumer<Response> callback) {
+    loadPoint(view -> new RecordReader(group, view).readValue(request, version), callback);
   }
 
   @Override
@@ -257,7 +243,6 @@ final class VersionedStore implements ReplicaStore {
   public void deleteAllRows() {
     collector.stop();
     collector = new GarbageCollector(keys, store, environment);
-    heads.clear();
     filter = new FinalRecordFilter();
     filterLoaded = true;
     // Every iterator pays for range tombstones, so a table without rows of the group gets none.

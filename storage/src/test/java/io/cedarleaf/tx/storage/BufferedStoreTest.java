@@ -38,7 +38,7 @@ class BufferedStoreTest {
   @Test
   void matchesUnbufferedStoreAndKeepsSnapshotsAcrossDrains() {
     Queue<Runnable> drains = new ArrayDeque<>();
-    var store = new BufferedStore(new MemoryStore(), drains::add);
+    var store = new BufferedStore(new MemoryStore(), drains::add, () -> {});
     for (int round = 0; round < 100; round++) {
       try (View snapshot = store.openSnapshot(END_KEY);
           View expectedSnapshot = model.openSnapshot(END_KEY)) {
@@ -73,7 +73,7 @@ class BufferedStoreTest {
                   }
                   return method.invoke(disk, arguments);
                 });
-    var store = new BufferedStore(unflushable, Runnable::run);
+    var store = new BufferedStore(unflushable, Runnable::run, () -> {});
     List<Write> batch =
         Stream.generate(() -> generateBatch(9000)).limit(99).flatMap(List::stream).toList();
     model.write(batch);
@@ -102,7 +102,7 @@ class BufferedStoreTest {
     try (var resources = new RocksResources(16 << 20);
         var base = RocksStore.open(directory, resources);
         var threads = Executors.newCachedThreadPool()) {
-      var store = new BufferedStore(base, threads);
+      var store = new BufferedStore(base, threads, () -> {});
       // Each batch moves a window of 8 rows, all of whose values become the batch's number.
       Future<?> writer =
           threads.submit(() -> IntStream.range(0, 3000).forEach(n -> store.write(moveWindow(n))));

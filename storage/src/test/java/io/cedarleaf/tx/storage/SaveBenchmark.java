@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
@@ -52,15 +53,19 @@ public final class SaveBenchmark {
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long MEMORY_BYTES = Long.getLong("memoryMib", 1024) << 20;
 
-  /** missRatio is the share of note and log heads that a leader does not have in memory. */
+  /** If loadsHeads is set, a leader loads the heads of the note and log at a user's first save. */
   private record Profile(
-      int userCount, boolean logNormalNotes, double hotRatio, double missRatio, double readRatio) {}
+      int userCount,
+      boolean logNormalNotes,
+      double hotRatio,
+      boolean loadsHeads,
+      double readRatio) {}
 
   private static final Map<String, Profile> PROFILES =
       Map.of(
-          "uniform", new Profile(50_000, false, 0, 0, 0),
-          "cedarleaf", new Profile(500_000, true, 0.125, 0.75, 1.4),
-          "hot-counter", new Profile(50_000, false, 1, 0, 0));
+          "uniform", new Profile(50_000, false, 0, false, 0),
+          "cedarleaf", new Profile(500_000, true, 0.125, true, 1.4),
+          "hot-counter", new Profile(50_000, false, 1, false, 0));
 
   private record Environment(ScheduledExecutorService loop, Executor background)
       implements StorageEnvironment {
@@ -218,11 +223,11 @@ public final class SaveBenchmark {
   /** Returns the user of a later save, whose validation loads heads now. */
   private int startSave() {
     int user = random.nextInt(profile.userCount());
-    long version = noteVersions[user];
-    if (user % REPLICA_COUNT == 0 && random.nextDouble() < profile.missRatio()) {
+    if (user % REPLICA_COUNT == 0 && noteVersions[user] == 0 && profile.loadsHeads()) {
       for (String prefix : List.of("note/", "progress/")) {
         stores[user % GROUP_COUNT].loadHead(
-            Steps.key(prefix + user, ""), measureLoad(head -> verify(head.version() >= version)));
+            Steps.key(prefix + user, ""),
+            measureLoad(head -> verify(head.version() <= noteVersions[user])));
       }
     }
     return user;
@@ -242,8 +247,7 @@ public final class SaveBenchmark {
   private void readNote(int user, long snapshot) {
     long expectedVersion = noteVersions[user];
     var request = ReadRequest.newBuilder().addKeys(Steps.key("note/" + user, ""));
-    stores[user % GROUP_COUNT].readRecords(
-        request.setSnapshot(snapshot).build(),
+    Consumer<Response> callback =
         measureLoad(
             response -> {
               KeyRecord note = response.getReadResult().getRecords(0);
@@ -251,7 +255,14 @@ public final class SaveBenchmark {
                   expectedVersion == 0
                       ? note.getKind() == RecordKind.ABSENT
                       : note.getVersion().getTimestamp() == expectedVersion);
-            }));
+            });
+    request.setSnapshot(snapshot);
+    // A leader knows the version of a note that it has validated.
+    if (expectedVersion == 0) {
+      stores[user % GROUP_COUNT].readRecords(request.build(), callback);
+    } else {
+      stores[user % GROUP_COUNT].readValue(request.build(), expectedVersion, callback);
+    }
   }
 
   private void finishSecond(int second) {

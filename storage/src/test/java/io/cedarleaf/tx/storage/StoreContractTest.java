@@ -188,7 +188,7 @@ abstract class StoreContractTest {
   }
 
   @Test
-  void forgetsCachedHeadsWithTheRows() {
+  void keepsNewestHeadUntilRowsAreDeleted() {
     store.applyMutation(createAppend(ByteString.EMPTY), 5, ID);
     assertThat(loadHead(KEY).version()).isEqualTo(5);
     store.applyMutation(createAppend(ByteString.EMPTY), 4, ID);
@@ -320,7 +320,15 @@ abstract class StoreContractTest {
 
   private void checkSnapshot(long snapshot) {
     for (Key key : KEYS) {
-      assertThat(readRecord(key, snapshot)).isEqualTo(model.getRecord(key, snapshot));
+      KeyRecord expected = model.getRecord(key, snapshot);
+      assertThat(readRecord(key, snapshot)).isEqualTo(expected);
+      if (expected.getKind() == RecordKind.VALUE) {
+        var request = ReadRequest.newBuilder().addKeys(key).setSnapshot(snapshot).build();
+        long version = expected.getVersion().getTimestamp();
+        Response response =
+            environment.awaitResult(done -> store.readValue(request, version, done));
+        assertThat(response.getReadResult().getRecordsList()).containsExactly(expected);
+      }
     }
     Key range = KEYS.get(random.nextInt(KEYS.size()));
     List<Key> keys =

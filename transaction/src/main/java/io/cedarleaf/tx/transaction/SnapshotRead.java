@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -14,6 +15,7 @@ import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One read or scan on a shard leader. */
@@ -170,10 +172,20 @@ final class SnapshotRead {
     if (cached != null) {
       sendResult(cached);
     } else {
-      leadership.store.readRecords(
-          request.getRead().toBuilder().setSnapshot(snapshot).build(),
-          leadership.guardCallback(this::sendResult));
+      readStore(request.getRead().toBuilder().setSnapshot(snapshot).build());
     }
+  }
+
+  private void readStore(ReadRequest read) {
+    Consumer<Response> callback = leadership.guardCallback(this::sendResult);
+    if (read.getKeysCount() == 1 && read.getCursor().isEmpty()) {
+      KeyState head = reader.validator.keys.getKey(read.getKeys(0));
+      if (head.loaded && head.kind == RecordKind.VALUE && head.version <= snapshot) {
+        leadership.store.readValue(read, head.version, callback);
+        return;
+      }
+    }
+    leadership.store.readRecords(read, callback);
   }
 
   /** Returns the result if every key is a counter whose recent deltas are in memory. */

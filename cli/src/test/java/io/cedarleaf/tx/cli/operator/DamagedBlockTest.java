@@ -96,7 +96,7 @@ class DamagedBlockTest {
 
   private static List<Path> listTableFiles(Path loopDirectory) throws IOException {
     try (var files = Files.list(loopDirectory.resolve("store"))) {
-      return files.filter(file -> file.toString().matches(".*[.](sst|blob)")).toList();
+      return files.filter(file -> file.toString().matches(".*[.](sst|values)")).toList();
     }
   }
 

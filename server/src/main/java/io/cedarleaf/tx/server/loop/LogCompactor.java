@@ -48,9 +48,11 @@ final class LogCompactor {
   }
 
   private boolean isFlushDue() {
+    long flushBytes = Math.min(options.flushBytes(), disk.getMaxLogBytes());
     return (context.getNowNanos() - lastFlushNanos >= options.flushInterval().toNanos()
-            || disk.getAppendedBytes() - lastFlushAppendedBytes >= options.flushBytes())
-        && replicas.stream().anyMatch(LogCompactor::hasUnflushedEntries);
+            || disk.getAppendedBytes() - lastFlushAppendedBytes >= flushBytes)
+        && (disk.getStore().isCollectionPending()
+            || replicas.stream().anyMatch(LogCompactor::hasUnflushedEntries));
   }
 
   private static boolean hasUnflushedEntries(ReplicaDriver replica) {
@@ -87,7 +89,7 @@ final class LogCompactor {
       }
       truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED);
     }
-    if (disk.getLog().getSizeBytes() > options.maxLogBytes()) {
+    if (disk.getLog().getSizeBytes() > disk.getMaxLogBytes()) {
       long ageNanos =
           replicas.stream()
               .mapToLong(replica -> replica.getRetention().getOldestFlushAgeNanos(nowNanos))
@@ -98,7 +100,7 @@ final class LogCompactor {
         truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED_BY_SIZE);
       }
       // A group without a majority cannot apply its last entries, and so never releases them.
-      long maxBytes = Math.min(MAX_REWRITE_BYTES, options.maxLogBytes() / 4);
+      long maxBytes = Math.min(MAX_REWRITE_BYTES, disk.getMaxLogBytes() / 4);
       if (disk.getLog().rewriteOldestEntries(maxBytes) > 0) {
         context.countEvent(LoopEvent.LOG_REWRITTEN);
       }

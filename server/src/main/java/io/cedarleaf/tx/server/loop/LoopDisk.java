@@ -28,11 +28,15 @@ final class LoopDisk implements AutoCloseable {
   /** How long after a stall the disk counts as healthy again. */
   private static final long QUARANTINE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** The logs of all loops together are limited to this fraction of the file system. */
+  private static final int LOG_CAPACITY_DIVISOR = 8;
+
   private static final String QUARANTINE_SUFFIX = ".corrupt";
 
   private final LoopContext context;
   private final WriteAheadLog log;
   private final LoopStore store;
+  private final long maxLogBytes;
   private final ArrayDeque<Long> syncStartNanos = new ArrayDeque<>();
   private List<Runnable> durabilityCallbacks = new ArrayList<>();
   private long appendedBytes;
@@ -50,6 +54,12 @@ final class LoopDisk implements AutoCloseable {
     this.context = context;
     this.log = openLog(context, directory);
     this.store = new LoopStore(keyValueStore, context);
+    long capacityBytes = directory.getCapacityBytes();
+    long shareBytes = capacityBytes / LOG_CAPACITY_DIVISOR / context.getIdentity().loopCount();
+    maxLogBytes =
+        Math.min(
+            context.getOptions().retention().maxLogBytes(),
+            capacityBytes == 0 ? Long.MAX_VALUE : shareBytes);
     storeAvailableNanos = context.getNowNanos();
     healthyFromNanos = storeAvailableNanos;
   }
@@ -60,6 +70,11 @@ final class LoopDisk implements AutoCloseable {
 
   LoopStore getStore() {
     return store;
+  }
+
+  /** Returns the retention option of that name, or less on a small disk. */
+  long getMaxLogBytes() {
+    return maxLogBytes;
   }
 
   /** Returns the size of the entry data that was appended since the start. */

@@ -26,6 +26,7 @@ public final class BufferedStore implements KeyValueStore {
 
   private final KeyValueStore base;
   private final Executor backgroundExecutor;
+  private final Runnable beforeDrain;
 
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
@@ -34,8 +35,9 @@ public final class BufferedStore implements KeyValueStore {
   private @Nullable WriteBuffer frozen;
   private @Nullable WriteBuffer drained;
 
-  /** Takes ownership of base. */
-  public BufferedStore(KeyValueStore base, Executor backgroundExecutor) {
+  /** Takes ownership of base. beforeDrain runs after a buffer's last write and before its drain. */
+  public BufferedStore(KeyValueStore base, Executor backgroundExecutor, Runnable beforeDrain) {
+    this.beforeDrain = beforeDrain;
     this.base = base;
     this.backgroundExecutor = backgroundExecutor;
   }
@@ -46,6 +48,7 @@ public final class BufferedStore implements KeyValueStore {
     if (hasRangeDeletion(batch)) {
       flush();
       synchronized (drainLock) {
+        beforeDrain.run();
         base.write(batch);
         base.flush();
       }
@@ -64,6 +67,11 @@ public final class BufferedStore implements KeyValueStore {
   @Override
   public long getWriteBufferBytes() {
     return base.getWriteBufferBytes();
+  }
+
+  @Override
+  public BlobOptions getBlobOptions() {
+    return base.getBlobOptions();
   }
 
   @Override
@@ -126,6 +134,7 @@ public final class BufferedStore implements KeyValueStore {
       if (buffer == null) {
         return;
       }
+      beforeDrain.run();
       for (Table table : Table.values()) {
         if (table != Table.METADATA) {
           drainTable(buffer, table, DRAIN_BATCH_BYTES);

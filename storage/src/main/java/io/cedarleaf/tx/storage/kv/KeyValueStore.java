@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The version of the row layout, on disk and in exports. */
-  int FORMAT_VERSION = 2;
+  int FORMAT_VERSION = 3;
 
   /** Reads for one thread at a time. Sees at least the batches written before it was opened. */
   interface View extends AutoCloseable {
@@ -40,6 +40,8 @@ public interface KeyValueStore extends AutoCloseable {
 
   /** Returns the amount of writes that a {@link BufferedStore} should collect for one flush. */
   long getWriteBufferBytes();
+
+  BlobOptions getBlobOptions();
 
   /** Opens a cheap view whose cursors end with the {@link Table#PREFIX_BYTES} of the seek key. */
   View openPrefixView();

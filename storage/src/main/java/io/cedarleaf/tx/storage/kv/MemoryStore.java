@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class MemoryStore implements KeyValueStore {
   private Tables current = new Tables();
   private Tables durable = new Tables();
   private final List<List<Write>> unflushedBatches = new ArrayList<>();
+  private MemoryDirectory blobDirectory = new MemoryDirectory();
   private boolean full;
 
   /** Keeps a random prefix of the batches since the last flush. */
@@ -28,6 +30,7 @@ public final class MemoryStore implements KeyValueStore {
     unflushedBatches.subList(0, keptCount).forEach(durable::applyBatch);
     unflushedBatches.clear();
     current = durable.copy();
+    blobDirectory.crash(random);
   }
 
   /** Returns an independent copy, with which a simulation can roll a disk back. */
@@ -36,12 +39,14 @@ public final class MemoryStore implements KeyValueStore {
     copy.current = current.copy();
     copy.durable = durable.copy();
     copy.unflushedBatches.addAll(unflushedBatches);
+    copy.blobDirectory = blobDirectory.copy();
     return copy;
   }
 
   /** While full is true, write and flush fail. */
   public void setFull(boolean full) {
     this.full = full;
+    blobDirectory.setFull(full);
   }
 
   public int getRowCount(Table table) {
@@ -67,6 +72,12 @@ public final class MemoryStore implements KeyValueStore {
   @Override
   public long getWriteBufferBytes() {
     return 32 << 10;
+  }
+
+  /** Small, so that simulations write and collect many files. */
+  @Override
+  public BlobOptions getBlobOptions() {
+    return new BlobOptions(blobDirectory, /* minBlobBytes= */ 12, /* fileBytes= */ 32 << 10);
   }
 
   @Override

@@ -13,7 +13,7 @@ public final class RocksResources implements AutoCloseable {
   private static final long MIN_MEMORY_BYTES = 16 << 20;
   private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
 
-  /** Two write buffers and a head cache of that size on the heap, and the memtables of a drain. */
+  /** Two write buffers and a blob table of that size on the heap, and the memtables of a drain. */
   private static final int BUFFERS_PER_STORE = 4;
 
   final Cache cache;

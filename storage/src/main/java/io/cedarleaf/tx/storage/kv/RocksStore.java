@@ -3,9 +3,9 @@ package io.cedarleaf.tx.storage.kv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -43,7 +43,8 @@ public final class RocksStore implements KeyValueStore {
   /** In the metadata table, above the rows of all groups. */
   private static final byte[] VERSION_KEY = {-1, -1, -1, -1, 0, 0, 0, 0};
 
-  private static final int MIN_BLOB_BYTES = 1024;
+  private static final int MIN_BLOB_BYTES = 256;
+  private static final int BLOB_FILE_BYTES = 64 << 20;
 
   /** Closed in reverse order. */
   private final List<AbstractNativeReference> nativeObjects;
@@ -51,6 +52,7 @@ public final class RocksStore implements KeyValueStore {
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final Set<SnapshotView> openSnapshots = ConcurrentHashMap.newKeySet();
   private final RocksResources resources;
+  private final BlobOptions blobOptions;
   private final RocksDB database;
   private final int[] columnFamilyIds;
   private final WriteOptions writeOptions;
@@ -59,8 +61,9 @@ public final class RocksStore implements KeyValueStore {
 
   private RocksStore(
       Path directory, RocksResources resources, List<AbstractNativeReference> nativeObjects)
-      throws RocksDBException {
+      throws IOException, RocksDBException {
     this.resources = resources;
+    blobOptions = new BlobOptions(new DiskDirectory(directory), MIN_BLOB_BYTES, BLOB_FILE_BYTES);
     this.nativeObjects = nativeObjects;
     writeOptions = register(new WriteOptions()).setDisableWAL(true);
     flushOptions = register(new FlushOptions()).setWaitForFlush(true);
@@ -93,7 +96,6 @@ public final class RocksStore implements KeyValueStore {
 
   /** Opens or creates the database in directory. */
   public static RocksStore open(Path directory, RocksResources resources) throws IOException {
-    Files.createDirectories(directory);
     var nativeObjects = new ArrayList<AbstractNativeReference>();
     try {
       return new RocksStore(directory, resources, nativeObjects);
@@ -124,6 +126,11 @@ public final class RocksStore implements KeyValueStore {
   @Override
   public long getWriteBufferBytes() {
     return resources.getWriteBufferBytes();
+  }
+
+  @Override
+  public BlobOptions getBlobOptions() {
+    return blobOptions;
   }
 
   @Override
@@ -164,8 +171,7 @@ public final class RocksStore implements KeyValueStore {
             .setTableFormatConfig(tableConfig)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-            // Flushes write small tables, since most bytes go to blob files.
-            .setLevel0FileNumCompactionTrigger(12)
+            .setLevel0FileNumCompactionTrigger(4)
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
             .setMaxBytesForLevelMultiplier(5)
@@ -173,11 +179,7 @@ public final class RocksStore implements KeyValueStore {
             .setWriteBufferSize(256 << 20);
     return pointLookups
         ? options.setCompactionStyle(CompactionStyle.UNIVERSAL)
-        : options
-            .useFixedLengthPrefixExtractor(Table.PREFIX_BYTES)
-            .setEnableBlobFiles(true)
-            .setMinBlobSize(MIN_BLOB_BYTES)
-            .setEnableBlobGarbageCollection(true);
+        : options.useFixedLengthPrefixExtractor(Table.PREFIX_BYTES);
   }
 
   private void checkFormatVersion() throws RocksDBException {

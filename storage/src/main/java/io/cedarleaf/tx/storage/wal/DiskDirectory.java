@@ -51,6 +51,16 @@ public final class DiskDirectory implements LogDirectory {
   }
 
   @Override
+  public long getCapacityBytes() {
+    return path.toFile().getTotalSpace();
+  }
+
+  @Override
+  public long getAvailableBytes() {
+    return path.toFile().getUsableSpace();
+  }
+
+  @Override
   public String toString() {
     return path.toString();
   }

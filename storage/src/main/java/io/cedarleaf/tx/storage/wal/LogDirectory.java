@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The blocking file operations of one write-ahead log. */
+/** The blocking file operations of one write-ahead log, or of the blob files of one store. */
 public interface LogDirectory {
   /** A file with positional access. Reads may run concurrently with a write. */
   interface LogFile extends Closeable {
@@ -32,4 +32,9 @@ public interface LogDirectory {
 
   /** Makes earlier creations, renames and deletions durable. */
   void sync() throws IOException;
+
+  /** Returns the size of the file system, or 0 if that is unknown. */
+  long getCapacityBytes();
+
+  long getAvailableBytes();
 }

@@ -19,6 +19,7 @@ public final class MemoryDirectory implements LogDirectory {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   private final Map<String, MemoryFile> durableFiles = new TreeMap<>();
   private int syncsBeforeFailure = -1;
+  private long capacityBytes = Long.MAX_VALUE;
   private boolean full;
 
   /** Cuts the power: each unsynced block, size change, creation and deletion may be lost. */
@@ -61,6 +62,11 @@ public final class MemoryDirectory implements LogDirectory {
     this.full = full;
   }
 
+  /** Changes only what getCapacityBytes and getAvailableBytes report. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
   /** Returns an independent copy with all writes durable, for rolling a disk back. */
   public MemoryDirectory copy() {
     var copy = new MemoryDirectory();
@@ -100,6 +106,16 @@ public final class MemoryDirectory implements LogDirectory {
   public void sync() throws IOException {
     checkSyncFault();
     persistNames();
+  }
+
+  @Override
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  @Override
+  public long getAvailableBytes() {
+    return capacityBytes - files.values().stream().mapToLong(MemoryFile::getSize).sum();
   }
 
   @Override

@@ -1,0 +1,258 @@
+package io.cedarleaf.tx.storage.blob;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingDouble;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.kv.BlobOptions;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.proto.BlobIndex;
+import io.cedarleaf.tx.storage.wal.LogDirectory;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees the space of the blobs to which no row refers.
+ *
+ * <p>A pass estimates the live share of some files by looking up a sample of their keys. It then
+ * relocates the live blobs of the emptiest files and retires those files. An estimate only selects
+ * a file; each of its blobs is looked up before it is dropped. Nothing is stored, so a restart
+ * simply estimates again.
+ */
+final class BlobCollector {
+  private static final int SAMPLE_COUNT = 32;
+  private static final int MAX_PASS_ESTIMATE_COUNT = 64;
+  private static final int MAX_STEP_LOOKUP_COUNT = 512;
+  private static final int MAX_STEP_BYTES = 1 << 20;
+
+  /** A file with at most this live share is cheap enough to collect at any time. */
+  private static final double CHEAP_LIVE_RATIO = 0.2;
+
+  /** Fuller files are collected too, while the live share of all files is below this. */
+  private static final double MIN_LIVE_RATIO = 0.5;
+
+  /** Replaces MIN_LIVE_RATIO while less than a quarter of the disk is available. */
+  private static final double LOW_SPACE_MIN_LIVE_RATIO = 0.8;
+
+  /** Each flush seals a file, so files below this fraction of the full size are merged. */
+  private static final int SMALL_FILE_DIVISOR = 16;
+
+  private static final int MAX_SMALL_FILE_COUNT = 16;
+
+  private record Blob(ByteString key, int offset, int length) {}
+
+  /** liveSamples are those of SAMPLE_COUNT blobs, drawn by size, that were live when looked up. */
+  private record Estimate(BlobFile file, int sizeBytes, List<Blob> liveSamples) {
+    double getLiveRatio() {
+      return (double) liveSamples.size() / SAMPLE_COUNT;
+    }
+  }
+
+  /** A file that is being emptied, and its remaining blobs in key order. */
+  private record Relocation(BlobFile file, Deque<Blob> blobs) {}
+
+  private final BlobStore store;
+  private final BlobFiles files;
+  private final BlobTable table;
+  private final BlobOptions options;
+  private final AtomicBoolean passRequested = new AtomicBoolean();
+  private final AtomicBoolean rowsChanged = new AtomicBoolean(true);
+
+  /** The least recently updated first. */
+  private final Deque<Estimate> estimates = new ArrayDeque<>();
+
+  private final Deque<BlobFile> newFiles = new ArrayDeque<>();
+  private final Deque<Estimate> smallVictims = new ArrayDeque<>();
+  private int newestListedNumber;
+  private int passEstimateCount;
+  private volatile int staleEstimateCount;
+  private @Nullable Relocation relocation;
+
+  BlobCollector(BlobStore store, BlobFiles files, BlobTable table) {
+    this.table = table;
+    this.store = store;
+    this.files = files;
+    this.options = store.getBlobOptions();
+  }
+
+  /** Thread-safe. */
+  void markRowsChanged() {
+    rowsChanged.set(true);
+  }
+
+  /** Thread-safe. */
+  void requestPass() {
+    passRequested.set(true);
+  }
+
+  /** Thread-safe. */
+  boolean hasStaleEstimates() {
+    return staleEstimateCount > 0 || (rowsChanged.get() && files.getNewestNumber() > 0);
+  }
+
+  /** Returns false at the end of a pass. */
+  boolean runStep() throws IOException {
+    if (relocation != null) {
+      relocateBlobs(relocation);
+      return true;
+    }
+    if (passRequested.getAndSet(false)) {
+      startPass();
+    }
+    if (passEstimateCount > 0) {
+      updateEstimates();
+      return true;
+    }
+    Estimate victim = selectVictim();
+    if (victim != null) {
+      estimates.remove(victim);
+      List<Blob> blobs = readBlobs(victim.file());
+      blobs.removeIf(blob -> isKnownGarbage(victim.file(), blob));
+      blobs.sort(comparing(Blob::key, ByteString.unsignedLexicographicalComparator()));
+      relocation = new Relocation(victim.file(), new ArrayDeque<>(blobs));
+    }
+    return victim != null;
+  }
+
+  private void startPass() {
+    for (BlobFile file : files.listSealedFiles(newestListedNumber)) {
+      newFiles.add(file);
+      newestListedNumber = file.number;
+    }
+    int staleCount = rowsChanged.getAndSet(false) ? Integer.MAX_VALUE : staleEstimateCount;
+    staleEstimateCount = Math.min(staleCount, estimates.size() + newFiles.size());
+    passEstimateCount = Math.min(staleEstimateCount, MAX_PASS_ESTIMATE_COUNT);
+  }
+
+  private void updateEstimates() throws IOException {
+    int stepCount = 1;
+    if (newFiles.isEmpty()) {
+      stepCount = Math.min(passEstimateCount, MAX_STEP_LOOKUP_COUNT / SAMPLE_COUNT);
+    } else {
+      estimates.addFirst(drawSamples(newFiles.remove()));
+    }
+    try (View view = store.openRowView()) {
+      for (int count = 0; count < stepCount; count++) {
+        Estimate estimate = estimates.remove();
+        estimate
+            .liveSamples()
+            .removeIf(
+                blob ->
+                    isKnownGarbage(estimate.file(), blob)
+                        || findReference(view, estimate.file(), blob) == null);
+        estimates.add(estimate);
+      }
+    }
+    passEstimateCount -= stepCount;
+    int staleCount = staleEstimateCount - stepCount;
+    staleEstimateCount = staleCount;
+  }
+
+  /** Draws one random byte from each of SAMPLE_COUNT equal parts of the file. */
+  private static Estimate drawSamples(BlobFile file) throws IOException {
+    List<Blob> blobs = readBlobs(file);
+    int sizeBytes = blobs.getLast().offset() + blobs.getLast().length();
+    List<Integer> offsets = Lists.transform(blobs, Blob::offset);
+    var random = new SplittableRandom(file.number);
+    var samples = new ArrayList<Blob>(SAMPLE_COUNT);
+    for (int part = 0; part < SAMPLE_COUNT; part++) {
+      int offset = (int) ((part + random.nextDouble()) * sizeBytes / SAMPLE_COUNT);
+      int index = Collections.binarySearch(offsets, offset);
+      samples.add(blobs.get(index >= 0 ? index : -index - 2));
+    }
+    return new Estimate(file, sizeBytes, samples);
+  }
+
+  private @Nullable Estimate selectVictim() {
+    if (estimates.isEmpty()) {
+      return null;
+    }
+    if (smallVictims.isEmpty()) {
+      int smallBytes = options.fileBytes() / SMALL_FILE_DIVISOR;
+      var smallFiles = estimates.stream().filter(file -> file.sizeBytes() < smallBytes).toList();
+      if (smallFiles.size() > MAX_SMALL_FILE_COUNT) {
+        smallVictims.addAll(smallFiles);
+      }
+    }
+    if (!smallVictims.isEmpty()) {
+      return smallVictims.remove();
+    }
+    double totalBytes = 0;
+    double liveBytes = 0;
+    for (Estimate estimate : estimates) {
+      totalBytes += estimate.sizeBytes();
+      liveBytes += estimate.sizeBytes() * estimate.getLiveRatio();
+    }
+    LogDirectory directory = options.directory();
+    boolean lowSpace = directory.getAvailableBytes() < directory.getCapacityBytes() / 4;
+    Estimate emptiest = Collections.min(estimates, comparingDouble(Estimate::getLiveRatio));
+    return emptiest.getLiveRatio() <= CHEAP_LIVE_RATIO
+            || liveBytes / totalBytes < (lowSpace ? LOW_SPACE_MIN_LIVE_RATIO : MIN_LIVE_RATIO)
+        ? emptiest
+        : null;
+  }
+
+  private void relocateBlobs(Relocation source) throws IOException {
+    Deque<Blob> blobs = source.blobs();
+    List<ByteString> keys = blobs.stream().limit(MAX_STEP_LOOKUP_COUNT).map(Blob::key).toList();
+    store.beginRelocation(keys);
+    var puts = new ArrayList<Write>();
+    try (View view = store.openRowView()) {
+      int sizeBytes = 0;
+      for (int count = 0; count < keys.size() && sizeBytes < MAX_STEP_BYTES; count++) {
+        Blob blob = blobs.remove();
+        BlobReference reference = findReference(view, source.file(), blob);
+        if (reference != null) {
+          ByteString value = unsafeWrap(files.readBlob(reference));
+          puts.add(new Write.Put(Table.DATA, blob.key().toByteArray(), value));
+          sizeBytes += value.size();
+        }
+      }
+    }
+    store.finishRelocation(puts);
+    if (blobs.isEmpty()) {
+      store.retireFile(source.file());
+      relocation = null;
+    }
+  }
+
+  private boolean isKnownGarbage(BlobFile file, Blob blob) {
+    return table.isKnownGarbage(file.number, blob.offset(), blob.length());
+  }
+
+  /** Returns null if blob is garbage. */
+  private @Nullable BlobReference findReference(View view, BlobFile file, Blob blob) {
+    byte[] key = blob.key().toByteArray();
+    BlobReference reference = table.findReference(key);
+    if (reference == null) {
+      reference = BlobReference.decodeRowValue(view.getValue(Table.DATA, key));
+    }
+    return reference != null
+            && reference.fileNumber() == file.number
+            && reference.offset() == blob.offset()
+        ? reference
+        : null;
+  }
+
+  private static List<Blob> readBlobs(BlobFile file) throws IOException {
+    BlobIndex index = file.readIndex();
+    var blobs = new ArrayList<Blob>(index.getLengthsCount());
+    int offset = 0;
+    for (int position = 0; position < index.getLengthsCount(); position++) {
+      blobs.add(new Blob(index.getRowKeys(position), offset, index.getLengths(position)));
+      offset += index.getLengths(position);
+    }
+    return blobs;
+  }
+}

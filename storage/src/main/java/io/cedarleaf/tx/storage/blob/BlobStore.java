@@ -1,0 +1,282 @@
+package io.cedarleaf.tx.storage.blob;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.BackgroundTasks;
+import io.cedarleaf.tx.storage.kv.BlobOptions;
+import io.cedarleaf.tx.storage.kv.BufferedStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the large values of the data table in blob files, and references to them in the rows of a
+ * {@link BufferedStore}. Compactions then never move those values, and a {@link BlobCollector}
+ * frees their space. Puts of one data key must all have the same value.
+ *
+ * <p>Two rules keep every reference valid across a crash. Blobs are durable before a drain passes
+ * their rows to the base store. A file is deleted only after a flush has made durable that no row
+ * refers to it.
+ */
+public final class BlobStore implements KeyValueStore {
+  /** A file to which no row refers since retirement number sequence. */
+  private record RetiredFile(BlobFile file, long sequence) {}
+
+  private final BlobOptions options;
+  private final BlobFiles files;
+  private final KeyValueStore rows;
+  private final BlobTable blobTable;
+  private final BlobCollector collector;
+  private final Set<BlobView> openViews = ConcurrentHashMap.newKeySet();
+  private final Queue<RetiredFile> retiredFiles = new ConcurrentLinkedQueue<>();
+  private volatile long retirementCount;
+
+  /** Held from the append of a blob to the write of its row. Guards unchangedKeys. */
+  private final Object writeLock = new Object();
+
+  /** The keys of the relocation in progress that have not been written since it began. */
+  private final Set<ByteString> unchangedKeys = new HashSet<>();
+
+  /** Takes ownership of base. */
+  public BlobStore(KeyValueStore base, BackgroundTasks backgroundTasks) {
+    options = base.getBlobOptions();
+    try {
+      files = new BlobFiles(options, backgroundTasks);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    rows =
+        new BufferedStore(
+            base,
+            drain -> backgroundTasks.submitTask(drain::run),
+            () -> runUnchecked(files::sealFiles));
+    blobTable = new BlobTable(options, rows::getWriteBufferBytes);
+    collector = new BlobCollector(this, files, blobTable);
+  }
+
+  @Override
+  public void write(List<Write> batch) {
+    var rowWrites = new ArrayList<Write>(batch.size());
+    boolean dataChanged = false;
+    synchronized (writeLock) {
+      for (Write write : batch) {
+        dataChanged |= write.table() == Table.DATA;
+        rowWrites.add(write.table() == Table.DATA ? convertDataWrite(write) : write);
+      }
+      rows.write(rowWrites);
+    }
+    if (dataChanged) {
+      collector.markRowsChanged();
+    }
+  }
+
+  /** Also deletes the retired files that no view needs. One call at a time. */
+  @Override
+  public void flush() {
+    List<RetiredFile> flushedFiles = List.copyOf(retiredFiles);
+    rows.flush();
+    for (RetiredFile retired : flushedFiles) {
+      if (openViews.stream().noneMatch(view -> view.mayRead(retired))) {
+        runUnchecked(() -> files.deleteFile(retired.file()));
+        retiredFiles.remove(retired);
+      }
+    }
+    collector.requestPass();
+  }
+
+  /**
+   * Does a bounded part of the collection that a flush has requested, and returns whether more
+   * remains. One call at a time.
+   */
+  public boolean collectBlobs() throws IOException {
+    return collector.runStep();
+  }
+
+  /** Returns whether further flushes may free space, even without further writes. */
+  public boolean isCollectionPending() {
+    return !retiredFiles.isEmpty() || collector.hasStaleEstimates();
+  }
+
+  @Override
+  public long getWriteBufferBytes() {
+    return rows.getWriteBufferBytes();
+  }
+
+  @Override
+  public BlobOptions getBlobOptions() {
+    return options;
+  }
+
+  @Override
+  public View openPrefixView() {
+    return new BlobView(null);
+  }
+
+  @Override
+  public View openSnapshot(byte[] endKey) {
+    return new BlobView(endKey);
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    runUnchecked(files::closeFiles);
+  }
+
+  /** Opens a view whose values are references where this store's are blobs. */
+  View openRowView() {
+    return rows.openPrefixView();
+  }
+
+  /** Precedes the lookups of keys. Every blob of a file that is sealed by now then has its row. */
+  void beginRelocation(List<ByteString> keys) {
+    synchronized (writeLock) {
+      unchangedKeys.addAll(keys);
+    }
+  }
+
+  /** Stores the values again, except where that would undo a write since beginRelocation. */
+  void finishRelocation(List<Write> puts) {
+    synchronized (writeLock) {
+      List<Write> batch =
+          puts.stream().filter(put -> unchangedKeys.contains(unsafeWrap(put.key()))).toList();
+      unchangedKeys.clear();
+      write(batch);
+    }
+  }
+
+  /** No row may refer to file any more. Called by the collector alone. */
+  void retireFile(BlobFile file) {
+    long sequence = retirementCount + 1;
+    retiredFiles.add(new RetiredFile(file, sequence));
+    retirementCount = sequence;
+    blobTable.forgetFile(file.number);
+  }
+
+  private Write convertDataWrite(Write write) {
+    if (write instanceof Write.DeleteRange range) {
+      blobTable.forgetReferences();
+      var order = ByteString.unsignedLexicographicalComparator();
+      unchangedKeys.removeIf(
+          key ->
+              order.compare(unsafeWrap(range.key()), key) <= 0
+                  && order.compare(key, unsafeWrap(range.endKey())) < 0);
+    } else if (!unchangedKeys.isEmpty()) {
+      unchangedKeys.remove(unsafeWrap(write.key()));
+    }
+    if (write instanceof Write.Delete) {
+      blobTable.removeReference(write.key());
+    } else if (write instanceof Write.Put(_, byte[] key, ByteString value)
+        && (value.size() >= options.minBlobBytes() || BlobReference.isAmbiguous(value))) {
+      try {
+        BlobReference reference = files.appendBlob(key, value);
+        blobTable.putReference(key, reference);
+        return new Write.Put(Table.DATA, key, reference.encodeRowValue());
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
+    return write;
+  }
+
+  private byte[] resolveValue(byte[] rowValue) {
+    BlobReference reference = BlobReference.decodeRowValue(rowValue);
+    return reference == null ? rowValue : readBlob(reference);
+  }
+
+  private byte[] readBlob(BlobReference reference) {
+    try {
+      return files.readBlob(reference);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private static void runUnchecked(BackgroundTasks.Task task) {
+    try {
+      task.run();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private final class BlobView implements View {
+    private final long startRetirementCount = retirementCount;
+    private final boolean snapshot;
+    private final View rowView;
+    private volatile int newestFileNumber = Integer.MAX_VALUE;
+
+    /** A snapshot if it has an endKey, and otherwise a prefix view. */
+    BlobView(byte @Nullable [] endKey) {
+      snapshot = endKey != null;
+      openViews.add(this);
+      rowView = endKey == null ? rows.openPrefixView() : rows.openSnapshot(endKey);
+      if (snapshot) {
+        // A long export must not keep the garbage of the files that follow it.
+        newestFileNumber = files.getNewestNumber();
+      }
+    }
+
+    boolean mayRead(RetiredFile retired) {
+      return startRetirementCount < retired.sequence() && retired.file().number <= newestFileNumber;
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+      if (table == Table.DATA && !snapshot) {
+        BlobReference reference = blobTable.findReference(key);
+        if (reference != null) {
+          return readBlob(reference);
+        }
+      }
+      byte[] value = rowView.getValue(table, key);
+      return value != null && table == Table.DATA ? resolveValue(value) : value;
+    }
+
+    @Override
+    public Cursor getCursor(Table table) {
+      Cursor cursor = rowView.getCursor(table);
+      return table == Table.DATA ? new BlobCursor(cursor) : cursor;
+    }
+
+    @Override
+    public void close() {
+      rowView.close();
+      openViews.remove(this);
+    }
+  }
+
+  private final class BlobCursor implements Cursor {
+    private final Cursor rowCursor;
+
+    BlobCursor(Cursor rowCursor) {
+      this.rowCursor = rowCursor;
+    }
+
+    @Override
+    public byte @Nullable [] seek(byte[] key) {
+      return rowCursor.seek(key);
+    }
+
+    @Override
+    public byte @Nullable [] next() {
+      return rowCursor.next();
+    }
+
+    @Override
+    public byte[] getValue() {
+      return resolveValue(rowCursor.getValue());
+    }
+  }
+}

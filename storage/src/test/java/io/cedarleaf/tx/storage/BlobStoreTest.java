@@ -1,0 +1,289 @@
+package io.cedarleaf.tx.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.blob.BlobStore;
+import io.cedarleaf.tx.storage.blob.CorruptBlobException;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row's key is a number, from which its value is derived. */
+class BlobStoreTest {
+  private static final byte[] END_KEY = {1};
+
+  private final Random random = new Random(1);
+  private final MemoryStore disk = new MemoryStore();
+  private final MemoryDirectory directory = (MemoryDirectory) disk.getBlobOptions().directory();
+  private final List<Long> liveRows = new ArrayList<>();
+  private TestEnvironment environment = new TestEnvironment(random);
+  private BlobStore store = new BlobStore(disk, new BackgroundTasks(environment));
+  private long lastRow;
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3, 4})
+  void keepsEveryDurableRowReadableAcrossCrashesAndCollections(int seed) throws IOException {
+    random.setSeed(seed * 7919L);
+    NavigableSet<Long> requiredRows = new TreeSet<>();
+    for (int round = 0; round < 300; round++) {
+      try {
+        if (random.nextInt(8) == 0) {
+          directory.failSyncAfter(random.nextInt(4));
+        }
+        for (int count = random.nextInt(40); count > 0; count--) {
+          requiredRows.remove(replaceRandomRow(200));
+          environment.runTasks(random.nextInt(2));
+          if (random.nextInt(4) == 0 && environment.getFatalErrors().isEmpty()) {
+            store.collectBlobs();
+          }
+          if (!environment.getFatalErrors().isEmpty()) {
+            throw new UncheckedIOException(new IOException("a background sync failed"));
+          }
+        }
+        if (random.nextBoolean()) {
+          store.flush();
+          requiredRows.addAll(liveRows);
+        }
+        assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
+        if (random.nextInt(8) != 0) {
+          continue;
+        }
+      } catch (UncheckedIOException error) {
+        assertThat(error).hasMessageContaining("sync fail");
+        requiredRows.retainAll(liveRows);
+      }
+      restartStore();
+      liveRows.clear();
+      liveRows.addAll(readRows());
+      assertThat(liveRows).containsAll(requiredRows);
+    }
+  }
+
+  @ParameterizedTest(name = "lowSpace={0} restarts={1}")
+  @CsvSource({"false, false, 2.4", "false, true, 2.4", "true, false, 1.5"})
+  void boundsFileSizesByLiveSize(boolean lowSpace, boolean restarts, double maxRatio)
+      throws IOException {
+    directory.setCapacityBytes(lowSpace ? 1 : Long.MAX_VALUE);
+    for (int round = 0; round < 40; round++) {
+      for (int count = 0; count < 300; count++) {
+        replaceRandomRow(1500);
+      }
+      collectUntilIdle();
+      assertThat(getFileBytes()).isLessThan((long) (maxRatio * getLiveBytes()));
+      if (restarts) {
+        restartStore();
+      }
+    }
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
+    deleteAllRows();
+    collectUntilIdle();
+    assertThat(directory.listFiles()).isEmpty();
+  }
+
+  @Test
+  void mergesSmallFiles() throws IOException {
+    for (int round = 0; round < 60; round++) {
+      replaceRandomRow(Integer.MAX_VALUE);
+      collectUntilIdle();
+    }
+    assertThat(directory.listFiles()).hasSizeLessThan(25);
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
+  }
+
+  @Test
+  void keepsOnlyTheFilesThatAnOpenSnapshotNeeds() throws IOException {
+    fillRows(100);
+    List<Long> expectedRows = List.copyOf(liveRows);
+    List<String> expectedFiles = directory.listFiles();
+    try (View snapshot = store.openSnapshot(END_KEY)) {
+      fillRows(200);
+      deleteAllRows();
+      for (int count = 0; count < 3; count++) {
+        flushAndCollect();
+      }
+      assertThat(directory.listFiles()).isEqualTo(expectedFiles);
+      assertThat(readRows(snapshot)).isEqualTo(expectedRows);
+    }
+    collectUntilIdle();
+    assertThat(directory.listFiles()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "deletesRange={0}")
+  @ValueSource(booleans = {false, true})
+  void relocationDoesNotRestoreRowDeletedAfterItsLookup(boolean deletesRange) throws IOException {
+    fillRows(60);
+    while (liveRows.size() > 1) {
+      store.write(List.of(new Write.Delete(Table.DATA, createKey(liveRows.removeLast()))));
+    }
+    store.flush();
+    byte[] key = createKey(liveRows.getFirst());
+    Write delete =
+        deletesRange
+            ? new Write.DeleteRange(Table.DATA, key, END_KEY)
+            : new Write.Delete(Table.DATA, key);
+    // The collector closes its view between its lookups and its writes.
+    var actions = new ArrayList<Runnable>();
+    store =
+        new BlobStore(
+            interceptViewClose(() -> actions.forEach(Runnable::run)),
+            new BackgroundTasks(environment));
+    store.flush();
+    store.collectBlobs(); // Estimates the file.
+    store.collectBlobs(); // Selects it.
+    actions.add(
+        () -> {
+          actions.set(0, () -> {});
+          store.write(List.of(delete));
+        });
+    store.collectBlobs();
+    assertThat(readRows()).isEmpty();
+  }
+
+  @Test
+  void reportsDamagedAndMissingFiles() throws IOException {
+    fillRows(10);
+    String name = directory.listFiles().getFirst();
+    directory.openFile(name).write(20, ByteBuffer.allocate(8));
+    assertThatThrownBy(this::readRows)
+        .hasCauseInstanceOf(CorruptBlobException.class)
+        .hasMessageContaining("checksum mismatch");
+    directory.openFile(name).write(directory.openFile(name).getSize() - 4, ByteBuffer.allocate(4));
+    assertThatThrownBy(store::collectBlobs).isInstanceOf(CorruptBlobException.class);
+    directory.deleteFile(name);
+    store = new BlobStore(disk, new BackgroundTasks(environment));
+    assertThatThrownBy(this::readRows).hasMessageContaining(name + " is missing");
+  }
+
+  /** Adds a row. If that makes more than rowCount, deletes another and returns it. */
+  private long replaceRandomRow(int rowCount) {
+    var batch = new ArrayList<Write>();
+    long deletedRow = 0;
+    if (liveRows.size() >= rowCount) {
+      deletedRow = liveRows.remove(random.nextInt(liveRows.size()));
+      batch.add(new Write.Delete(Table.DATA, createKey(deletedRow)));
+    }
+    liveRows.add(++lastRow);
+    batch.add(new Write.Put(Table.DATA, createKey(lastRow), createValue(lastRow)));
+    store.write(batch);
+    return deletedRow;
+  }
+
+  private void fillRows(int rowCount) {
+    while (liveRows.size() < rowCount) {
+      replaceRandomRow(rowCount);
+    }
+    store.flush();
+  }
+
+  private void deleteAllRows() {
+    store.write(List.of(new Write.DeleteRange(Table.DATA, createKey(0), END_KEY)));
+    liveRows.clear();
+  }
+
+  private void restartStore() {
+    disk.crash(random);
+    environment = new TestEnvironment(random);
+    store = new BlobStore(disk, new BackgroundTasks(environment));
+  }
+
+  private void collectUntilIdle() throws IOException {
+    do {
+      flushAndCollect();
+    } while (store.isCollectionPending());
+  }
+
+  private void flushAndCollect() throws IOException {
+    store.flush();
+    while (store.collectBlobs()) {
+      environment.runUntilIdle();
+    }
+  }
+
+  private KeyValueStore interceptViewClose(Runnable action) {
+    ClassLoader loader = getClass().getClassLoader();
+    return (KeyValueStore)
+        Proxy.newProxyInstance(
+            loader,
+            new Class<?>[] {KeyValueStore.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(disk, arguments);
+              if (!(result instanceof View view)) {
+                return result;
+              }
+              return Proxy.newProxyInstance(
+                  loader,
+                  new Class<?>[] {View.class},
+                  (_, viewMethod, viewArguments) -> {
+                    if (viewMethod.getName().equals("close")) {
+                      action.run();
+                    }
+                    return viewMethod.invoke(view, viewArguments);
+                  });
+            });
+  }
+
+  private List<Long> readRows() {
+    try (View snapshot = store.openSnapshot(END_KEY);
+        View prefixView = store.openPrefixView()) {
+      List<Long> rows = readRows(snapshot);
+      for (long row : rows) {
+        assertThat(prefixView.getValue(Table.DATA, createKey(row)))
+            .isEqualTo(createValue(row).toByteArray());
+      }
+      return rows;
+    }
+  }
+
+  private static List<Long> readRows(View view) {
+    var rows = new ArrayList<Long>();
+    Cursor cursor = view.getCursor(Table.DATA);
+    for (byte[] key = cursor.seek(createKey(0)); key != null; key = cursor.next()) {
+      rows.add(Longs.fromByteArray(key));
+      assertThat(cursor.getValue()).isEqualTo(createValue(rows.getLast()).toByteArray());
+    }
+    return rows;
+  }
+
+  private long getFileBytes() {
+    return directory.getCapacityBytes() - directory.getAvailableBytes();
+  }
+
+  private long getLiveBytes() {
+    return liveRows.stream().mapToLong(row -> createValue(row).size()).sum();
+  }
+
+  private static byte[] createKey(long row) {
+    return Longs.toByteArray(row);
+  }
+
+  /** Some values are inline, some exceed a chunk, and some look like a reference. */
+  private static ByteString createValue(long row) {
+    int[] sizes = {17, 400, 5, 700, 90, 300, 0};
+    byte[] value = new byte[sizes[(int) (row % sizes.length)]];
+    new Random(row).nextBytes(value);
+    if (value.length > 0) {
+      value[0] = (byte) 0xFB;
+    }
+    return ByteString.copyFrom(value);
+  }
+}

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -15,6 +16,7 @@ import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,16 +32,18 @@ import org.slf4j.LoggerFactory;
 final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   private static final Logger logger = LoggerFactory.getLogger(AdminService.class);
 
+  private static final long READINESS_POLL_MILLIS = 100;
   private static final Status STARTING = Status.UNAVAILABLE.withDescription("the node is starting");
 
   private record LoopStatus(
       List<ReplicaStatus> replicas, Map<String, Long> eventCounts, boolean draining) {}
 
   private final int nodeId;
-  private final long startTimeMillis = System.currentTimeMillis();
+  private final long startTimeMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
   private final long startNanos = System.nanoTime();
   private volatile @Nullable LoopGroup loops;
   private volatile @Nullable PeerServer peerServer;
+  private volatile long readyTimeMillis;
   private volatile boolean stopping;
 
   AdminService(int nodeId) {
@@ -49,6 +53,25 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   void attachLoops(LoopGroup startedLoops, PeerServer startedPeerServer) {
     peerServer = startedPeerServer;
     loops = startedLoops;
+    recordReadyTime();
+  }
+
+  /** Polls until the node is ready for the first time. */
+  private void recordReadyTime() {
+    var _ =
+        checkReadiness()
+            .thenAccept(
+                ready -> {
+                  if (ready) {
+                    readyTimeMillis = System.currentTimeMillis();
+                    logger.info(
+                        "The node is ready, {} ms after its start",
+                        readyTimeMillis - startTimeMillis);
+                  } else if (!stopping) {
+                    CompletableFuture.delayedExecutor(READINESS_POLL_MILLIS, MILLISECONDS)
+                        .execute(this::recordReadyTime);
+                  }
+                });
   }
 
   void markStopping() {
@@ -131,6 +154,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
             .setNodeId(nodeId)
             .setCpuTimeNanos(cpuTime.toNanos())
             .setStartTimeMillis(startTimeMillis)
+            .setReadyTimeMillis(readyTimeMillis)
             .setUptimeNanos(System.nanoTime() - startNanos);
     LoopGroup current = loops;
     if (current == null) {

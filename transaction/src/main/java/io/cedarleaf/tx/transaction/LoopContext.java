@@ -15,6 +15,9 @@ import java.util.Map;
 /** What all protocol objects of one event loop share. */
 @SuppressWarnings("EnumOrdinal") // eventCounts is never stored or sent.
 final class LoopContext {
+  private static final int NODES_PER_INTERVAL_FACTOR = 100;
+  private static final int MAX_INTERVAL_FACTOR = 10;
+
   final Environment environment;
 
   final TransactionOptions options;
@@ -43,6 +46,14 @@ final class LoopContext {
   /** Returns the time that is timeoutMillis from now. */
   long getDeadlineNanos(long timeoutMillis) {
     return getNowNanos() + MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  /**
+   * Returns the factor for the interval of a message that all nodes may send to one node. Without
+   * it, a slow node of a large cluster would get more probes and resends than it can answer.
+   */
+  int getIntervalFactor() {
+    return Math.clamp(map.getNodesCount() / NODES_PER_INTERVAL_FACTOR, 1, MAX_INTERVAL_FACTOR);
   }
 
   boolean hasPassed(long deadlineNanos) {

@@ -74,6 +74,7 @@ final class Router {
   private final LoopContext context;
   private final List<Route> routes = new ArrayList<>();
   private final long probeCallId;
+  private long tickCount;
 
   Router(LoopContext context) {
     this.context = context;
@@ -163,12 +164,13 @@ final class Router {
   }
 
   void tick() {
+    boolean leaderSearchDue = ++tickCount % context.getIntervalFactor() == 0;
     for (Route route : routes) {
       if (route.calls.isEmpty()) {
         continue;
       }
       boolean overdue = context.hasPassed(route.nextProbeNanos) && checkCalls(route);
-      if (overdue || !route.serving) {
+      if (overdue || (!route.serving && leaderSearchDue)) {
         for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
           context.sendCall(nodeId, route.shard, probeCallId, PROBE);
         }
@@ -179,13 +181,14 @@ final class Router {
   /** Drops inactive calls, resends those that timed out, and returns whether any is overdue. */
   private boolean checkCalls(Route route) {
     long nowNanos = context.getNowNanos();
-    route.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    long probeIntervalNanos = PROBE_INTERVAL_NANOS * context.getIntervalFactor();
+    route.nextProbeNanos = nowNanos + probeIntervalNanos;
     route.calls.values().removeIf(pending -> !pending.isActive.getAsBoolean());
     boolean overdue = false;
     for (Map.Entry<Long, PendingCall> entry : route.calls.entrySet()) {
       PendingCall pending = entry.getValue();
       long waitNanos = nowNanos - pending.sentNanos;
-      overdue |= pending.targetNodeId == NOT_SENT || waitNanos >= PROBE_INTERVAL_NANOS;
+      overdue |= pending.targetNodeId == NOT_SENT || waitNanos >= probeIntervalNanos;
       long timeoutNanos =
           RESEND_TIMEOUT_NANOS << Math.min(pending.timeoutCount, MAX_RESEND_DOUBLINGS);
       if (route.serving

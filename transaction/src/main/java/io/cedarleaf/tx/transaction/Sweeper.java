@@ -53,7 +53,13 @@ final class Sweeper {
       intent.resumeWaiters(leadership.context);
       validator.settler.settleIntent(intent);
     }
-    if (++sweepCount % SWEEPS_PER_EXPIRY == 0) {
+    // With nothing to expire, only the horizon needs a tick, and idle shards spare the oracle.
+    boolean idle =
+        leadership.state.openRecords.getRows().isEmpty()
+            && leadership.state.stagedIntents.getRows().isEmpty();
+    int intervalSweepCount =
+        SWEEPS_PER_EXPIRY * (idle ? leadership.context.getIntervalFactor() : 1);
+    if (++sweepCount % intervalSweepCount == 0) {
       long deadlineNanos = leadership.context.getDeadlineNanos(EXPIRY_TIMEOUT_MILLIS);
       leadership.ticks.fetchTick(
           () -> leadership.isActiveBefore(deadlineNanos), this::removeExpiredState);

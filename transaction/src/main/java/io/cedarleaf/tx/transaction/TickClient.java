@@ -102,7 +102,7 @@ final class TickClient {
 
   private void sendNextRound() {
     if (sentRounds.isEmpty()) {
-      resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
+      resendNanos = computeResendNanos();
     }
     nextRound.callId = context.allocateCallId();
     sender.sendRequest(nextRound.callId, getUsedTimestamp());
@@ -114,7 +114,7 @@ final class TickClient {
 
   void tick() {
     if (!sentRounds.isEmpty() && context.hasPassed(resendNanos)) {
-      resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
+      resendNanos = computeResendNanos();
       nextRound.callers.removeIf(caller -> !caller.isActive.getAsBoolean());
       sender.resendRequest(sentRounds.getLast().callId, getUsedTimestamp());
     }
@@ -148,7 +148,7 @@ final class TickClient {
   /** The tick of answered is new enough for the earlier rounds too, but not for later ones. */
   private void finishRounds(Round answered, long tick) {
     learnTick(tick);
-    resendNanos = context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS);
+    resendNanos = computeResendNanos();
     while (sentRounds.contains(answered)) {
       Round round = sentRounds.remove();
       for (Responder responder : round.askers.values()) {
@@ -161,6 +161,10 @@ final class TickClient {
         }
       }
     }
+  }
+
+  private long computeResendNanos() {
+    return context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS * context.getIntervalFactor());
   }
 
   private long getUsedTimestamp() {

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * The CPU use, traffic and connections of the nodes between two samples of their status.
  *
  * @param nodeCount the nodes that answered both times, from the same process
+ * @param startSpreadSeconds from the first start of one of their processes to the last
+ * @param formationSeconds from that first start until each had been ready; null if one has not
  */
-record LoadReport(int nodeCount, List<Row> rows) {
+record LoadReport(
+    int nodeCount, double startSpreadSeconds, @Nullable Double formationSeconds, List<Row> rows) {
   /** oracle is the value of the oracle's node, or null if it is unknown. */
   record Row(
       String name,
@@ -49,7 +52,7 @@ record LoadReport(int nodeCount, List<Row> rows) {
         Maps.filterEntries(
             last, entry -> isSameProcess(first.get(entry.getKey()), entry.getValue()));
     if (comparable.isEmpty()) {
-      return new LoadReport(0, List.of());
+      return new LoadReport(0, 0, null, List.of());
     }
     List<Row> rows =
         MEASURES.stream()
@@ -63,10 +66,24 @@ record LoadReport(int nodeCount, List<Row> rows) {
                   return summarizeValues(measure.name(), values, oracleId);
                 })
             .toList();
-    return new LoadReport(comparable.size(), rows);
+    var startTimes =
+        comparable.values().stream().mapToLong(NodeStatus::getStartTimeMillis).summaryStatistics();
+    var readyTimes =
+        comparable.values().stream().mapToLong(NodeStatus::getReadyTimeMillis).summaryStatistics();
+    return new LoadReport(
+        comparable.size(),
+        (startTimes.getMax() - startTimes.getMin()) / 1e3,
+        readyTimes.getMin() == 0 ? null : (readyTimes.getMax() - startTimes.getMin()) / 1e3,
+        rows);
   }
 
   void printTable(PrintWriter out) {
+    out.printf(
+        "%nThe nodes started within %.1f s; %s.%n",
+        startSpreadSeconds,
+        formationSeconds == null
+            ? "some have not been ready yet"
+            : "all had been ready %.1f s after the first start".formatted(formationSeconds));
     out.printf(
         "%n%-22s  %10s  %10s  %7s  %10s  %12s%n",
         "LOAD OF " + nodeCount + " NODES", "MEDIAN", "MAXIMUM", "ON NODE", "ORACLE", "TOTAL");

@@ -31,6 +31,25 @@ class LoadReportTest {
     assertThat(report.rows()).contains(new LoadReport.Row("frames sent/s", 20, 100, 1, 10.0, 130));
   }
 
+  @Test
+  void measuresFormationFromTheFirstStart() {
+    Map<Integer, NodeStatus> statuses =
+        Map.of(0, createStartedStatus(1_000, 5_000), 1, createStartedStatus(3_000, 7_500));
+    LoadReport report = LoadReport.create(statuses, statuses, null);
+    assertThat(report.startSpreadSeconds()).isEqualTo(2);
+    assertThat(report.formationSeconds()).isEqualTo(6.5);
+
+    statuses = Map.of(0, createStartedStatus(1_000, 5_000), 1, createStartedStatus(3_000, 0));
+    assertThat(LoadReport.create(statuses, statuses, null).formationSeconds()).isNull();
+  }
+
+  private static NodeStatus createStartedStatus(long startTimeMillis, long readyTimeMillis) {
+    return NodeStatus.newBuilder()
+        .setStartTimeMillis(startTimeMillis)
+        .setReadyTimeMillis(readyTimeMillis)
+        .build();
+  }
+
   private static NodeStatus createStatus(long uptimeSeconds, long frameCount) {
     return NodeStatus.newBuilder()
         .setUptimeNanos(uptimeSeconds * 1_000_000_000)

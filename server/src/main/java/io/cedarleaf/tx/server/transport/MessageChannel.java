@@ -48,6 +48,12 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   final void writeMessage(MessageLite message) {
+    queueMessage(message);
+    getChannel().flush();
+  }
+
+  /** Queues message until the channel's next flush. */
+  final void queueMessage(MessageLite message) {
     int length = message.getSerializedSize();
     ByteBuf buffer = getChannel().alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
     try {
@@ -60,8 +66,7 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
     }
     // The void promise reports a failure to exceptionCaught.
     var _ =
-        getChannel()
-            .writeAndFlush(buffer.writerIndex(Integer.BYTES + length), getChannel().voidPromise());
+        getChannel().write(buffer.writerIndex(Integer.BYTES + length), getChannel().voidPromise());
   }
 
   final void closeChannel(Throwable cause) {

@@ -94,22 +94,28 @@ public final class PeerLink {
 
     boolean sendFrame(Frame frame) {
       if (established) {
-        usedSinceIdleCheck = true;
-        // The receiver counts from an earlier moment, so it reaches this count no later.
-        if (++unacknowledgedFrameCount >= PeerServer.FRAMES_PER_ACKNOWLEDGMENT) {
-          expectAcknowledgment();
-        }
-        if (!getChannel().isWritable()) {
-          return false;
-        }
-        writeMessage(frame);
-      } else {
-        if (bytesBeforeHandshake > MAX_QUEUED_BYTES) {
-          return false;
-        }
-        framesBeforeHandshake.add(frame);
-        bytesBeforeHandshake += frame.getSerializedSize();
+        boolean queued = queueFrame(frame);
+        getChannel().flush();
+        return queued;
       }
+      if (bytesBeforeHandshake > MAX_QUEUED_BYTES) {
+        return false;
+      }
+      framesBeforeHandshake.add(frame);
+      bytesBeforeHandshake += frame.getSerializedSize();
+      return true;
+    }
+
+    private boolean queueFrame(Frame frame) {
+      usedSinceIdleCheck = true;
+      // The receiver counts from an earlier moment, so it reaches this count no later.
+      if (++unacknowledgedFrameCount >= PeerServer.FRAMES_PER_ACKNOWLEDGMENT) {
+        expectAcknowledgment();
+      }
+      if (!getChannel().isWritable()) {
+        return false;
+      }
+      queueMessage(frame);
       return true;
     }
 
@@ -148,7 +154,8 @@ public final class PeerLink {
         logger.info("Connected to node {} at {}", hello.getTargetNodeId(), address);
         failureLogged = false;
       }
-      framesBeforeHandshake.forEach(this::sendFrame);
+      framesBeforeHandshake.forEach(this::queueFrame);
+      getChannel().flush();
       framesBeforeHandshake.clear();
     }
 

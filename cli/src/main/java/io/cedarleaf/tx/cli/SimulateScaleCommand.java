@@ -49,7 +49,7 @@ final class SimulateScaleCommand implements Callable<Integer> {
   @Option(
       names = "--phase-millis",
       paramLabel = "MILLIS",
-      description = "The simulated duration of each measured phase.")
+      description = "The simulated duration of each phase with load.")
   private int phaseMillis = 500;
 
   @Option(
@@ -60,7 +60,7 @@ final class SimulateScaleCommand implements Callable<Integer> {
 
   @Option(
       names = "--faults",
-      description = "Also lose the oracle's machine, and then 5%% of the nodes, in its zone.")
+      description = "Also restart the oracle's machine, then destroy 5%% of the nodes and rebuild.")
   private boolean withFaults;
 
   @Option(names = "--seed", paramLabel = "SEED", description = "Determines the whole run.")
@@ -72,7 +72,7 @@ final class SimulateScaleCommand implements Callable<Integer> {
     ScaleReport report =
         SimulateCommand.callWithoutNodeLogs(
             () -> ScaleSimulation.runSimulation(options, this::printPhase));
-    output.printResult(report, report.formatReport(options));
+    output.printResult(report, report.formatReport());
     return 0;
   }
 

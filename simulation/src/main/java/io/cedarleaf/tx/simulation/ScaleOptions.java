@@ -9,8 +9,8 @@ import java.time.Duration;
  *
  * @param nodesPerMachine consecutive nodes share a machine, and machines alternate over three zones
  * @param saveRate saves per second, over all clients
- * @param duration of the measured part of each phase
- * @param withFaults adds a phase that loses one machine, and one that loses 5% of the nodes
+ * @param duration of the measured part of each phase with load
+ * @param withFaults adds the loss of one machine, the loss of 5% of the nodes, and their rebuild
  */
 public record ScaleOptions(
     int nodeCount,
@@ -29,6 +29,10 @@ public record ScaleOptions(
     checkRange("shardCount", shardCount, 1, 16_384);
     checkRange("loopCount", loopCount, 1, 16);
     checkRange("nodesPerMachine", nodesPerMachine, 1, nodeCount / 3);
+    checkArgument(
+        !withFaults || nodeCount / nodesPerMachine >= 6,
+        "nodeCount / nodesPerMachine is %s; expected at least 6 machines to rebuild on after faults",
+        nodeCount / nodesPerMachine);
     checkRange("clientCount", clientCount, 1, SimulatedNetwork.MAX_CLIENT_COUNT - 1);
     checkRange("saveRate", saveRate, 1, 1_000_000);
     checkRange("readsPerSave", readsPerSave, 0, 100);

@@ -3,7 +3,8 @@ package io.cedarleaf.tx.simulation;
 import java.util.List;
 
 /** The measurements of a {@link ScaleSimulation}. All times and rates are in simulated time. */
-public record ScaleReport(long formationMillis, List<Phase> phases, long verifiedSaveCount) {
+public record ScaleReport(
+    int nodeCount, long formationMillis, List<Phase> phases, long verifiedSaveCount) {
   public record Phase(String name, Requests saves, Requests reads, Traffic traffic) {}
 
   /** The requests that started during a phase. The latencies include those that failed. */
@@ -20,6 +21,7 @@ public record ScaleReport(long formationMillis, List<Phase> phases, long verifie
    * @param oracleRequestRate tick requests that the busiest such replica gets from other nodes
    */
   public record Traffic(
+      long durationMillis,
       long frameCount,
       double frameRatePerNode,
       double byteRatePerNode,
@@ -43,12 +45,12 @@ public record ScaleReport(long formationMillis, List<Phase> phases, long verifie
       long byteCount) {}
 
   /** Returns a summary of each phase, with its message types per save, or per node when idle. */
-  public String formatReport(ScaleOptions options) {
+  public String formatReport() {
     var text = new StringBuilder("Formed in %,d ms%n".formatted(formationMillis));
-    double nodeSeconds = options.nodeCount() * (options.duration().toMillis() / 1e3);
     for (Phase phase : phases) {
       Traffic traffic = phase.traffic();
-      text.append("%nPhase %s%n".formatted(phase.name()))
+      double nodeSeconds = nodeCount * (traffic.durationMillis() / 1e3);
+      text.append("%nPhase %s, %,d ms%n".formatted(phase.name(), traffic.durationMillis()))
           .append(formatRequests("saves", phase.saves()))
           .append(formatRequests("reads", phase.reads()))
           .append(

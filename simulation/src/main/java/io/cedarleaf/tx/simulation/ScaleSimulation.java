@@ -2,13 +2,13 @@ package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.cluster.Placement;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.simulation.SaveGenerator.Sample;
 import io.cedarleaf.tx.simulation.ScaleReport.Phase;
+import io.cedarleaf.tx.simulation.ScaleReport.Requests;
 import io.cedarleaf.tx.simulation.ScaleReport.Traffic;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.FinalPhase;
@@ -35,7 +35,14 @@ public final class ScaleSimulation {
   /** Lets leadership reach the preferred leaders. */
   private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
 
-  private static final Duration WARM_UP_TIME = Duration.ofMillis(200);
+  /** Covers one period of each periodic task. */
+  private static final Duration IDLE_TIME = Duration.ofSeconds(3);
+
+  /** Lets the concurrency limit of a hot shard's loop grow. */
+  private static final Duration WARM_UP_TIME = Duration.ofMillis(400);
+
+  /** Replaces the default of five minutes. */
+  private static final Duration REBUILD_DELAY = Duration.ofSeconds(5);
 
   private final ScaleOptions options;
   private final Consumer<String> progress;
@@ -47,11 +54,14 @@ public final class ScaleSimulation {
   private ScaleSimulation(ScaleOptions options, Consumer<String> progress) {
     this.options = options;
     this.progress = progress;
-    map =
+    ClusterMap.Builder builder =
         Placement.createMap(
             "simulation",
             IntStream.range(0, options.nodeCount()).mapToObj(this::describeNode).toList(),
-            options.shardCount());
+            options.shardCount())
+            .toBuilder();
+    builder.getMoveSettingsBuilder().setRebuildDelayMillis(REBUILD_DELAY.toMillis());
+    map = builder.build();
     var config =
         new ClusterConfig(
             Collections.nCopies(options.nodeCount(), options.loopCount()),
@@ -61,7 +71,7 @@ public final class ScaleSimulation {
             options.roundTripTime().dividedBy(2),
             DISK_LATENCY,
             0,
-            MoveSettings.getDefaultInstance());
+            map.getMoveSettings());
     var random = new SplittableRandom(options.seed());
     cluster = new SimulatedCluster(config, map, random.nextLong());
     cluster.disableJitter();
@@ -83,21 +93,30 @@ public final class ScaleSimulation {
     long formationMillis = cluster.getEvents().getNowNanos() / 1_000_000;
     cluster.runFor(SETTLING_TIME);
     List<Phase> phases = new ArrayList<>();
-    progress.accept("idle");
-    phases.add(
-        new Phase(
-            "idle", new Sample().createReport(), new Sample().createReport(), measureTraffic()));
-    phases.add(runLoadPhase("load", List.of()));
+    phases.add(runIdlePhase("idle", () -> cluster.runFor(IDLE_TIME)));
+    phases.add(runLoadPhase("load", () -> {}));
     if (options.withFaults()) {
-      phases.add(runLoadPhase("machine-loss", listOracleMachineNodes()));
-      phases.add(runLoadPhase("zone-loss", listOracleZoneNodes()));
+      List<SimulatedNode> machineNodes = listOracleMachineNodes();
+      phases.add(runLoadPhase("machine-loss", () -> machineNodes.forEach(SimulatedNode::cutPower)));
+      machineNodes.forEach(SimulatedNode::start);
+      cluster.waitUntilReady();
+      cluster.runFor(SETTLING_TIME);
+      List<SimulatedNode> zoneNodes = listOracleZoneNodes();
+      phases.add(runLoadPhase("zone-loss", () -> zoneNodes.forEach(SimulatedNode::destroy)));
+      phases.add(runIdlePhase("rebuild", this::waitUntilRebuilt));
     }
     progress.accept("verification");
-    return new ScaleReport(formationMillis, phases, verifyHistory());
+    return new ScaleReport(options.nodeCount(), formationMillis, phases, verifyHistory());
   }
 
-  /** Cuts the power of lostNodes under load, and restarts them when all requests have ended. */
-  private Phase runLoadPhase(String name, List<SimulatedNode> lostNodes) {
+  private Phase runIdlePhase(String name, Runnable advanceTime) {
+    progress.accept(name);
+    Requests none = new Sample().createReport();
+    return new Phase(name, none, none, measureTraffic(advanceTime));
+  }
+
+  /** Runs injectFault after the warm-up, and returns when all requests have ended. */
+  private Phase runLoadPhase(String name, Runnable injectFault) {
     progress.accept(name);
     generator.setSamples(new Sample(), new Sample());
     generator.generateUntil(
@@ -106,23 +125,33 @@ public final class ScaleSimulation {
     var saves = new Sample();
     var reads = new Sample();
     generator.setSamples(saves, reads);
-    lostNodes.forEach(SimulatedNode::cutPower);
-    Traffic traffic = measureTraffic();
+    injectFault.run();
+    Traffic traffic = measureTraffic(() -> cluster.runFor(options.duration()));
     cluster.waitUntil("every request has ended", () -> !generator.hasPendingRequests());
-    if (!lostNodes.isEmpty()) {
-      lostNodes.forEach(SimulatedNode::start);
-      cluster.waitUntilReady();
-      cluster.runFor(SETTLING_TIME);
-    }
     return new Phase(name, saves.createReport(), reads.createReport(), traffic);
   }
 
-  private Traffic measureTraffic() {
+  private Traffic measureTraffic(Runnable advanceTime) {
     var meter = new TrafficMeter(options.nodeCount());
+    long startNanos = cluster.getEvents().getNowNanos();
     cluster.getNetwork().setFrameObserver(meter);
-    cluster.runFor(options.duration());
+    advanceTime.run();
     cluster.getNetwork().setFrameObserver((_, _) -> {});
-    return meter.createReport(options.duration(), map.getMetadata().getNodeIdsList());
+    return meter.createReport(
+        Duration.ofNanos(cluster.getEvents().getNowNanos() - startNanos),
+        cluster.getMap().getMetadata().getNodeIdsList());
+  }
+
+  private void waitUntilRebuilt() {
+    // A long load phase may leave nothing to wait for, and rates need a positive duration.
+    cluster.runFor(Duration.ofMillis(1));
+    cluster.waitUntil(
+        "no group has a replica on a destroyed node",
+        () ->
+            IntStream.rangeClosed(0, options.shardCount())
+                .mapToObj(group -> Sharding.getReplicaNodes(cluster.getMap(), group))
+                .flatMap(List::stream)
+                .noneMatch(nodeId -> cluster.getNode(nodeId).isDestroyed()));
   }
 
   /** Returns the number of committed saves. */

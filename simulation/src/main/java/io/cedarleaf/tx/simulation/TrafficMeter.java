@@ -66,6 +66,7 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
     double seconds = duration.toNanos() / 1e9;
     double nodeSeconds = nodeFrameCounts.length * seconds;
     return new Traffic(
+        duration.toMillis(),
         frameCount,
         frameCount / nodeSeconds,
         byteCount / nodeSeconds,

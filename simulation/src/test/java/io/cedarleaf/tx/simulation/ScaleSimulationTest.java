@@ -16,13 +16,13 @@ final class ScaleSimulationTest {
     ScaleReport report =
         runSimulation(
             new ScaleOptions(
-                120, 120, 2, 4, 2, 500, 1, Duration.ofSeconds(1), ROUND_TRIP_TIME, true, 1));
+                60, 60, 2, 4, 2, 300, 1, Duration.ofSeconds(1), ROUND_TRIP_TIME, true, 1));
 
     assertThat(report.formationMillis()).isLessThan(2_000);
-    assertThat(report.verifiedSaveCount()).isGreaterThan(1_500);
+    assertThat(report.verifiedSaveCount()).isGreaterThan(1_000);
     assertThat(report.phases())
         .extracting(Phase::name)
-        .containsExactly("idle", "load", "machine-loss", "zone-loss");
+        .containsExactly("idle", "load", "machine-loss", "zone-loss", "rebuild");
     assertThat(report.phases().get(1).saves().p99Millis()).isLessThan(25);
     for (Phase phase : report.phases()) {
       assertThat(phase.saves().failedCount() + phase.reads().failedCount()).isZero();
@@ -35,15 +35,15 @@ final class ScaleSimulationTest {
     ScaleReport report =
         runSimulation(
             new ScaleOptions(
-                60, 60, 2, 1, 2, 10_000, 2, Duration.ofMillis(100), ROUND_TRIP_TIME, false, 1));
+                40, 40, 1, 1, 2, 4_000, 3, Duration.ofMillis(100), ROUND_TRIP_TIME, false, 1));
 
-    assertThat(report.phases().getLast().traffic().oracleRequestRate()).isBetween(1_000.0, 8_000.0);
+    assertThat(report.phases().getLast().traffic().oracleRequestRate()).isBetween(1_000.0, 6_000.0);
   }
 
   @Test
   void sendsNoMorePerIdleNodeInLargerCluster() {
     Traffic small = measureIdleTraffic(30);
-    Traffic large = measureIdleTraffic(150);
+    Traffic large = measureIdleTraffic(120);
 
     assertThat(large.frameRatePerNode()).isBetween(1.0, 1.25 * small.frameRatePerNode());
     assertThat(large.byteRatePerNode()).isLessThan(1.25 * small.byteRatePerNode());
@@ -52,7 +52,7 @@ final class ScaleSimulationTest {
   private static Traffic measureIdleTraffic(int nodeCount) {
     var options =
         new ScaleOptions(
-            nodeCount, nodeCount, 1, 1, 1, 1, 0, Duration.ofSeconds(2), ROUND_TRIP_TIME, false, 1);
+            nodeCount, nodeCount, 1, 1, 1, 1, 0, Duration.ofMillis(1), ROUND_TRIP_TIME, false, 1);
     return runSimulation(options).phases().getFirst().traffic();
   }
 

@@ -25,8 +25,8 @@ import java.util.List;
  */
 record TickRoute(
     List<Integer> relayIds, boolean includesOracle, long intervalNanos, boolean isPaced) {
-  /** Requests per second to the oracle or a relay: a quarter of a core at 30 us for each. */
-  static final int MAX_REQUEST_RATE = 8_000;
+  /** Requests per second to the oracle or a relay: 36% of a core at 30 us for each packet. */
+  static final int MAX_REQUEST_RATE = 6_000;
 
   private static final long SIBLING_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
   private static final long MIN_DIRECT_INTERVAL_NANOS = MICROSECONDS.toNanos(1_000);

@@ -170,7 +170,13 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
             current.getThreads().stream().mapToLong(LoopThread::getDroppedFrameCount).sum())
         .putEventCounts(
             "byte_sent",
-            current.getThreads().stream().mapToLong(LoopThread::getSentByteCount).sum());
+            current.getThreads().stream().mapToLong(LoopThread::getSentByteCount).sum())
+        .putEventCounts(
+            "frame_received",
+            current.getThreads().stream().mapToLong(LoopThread::getReceivedFrameCount).sum())
+        .putEventCounts(
+            "byte_received",
+            current.getThreads().stream().mapToLong(LoopThread::getReceivedByteCount).sum());
     return current.queryLoops(AdminService::readLoopStatus).thenApply(l -> mergeStatus(status, l));
   }
 

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.server.transport.FrameChannel;
 import io.cedarleaf.tx.server.transport.LinkTimeouts;
 import io.cedarleaf.tx.server.transport.PeerLink;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
@@ -57,6 +58,8 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final AtomicInteger queuedSiblingFrameCount = new AtomicInteger();
   private final LongAdder droppedFrameCount = new LongAdder();
   private final LongAdder sentByteCount = new LongAdder();
+  private final LongAdder receivedFrameCount = new LongAdder();
+  private final LongAdder receivedByteCount = new LongAdder();
   private @Nullable NodeLoop loop;
   private volatile boolean stopped;
 
@@ -113,6 +116,14 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     return sentByteCount.sum();
   }
 
+  long getReceivedFrameCount() {
+    return receivedFrameCount.sum();
+  }
+
+  long getReceivedByteCount() {
+    return receivedByteCount.sum();
+  }
+
   int getConnectionCount() {
     return (int) links.values().stream().filter(PeerLink::isConnected).count();
   }
@@ -137,13 +148,26 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   @Override
-  public void receiveFrame(Frame frame) {
+  public void receiveFrame(Frame frame, int sizeBytes) {
+    receivedFrameCount.increment();
+    receivedByteCount.add(sizeBytes);
+    deliverFrame(frame);
+  }
+
+  private void deliverFrame(Frame frame) {
     runGuarded(
         () -> {
           if (loop != null) {
             loop.receive(frame);
           }
         });
+  }
+
+  @Override
+  public void adoptChannel(int nodeId, FrameChannel channel) {
+    if (nodeId < maps.getMap().getNodesCount()) {
+      links.computeIfAbsent(nodeId, this::createLink).adoptChannel(channel);
+    }
   }
 
   @Override
@@ -232,7 +256,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       sibling.eventLoop.execute(
           () -> {
             sibling.queuedSiblingFrameCount.decrementAndGet();
-            sibling.receiveFrame(frame);
+            sibling.deliverFrame(frame);
           });
     } catch (RejectedExecutionException e) {
       sibling.reportFatalError(e);
@@ -268,7 +292,8 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
         map.getNodes(nodeId).getPeerAddress(),
         security,
         hello,
-        () -> LinkTimeouts.computeForCluster(maps.getMap().getNodesCount()));
+        () -> LinkTimeouts.computeForCluster(maps.getMap().getNodesCount()),
+        this);
   }
 
   /** Netty would log an exception and continue, with the replicas in an undefined state. */

@@ -177,7 +177,10 @@ public record ClusterConfig(
             chooseValue(random, 32 << 10, 1 << 30, 1 << 30)),
         chooseValue(random, 500, 32 << 20, 32 << 20),
         chooseValue(random, 256, 4 << 10, 512 << 10),
-        chooseValue(random, 200, 1 << 20, 1 << 20));
+        new LoopOptions.Batching(
+            chooseValue(random, 200, 1 << 20, 1 << 20),
+            Duration.ofMillis(chooseValue(random, 0, 1, 1, 5)),
+            chooseValue(random, 100, 50_000, 50_000)));
   }
 
   private static int chooseValue(RandomGenerator random, int... values) {

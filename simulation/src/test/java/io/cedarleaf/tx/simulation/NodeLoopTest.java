@@ -175,7 +175,7 @@ class NodeLoopTest {
             new Retention(SECOND, 1 << 20, defaults.retention().maxAge(), maxLogBytes),
             defaults.maxStoreBacklogBytes(),
             1 << 10,
-            defaults.frameBytes());
+            defaults.batching());
     cluster = new SimulatedCluster(ClusterConfig.create(3, SHARD_COUNT).withOptions(options), 1);
     client = cluster.createClient();
     cluster.waitUntilReady();

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -208,7 +209,10 @@ final class Commit implements Validation.Listener {
         () -> {
           leadership.context.countEvent(Event.COMMITTED);
           claims.commitIntent(flip, commitTimestamp);
-          coordinator.records.resolveParticipants(status.id, finish.getParticipants());
+          coordinator.records.resolveParticipants(
+              status.id,
+              finish.getParticipants(),
+              shard -> requireNonNull(replies.get(shard)).getIsContended());
         },
         () -> claims.releaseClaim(flip));
   }

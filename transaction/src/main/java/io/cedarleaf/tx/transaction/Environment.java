@@ -4,6 +4,9 @@ import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 
 /** The clock and network of one event loop. */
 public interface Environment {
+  /** How long {@link #sendLazily} may hold a message, not counting the wait for a tick. */
+  long MAX_LAZY_DELAY_NANOS = 40_000_000;
+
   int getNodeId();
 
   int getLoopIndex();
@@ -29,4 +32,9 @@ public interface Environment {
    * then also happens after this method returns, and without serialization.
    */
   void send(int nodeId, TransactionMessage message);
+
+  /** Like {@link #send}, but the message may wait to share a packet with a later one. */
+  default void sendLazily(int nodeId, TransactionMessage message) {
+    send(nodeId, message);
+  }
 }

@@ -58,6 +58,16 @@ final class Intent extends Claim {
     return context.hasPassed(createdNanos + STUCK_AGE_NANOS);
   }
 
+  /** Returns whether a key of this intent has another claim, which suggests that it is hot. */
+  boolean isContended() {
+    for (KeyUse use : keyUses) {
+      if (use.key.getUses().size() > 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void runWhenApplied(Runnable callback) {
     if (logIndex != 0) {
       callback.run();

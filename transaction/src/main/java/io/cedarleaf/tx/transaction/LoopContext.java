@@ -78,14 +78,16 @@ final class LoopContext {
   }
 
   void sendCall(int nodeId, int group, long callId, Call call) {
-    environment.send(
-        nodeId,
-        TransactionMessage.newBuilder()
-            .setGroup(group)
-            .setLoopIndex(environment.getLoopIndex())
-            .setCallId(callId)
-            .setCall(call)
-            .build());
+    environment.send(nodeId, createMessage(group, callId, call));
+  }
+
+  TransactionMessage createMessage(int group, long callId, Call call) {
+    return TransactionMessage.newBuilder()
+        .setGroup(group)
+        .setLoopIndex(environment.getLoopIndex())
+        .setCallId(callId)
+        .setCall(call)
+        .build();
   }
 
   /** Runs task after the current event is handled, so that it never sees a half-made change. */

@@ -121,7 +121,8 @@ final class Participant {
                     .setValidated(
                         Validated.newBuilder()
                             .setMinCommitTimestamp(intent.content.getMinCommitTimestamp())
-                            .setLogIndex(intent.logIndex))));
+                            .setLogIndex(intent.logIndex)
+                            .setIsContended(intent.isContended()))));
   }
 
   /**
@@ -130,10 +131,10 @@ final class Participant {
   void resolveCommit(Resolution resolution, long appliedIndex, Responder responder) {
     if (validator.settler.findIntent(resolution) == null
         && appliedIndex >= resolution.getLogIndex()) {
-      responder.sendDone();
+      responder.sendDoneLazily();
     } else {
       // If this leader is deposed and never saw the intent, this entry is never applied.
-      validator.settler.proposeResolution(resolution, responder::sendDone);
+      validator.settler.proposeResolution(resolution, responder::sendDoneLazily);
     }
   }
 

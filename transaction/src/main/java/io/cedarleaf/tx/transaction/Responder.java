@@ -10,14 +10,16 @@ import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 record Responder(
     Environment environment, int nodeId, int group, int loopIndex, long callId, long term) {
   void sendReply(Reply.Builder reply) {
-    environment.send(
-        nodeId,
-        TransactionMessage.newBuilder()
-            .setGroup(group)
-            .setLoopIndex(loopIndex)
-            .setCallId(callId)
-            .setReply(reply.setTerm(term))
-            .build());
+    environment.send(nodeId, createMessage(reply));
+  }
+
+  private TransactionMessage createMessage(Reply.Builder reply) {
+    return TransactionMessage.newBuilder()
+        .setGroup(group)
+        .setLoopIndex(loopIndex)
+        .setCallId(callId)
+        .setReply(reply.setTerm(term))
+        .build();
   }
 
   void sendResponse(Response response) {
@@ -30,6 +32,12 @@ record Responder(
 
   void sendDone() {
     sendReply(Reply.newBuilder().setDone(Empty.getDefaultInstance()));
+  }
+
+  /** For a call whose reply no client waits for. */
+  void sendDoneLazily() {
+    environment.sendLazily(
+        nodeId, createMessage(Reply.newBuilder().setDone(Empty.getDefaultInstance())));
   }
 
   /** States that the call was not executed. leaderId is -1 if it is unknown. */

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,10 @@ import java.util.function.Supplier;
  */
 final class Router {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** No follower replaces a silent leader sooner than this. */
+  private static final long ELECTION_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
   private static final long RESEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
   private static final int MAX_RESEND_DOUBLINGS = 3;
 
@@ -43,6 +48,10 @@ final class Router {
     long sentNanos;
     int timeoutCount;
     boolean inDoubt;
+    boolean isLazy;
+
+    /** When a reply is expected at the latest. Resends do not change it. */
+    long dueNanos;
 
     PendingCall(Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
       this.call = call;
@@ -64,10 +73,14 @@ final class Router {
 
     long nextProbeNanos;
 
+    /** When the leader last answered a call. */
+    long replyNanos;
+
     Route(int shard, int leaderId, long nowNanos) {
       this.shard = shard;
       this.leaderId = leaderId;
       this.nextProbeNanos = nowNanos;
+      this.replyNanos = nowNanos - PROBE_INTERVAL_NANOS;
     }
   }
 
@@ -91,9 +104,13 @@ final class Router {
 
   /** Sends call until a leader replies or isActive turns false. call is evaluated for each send. */
   void call(int shard, Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
+    startCall(shard, new PendingCall(call, isActive, callback), 0);
+  }
+
+  private void startCall(int shard, PendingCall pending, long lazyDelayNanos) {
+    pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos() + lazyDelayNanos;
     Route route = routes.get(shard);
     long callId = context.allocateCallId();
-    var pending = new PendingCall(call, isActive, callback);
     route.calls.put(callId, pending);
     if (route.serving) {
       sendCall(route, callId, pending);
@@ -104,6 +121,17 @@ final class Router {
     call(shard, () -> call, isActive, (reply, _) -> callback.accept(reply));
   }
 
+  /**
+   * Makes a call that no client waits for, so its reply may be sent lazily. With isLazy, so is the
+   * call.
+   */
+  void callInBackground(
+      int shard, Call call, boolean isLazy, BooleanSupplier isActive, Runnable callback) {
+    var pending = new PendingCall(() -> call, isActive, (_, _) -> callback.run());
+    pending.isLazy = isLazy;
+    startCall(shard, pending, 2 * Environment.MAX_LAZY_DELAY_NANOS);
+  }
+
   void receiveReply(int sourceNodeId, int shard, long callId, Reply reply) {
     Route route = routes.get(shard);
     if (reply.hasNotLeader()) {
@@ -111,6 +139,9 @@ final class Router {
       return;
     }
     PendingCall pending = route.calls.remove(callId);
+    if (sourceNodeId == route.leaderId) {
+      route.replyNanos = context.getNowNanos();
+    }
     if (reply.getTerm() > route.term
         || (callId == probeCallId && (reply.getTerm() == route.term || !route.serving))) {
       setLeader(route, sourceNodeId, reply.getTerm());
@@ -160,35 +191,50 @@ final class Router {
     }
     pending.targetNodeId = route.leaderId;
     pending.sentNanos = context.getNowNanos();
-    context.sendCall(route.leaderId, route.shard, callId, pending.call.get());
+    TransactionMessage message = context.createMessage(route.shard, callId, pending.call.get());
+    if (pending.isLazy) {
+      context.environment.sendLazily(route.leaderId, message);
+    } else {
+      context.environment.send(route.leaderId, message);
+    }
   }
 
-  void tick() {
+  private long getProbeIntervalNanos() {
+ return PROBE_INTERVAL_NANOS * context.getIntervalFactor();
+}
+
+ void tick() {
     boolean leaderSearchDue = ++tickCount % context.getIntervalFactor() == 0;
     for (Route route : routes) {
       if (route.calls.isEmpty()) {
         continue;
       }
-      boolean overdue = context.hasPassed(route.nextProbeNanos) && checkCalls(route);
-      if (overdue || (!route.serving && leaderSearchDue)) {
-        for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
+      long overdueNanos = context.hasPassed(route.nextProbeNanos) ? checkCalls(route) : -1;
+      // The first probe corrects a stale route. Until an election can have happened, more would
+      // only add to the load that makes a leader slow.
+      long silenceNanos =
+          Math.min(overdueNanos, context.getNowNanos() - route.replyNanos - getProbeIntervalNanos());
+      boolean firstProbe = silenceNanos >= 0 && silenceNanos < getProbeIntervalNanos();
+      if (firstProbe || silenceNanos >= ELECTION_DELAY_NANOS || (!route.serving && leaderSearchDue)) { for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
           context.sendCall(nodeId, route.shard, probeCallId, PROBE);
         }
       }
     }
   }
 
-  /** Drops inactive calls, resends those that timed out, and returns whether any is overdue. */
-  private boolean checkCalls(Route route) {
+  /**
+   * Drops inactive calls, and resends those that timed out. Returns the longest time by which a
+   * call is overdue, or -1.
+   */
+  private long checkCalls(Route route) {
     long nowNanos = context.getNowNanos();
-    long probeIntervalNanos = PROBE_INTERVAL_NANOS * context.getIntervalFactor();
-    route.nextProbeNanos = nowNanos + probeIntervalNanos;
+    route.nextProbeNanos = nowNanos + getProbeIntervalNanos();
     route.calls.values().removeIf(pending -> !pending.isActive.getAsBoolean());
-    boolean overdue = false;
+    long overdueNanos = -1;
     for (Map.Entry<Long, PendingCall> entry : route.calls.entrySet()) {
       PendingCall pending = entry.getValue();
       long waitNanos = nowNanos - pending.sentNanos;
-      overdue |= pending.targetNodeId == NOT_SENT || waitNanos >= probeIntervalNanos;
+      overdueNanos = Math.max(overdueNanos, nowNanos - pending.dueNanos);
       long timeoutNanos =
           RESEND_TIMEOUT_NANOS << Math.min(pending.timeoutCount, MAX_RESEND_DOUBLINGS);
       if (route.serving
@@ -199,6 +245,6 @@ final class Router {
         sendCall(route, entry.getKey(), pending);
       }
     }
-    return overdue;
+    return overdueNanos;
   }
 }

@@ -62,7 +62,7 @@ final class ShardLeader {
         .forEach(
             (id, participants) -> {
               leadership.context.countEvent(Event.RESOLUTION_RESUMED);
-              records.resolveParticipants(Messages.toTransactionId(id), participants);
+              records.resolveParticipants(Messages.toTransactionId(id), participants, _ -> true);
             });
   }
 

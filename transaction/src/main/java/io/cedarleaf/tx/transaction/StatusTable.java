@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,8 +152,9 @@ final class StatusTable {
 
   /**
    * Tells the participants of a commit, and drops their list once all have resolved their intents.
+   * Only a shard whose intent is contended is told at once.
    */
-  void resolveParticipants(TransactionId id, Participants participants) {
+  void resolveParticipants(TransactionId id, Participants participants, IntPredicate isContended) {
     int[] remainingCount = {participants.getShardsCount()};
     for (int index = 0; index < participants.getShardsCount(); index++) {
       Resolution.Builder resolution =
@@ -162,11 +164,13 @@ final class StatusTable {
               .setLogIndex(participants.getLogIndexes(index))
               .setCommitTimestamp(participants.getCommitTimestamp())
               .setIsFinal(true);
-      leadership.router.call(
-          participants.getShards(index),
+      int shard = participants.getShards(index);
+      leadership.router.callInBackground(
+          shard,
           Call.newBuilder().setResolve(resolution).build(),
+          /* isLazy= */ !isContended.test(shard),
           leadership::isActive,
-          _ -> {
+          () -> {
             if (--remainingCount[0] == 0) {
               leadership.proposals.proposeLazily(
                   Command.newBuilder().setDropParticipants(id), _ -> {});

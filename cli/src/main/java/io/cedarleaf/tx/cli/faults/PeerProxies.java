@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TCP proxy on loopback in front of each node's peer port. A node sends frames only on the
- * connections that it opened, so stalling those of one source is a one-way partition. Stalled data
- * is delivered when the partition ends, as TCP would retransmit it.
+ * One TCP proxy on loopback in front of each node's peer port. A one-way partition stalls the
+ * frames of one direction, on the connections of both ends. Stalled data is delivered when the
+ * partition ends, as TCP would retransmit it.
  */
 final class PeerProxies implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PeerProxies.class);
@@ -100,9 +100,22 @@ final class PeerProxies implements AutoCloseable {
         var output = new DataOutputStream(target.getOutputStream());
         output.writeInt(helloBytes.length);
         output.write(helloBytes);
-        startThread(() -> relayMessages(target.getInputStream(), source, sourceId, targetId));
+        startThread(() -> relayReplies(target.getInputStream(), source, sourceId, targetId));
         relayMessages(input, target, sourceId, targetId);
       }
+    }
+  }
+
+  /** Passes the reply to the hello in any case, so that the open direction keeps a connection. */
+  private void relayReplies(InputStream target, Socket source, int sourceId, int targetId)
+      throws IOException, InterruptedException {
+    try (source) {
+      var input = new DataInputStream(target);
+      var output = new DataOutputStream(source.getOutputStream());
+      byte[] helloReply = input.readNBytes(input.readInt());
+      output.writeInt(helloReply.length);
+      output.write(helloReply);
+      relayMessages(target, source, targetId, sourceId);
     }
   }
 
@@ -149,7 +162,7 @@ final class PeerProxies implements AutoCloseable {
   private synchronized boolean waitWhileBlocked(int sourceId, int targetId)
       throws InterruptedException {
     boolean waited = false;
-    while (sourceId >= 0 && blockedLinks.test(sourceId, targetId)) {
+    while (sourceId >= 0 && targetId >= 0 && blockedLinks.test(sourceId, targetId)) {
       wait();
       waited = true;
     }

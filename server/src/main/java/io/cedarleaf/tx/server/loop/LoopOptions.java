@@ -11,7 +11,6 @@ import java.time.Duration;
  * @param maxStoreBacklogBytes no entry or snapshot chunk is applied while the store has this
  *     backlog
  * @param snapshotChunkBytes the size of one message of a snapshot
- * @param frameBytes a frame is sent before the end of the turn once it has this size
  */
 public record LoopOptions(
     TransactionOptions transactions,
@@ -20,7 +19,7 @@ public record LoopOptions(
     Retention retention,
     long maxStoreBacklogBytes,
     int snapshotChunkBytes,
-    int frameBytes) {
+    Batching batching) {
   public static final LoopOptions DEFAULT =
       new LoopOptions(
           TransactionOptions.DEFAULT,
@@ -29,7 +28,21 @@ public record LoopOptions(
           new Retention(Duration.ofSeconds(30), 256L << 20, Duration.ofMinutes(2), 4L << 30),
           32 << 20,
           512 << 10,
-          1 << 20);
+          new Batching(
+              1 << 20,
+              Duration.ofNanos(1000 * Long.getLong("x.pace", 1000)),
+              Integer.getInteger("x.rate", 50_000)));
+
+  /**
+   * How messages to other nodes are combined.
+   *
+   * @param frameBytes a frame is sent before the end of the turn once it has this size
+   * @param replicationInterval the least average time between the rounds in which the loop's
+   *     leaders send entries and confirm their leadership
+   * @param maxFrameRate the frames per second, sent and received, above which messages wait to
+   *     share a frame
+   */
+  public record Batching(int frameBytes, Duration replicationInterval, int maxFrameRate) {}
 
   /**
    * When the store is flushed and the log is truncated.

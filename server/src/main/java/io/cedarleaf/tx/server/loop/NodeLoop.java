@@ -29,8 +29,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +52,14 @@ public final class NodeLoop implements AutoCloseable {
   /** How often local messages are delivered within one turn, so that their effects share it. */
   private static final int MAX_LOCAL_ROUND_COUNT = 4;
 
+  static final boolean DEFER = !Boolean.getBoolean("x.nodefer");
   private final LoopIdentity identity;
 
   private final LoopContext context;
   private final LoopDisk disk;
+  private final FrameBudget frameBudget;
   private final Outbox outbox;
+  private final ReplicationPacer pacer;
   private final SiblingFrames localSiblingFrames;
   private final SiblingFrames routedSiblingFrames;
   private final TransactionService transactions;
@@ -68,6 +73,7 @@ public final class NodeLoop implements AutoCloseable {
   private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
   private final ArrayDeque<TransactionMessage> localMessages = new ArrayDeque<>();
   private final List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
+  private final Set<ReplicaDriver> waitingLeaders = new LinkedHashSet<>();
   // These have committed entries that wait for the store's backlog to shrink.
   private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
 
@@ -91,7 +97,9 @@ public final class NodeLoop implements AutoCloseable {
 
     context = new LoopContext(identity, map, options, environment, this::endTurn);
     disk = new LoopDisk(context, logDirectory, store);
-    outbox = new Outbox(context, environment);
+    frameBudget = new FrameBudget(context);
+    outbox = new Outbox(context, environment, frameBudget);
+    pacer = new ReplicationPacer(context, frameBudget);
     localSiblingFrames = new SiblingFrames(context, environment, identity.loopCount());
     routedSiblingFrames = new SiblingFrames(context, environment, identity.loopCount());
     transactions =
@@ -210,8 +218,7 @@ public final class NodeLoop implements AutoCloseable {
 
   private void tick() {
     // Ticks that a pause has skipped are not made up for: they would expire election timeouts
-    // before
-    // the heartbeats that arrived meanwhile are read.
+    // before the heartbeats that arrived meanwhile are read.
     long nowNanos = context.getNowNanos();
     long delayNanos = Math.clamp(nextTickNanos + TICK_NANOS - nowNanos, TICK_NANOS / 2, TICK_NANOS);
     nextTickNanos = nowNanos + delayNanos;
@@ -222,6 +229,7 @@ public final class NodeLoop implements AutoCloseable {
       replica.markRaftChanged();
     }
     transactions.tick();
+    frameBudget.tick();
     disk.tick();
     compactor.tick(tickNumber);
     balancer.tick(tickNumber);
@@ -244,6 +252,7 @@ public final class NodeLoop implements AutoCloseable {
       do {
         advanceStateMachines();
       } while (!localMessages.isEmpty() && ++roundCount < MAX_LOCAL_ROUND_COUNT);
+      startRoundIfDue();
       List<ReplicaDriver> flushedReplicas = List.copyOf(dirtyReplicas);
       dirtyReplicas.clear();
       flushedReplicas.forEach(ReplicaDriver::flush);
@@ -254,6 +263,18 @@ public final class NodeLoop implements AutoCloseable {
     context.finishTurn();
     if (started && !(dirtyReplicas.isEmpty() && localMessages.isEmpty())) {
       context.requestTurnEnd();
+    }
+  }
+
+  private void startRoundIfDue() {
+    for (ReplicaDriver replica : dirtyReplicas) {
+      if (replica.needsRound()) {
+        waitingLeaders.add(replica);
+      }
+    }
+    if (!waitingLeaders.isEmpty() && pacer.tryStartRound()) {
+      waitingLeaders.forEach(ReplicaDriver::startRound);
+      waitingLeaders.clear();
     }
   }
 
@@ -272,6 +293,7 @@ public final class NodeLoop implements AutoCloseable {
   }
 
   private void routeFrame(Frame frame) {
+    outbox.observeFrame(frame);
     int sourceId = frame.getSourceNodeId();
     for (RaftMessage message : frame.getRaftMessagesList()) {
       ReplicaDriver replica = findReplica(message.getGroup());
@@ -421,6 +443,15 @@ public final class NodeLoop implements AutoCloseable {
     @Override
     public long getEpochMicros() {
       return environment.getEpochMicros();
+    }
+
+    @Override
+    public void sendLazily(int nodeId, TransactionMessage message) {
+      if (DEFER && nodeId != identity.nodeId() && pacer.isBusy()) {
+        outbox.sendLazily(nodeId, message);
+      } else {
+        send(nodeId, message);
+      }
     }
 
     @Override

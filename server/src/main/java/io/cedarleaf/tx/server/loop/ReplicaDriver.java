@@ -18,6 +18,7 @@ import io.cedarleaf.tx.storage.wal.RecoveredLog;
 import io.cedarleaf.tx.transaction.GroupStateMachine;
 import io.cedarleaf.tx.transaction.ReplicatedLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -55,6 +56,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private final LogRetention retention;
   private final PeerReports peerReports = new PeerReports();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private final List<Runnable> unsentConfirmations = new ArrayList<>();
   private Phase phase = Phase.RESTORING;
   private long leadingTerm = NOT_LEADING;
   private long checkpointIndex;
@@ -180,6 +182,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         && (closed || !raft.isLeader() || raft.getTerm() != leadingTerm)) {
       leadingTerm = NOT_LEADING;
       confirmations.clear();
+      unsentConfirmations.clear();
       stateMachine.stopLeading();
     }
     markDirty();
@@ -202,11 +205,19 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     return completed;
   }
 
-  /** Takes proposals and starts the I/O that Raft requests. */
-  void flush() {
-    if (closed) {
-      return;
+  /** Returns whether a proposal or a confirmation waits for {@link #startRound}. */
+  boolean needsRound() {
+    return leadingTerm != NOT_LEADING
+        && ((proposalRequested && raft.canPropose()) || !unsentConfirmations.isEmpty());
+  }
+
+  /** Passes the waiting proposals and confirmations to Raft. */
+  void startRound() {
+    markDirty();
+    for (Runnable callback : unsentConfirmations) {
+      confirmations.add(new Confirmation(raft.requestConfirmation(), callback));
     }
+    unsentConfirmations.clear();
     while (proposalRequested && leadingTerm != NOT_LEADING && raft.canPropose()) {
       proposalRequested = false;
       ByteString data = stateMachine.takeProposal();
@@ -215,6 +226,13 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         proposalRequested = true;
         context.countEvent(LoopEvent.ENTRY_PROPOSED);
       }
+    }
+  }
+
+  /** Starts the I/O that Raft requests. */
+  void flush() {
+    if (closed) {
+      return;
     }
     raft.flush(this);
     dirty = false;
@@ -278,7 +296,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   @Override
   public void confirmLeadership(Runnable callback) {
     if (leadingTerm != NOT_LEADING) {
-      confirmations.add(new Confirmation(raft.requestConfirmation(), callback));
+      unsentConfirmations.add(callback);
       markDirty();
     }
   }

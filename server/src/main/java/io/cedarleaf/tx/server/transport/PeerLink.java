@@ -8,7 +8,6 @@ import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,22 +18,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends frames from one event loop to one node, on a connection that opens on demand and closes
- * when idle. sendFrame must be called on that event loop.
- *
- * <p>After a silent partition, TCP's retransmission backoff would keep a connection stalled long
- * after the network has healed. So the receiver acknowledges data, and the link replaces a
- * connection whose data stays unacknowledged.
+ * Exchanges frames between one event loop and one node, on a connection that opens on demand and
+ * closes when idle. If both ends have connected, they use the lower node ID's connection. Except
+ * for isConnected, all methods must be called on that event loop.
  */
 public final class PeerLink {
   private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
-  private static final int MAX_QUEUED_BYTES = 64 << 20;
 
   private final EventLoop eventLoop;
   private final String address;
   private final PeerSecurity security;
   private final Hello hello;
   private final Supplier<LinkTimeouts> timeouts;
+  private final FrameChannel.FrameListener receiver;
+  private @Nullable FrameChannel acceptedChannel;
   private @Nullable Connection connection;
   private volatile boolean connected;
   private long nextConnectNanos = System.nanoTime();
@@ -46,7 +43,9 @@ public final class PeerLink {
       String address,
       PeerSecurity security,
       Hello hello,
-      Supplier<LinkTimeouts> timeouts) {
+      Supplier<LinkTimeouts> timeouts,
+      FrameChannel.FrameListener receiver) {
+    this.receiver = receiver;
     this.timeouts = timeouts;
     this.security = security;
     this.eventLoop = eventLoop;
@@ -54,6 +53,12 @@ public final class PeerLink {
     this.hello = hello.toBuilder().setWireVersion(MessageChannel.WIRE_VERSION).build();
   }
 
+  /** Lets the link send on a connection that the other end has opened. */
+  public void adoptChannel(FrameChannel channel) {
+    acceptedChannel = channel;
+  }
+
+  /** Returns whether this end has opened a connection. */
   public boolean isConnected() {
     return connected;
   }
@@ -67,6 +72,11 @@ public final class PeerLink {
           MessageChannel.MAX_FRAME_BYTES);
       return false;
     }
+    if (acceptedChannel != null
+        && acceptedChannel.isEstablished()
+        && (hello.getTargetNodeId() < hello.getSourceNodeId() || !connected)) {
+      return acceptedChannel.writeFrame(frame);
+    }
     if (connection == null) {
       if (System.nanoTime() - nextConnectNanos < 0) {
         return false;
@@ -78,25 +88,18 @@ public final class PeerLink {
     return connection.sendFrame(frame);
   }
 
-  private final class Connection extends MessageChannel {
+  private final class Connection extends FrameChannel {
     private final List<Frame> framesBeforeHandshake = new ArrayList<>();
     private long bytesBeforeHandshake;
-    private boolean established;
-    private boolean acknowledgmentExpected;
-    private boolean checkScheduled;
-    private int unacknowledgedFrameCount;
-
-    /** Checks are counted, so that a pause of this process is not taken for a silent peer. */
-    private int silentCheckCount;
-
-    private boolean usedSinceIdleCheck;
     private @Nullable Future<?> idleCheck;
 
+    Connection() {
+      super(timeouts.get());
+    }
+
     boolean sendFrame(Frame frame) {
-      if (established) {
-        boolean queued = queueFrame(frame);
-        getChannel().flush();
-        return queued;
+      if (isEstablished()) {
+        return writeFrame(frame);
       }
       if (bytesBeforeHandshake > MAX_QUEUED_BYTES) {
         return false;
@@ -106,46 +109,19 @@ public final class PeerLink {
       return true;
     }
 
-    private boolean queueFrame(Frame frame) {
-      usedSinceIdleCheck = true;
-      // The receiver counts from an earlier moment, so it reaches this count no later.
-      if (++unacknowledgedFrameCount >= PeerServer.FRAMES_PER_ACKNOWLEDGMENT) {
-        expectAcknowledgment();
-      }
-      if (!getChannel().isWritable()) {
-        return false;
-      }
-      queueMessage(frame);
-      return true;
-    }
-
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      getChannel()
-          .config()
-          .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
       writeMessage(hello);
-      expectAcknowledgment();
+      expectAnswer();
     }
 
     @Override
-    int getMaxMessageBytes() {
-      return PeerServer.MAX_HELLO_BYTES;
-    }
-
-    @Override
-    void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
-      acknowledgmentExpected = false;
-      silentCheckCount = 0;
-      unacknowledgedFrameCount = 0;
-      if (established) {
-        return;
-      }
+    void onHandshakeMessage(CodedInputStream message) throws IOException {
       String refusal = HelloReply.parseFrom(message).getRefusal();
       if (!refusal.isEmpty()) {
         throw new IOException(refusal);
       }
-      established = true;
+      startFrames(receiver);
       connected = true;
       int idleMillis = timeouts.get().idleMillis();
       idleCheck =
@@ -155,7 +131,7 @@ public final class PeerLink {
         failureLogged = false;
       }
       framesBeforeHandshake.forEach(this::queueFrame);
-      getChannel().flush();
+ getChannel().flush();
       framesBeforeHandshake.clear();
     }
 
@@ -177,11 +153,10 @@ public final class PeerLink {
     }
 
     private void closeIfIdle() {
-      if (!usedSinceIdleCheck) {
+      if (!pollUsed()) {
         detachFromLink();
         var _ = getChannel().close();
       }
-      usedSinceIdleCheck = false;
     }
 
     private void detachFromLink() {
@@ -189,29 +164,6 @@ public final class PeerLink {
       connected = false;
       if (idleCheck != null) {
         idleCheck.cancel(false);
-      }
-    }
-
-    private void expectAcknowledgment() {
-      acknowledgmentExpected = true;
-      if (!checkScheduled) {
-        checkScheduled = true;
-        var _ =
-            eventLoop.schedule(
-                this::checkSilence, PeerServer.ACKNOWLEDGMENT_DELAY_MILLIS, MILLISECONDS);
-      }
-    }
-
-    private void checkSilence() {
-      checkScheduled = false;
-      if (!acknowledgmentExpected || !getChannel().isOpen()) {
-        return;
-      }
-      if (++silentCheckCount
-          > timeouts.get().responseMillis() / PeerServer.ACKNOWLEDGMENT_DELAY_MILLIS) {
-        closeChannel(new IOException("sent data was not acknowledged"));
-      } else {
-        expectAcknowledgment();
       }
     }
   }

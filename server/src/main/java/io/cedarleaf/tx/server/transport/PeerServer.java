@@ -4,12 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.Empty;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.server.proto.NodeReport;
@@ -26,7 +24,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,19 +36,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerServer implements AutoCloseable {
   static final int MAX_HELLO_BYTES = 4 << 10;
-  static final int ACKNOWLEDGMENT_DELAY_MILLIS = 250;
-
-  /** Fewer frames get no acknowledgment, which would double the packets of sparse traffic. */
-  static final int FRAMES_PER_ACKNOWLEDGMENT = 4;
 
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
 
   /** An event loop that takes frames. */
-  public interface FrameReceiver {
+  public interface FrameReceiver extends FrameChannel.FrameListener {
     EventLoop getEventLoop();
 
-    /** Called on the event loop's thread. */
-    void receiveFrame(Frame frame);
+    /** Offers, on the event loop's thread, a connection from the same loop of another node. */
+    void adoptChannel(int nodeId, FrameChannel channel);
   }
 
   /** Adds a node to the cluster. May call callback on any thread. */
@@ -63,8 +56,7 @@ public final class PeerServer implements AutoCloseable {
 
   private final EventLoopGroup acceptor = Sockets.createEventLoop("peer-acceptor");
   private final ConcurrentHashMap<Source, Channel> channels = new ConcurrentHashMap<>();
-  private final LongAdder receivedFrameCount = new LongAdder();
-  private final LongAdder receivedByteCount = new LongAdder();
+
   private final PeerSecurity security;
   private volatile PeerDescription description;
   private volatile List<? extends FrameReceiver> receivers = List.of();
@@ -116,12 +108,8 @@ public final class PeerServer implements AutoCloseable {
     return description.getNode().getNodeId();
   }
 
-  /** Adds the counts of inbound connections and of their traffic to status. */
   public void fillStatus(NodeStatus.Builder status) {
-    status
-        .setInboundConnectionCount(channels.size())
-        .putEventCounts("frame_received", receivedFrameCount.sum())
-        .putEventCounts("byte_received", receivedByteCount.sum());
+    status.setInboundConnectionCount(channels.size());
   }
 
   /** Answers requestReport of other nodes with the results of collector. */
@@ -216,17 +204,18 @@ public final class PeerServer implements AutoCloseable {
     return reply.build();
   }
 
-  private final class AcceptedConnection extends MessageChannel {
-    private @Nullable FrameReceiver receiver;
+  private final class AcceptedConnection extends FrameChannel {
     private @Nullable Source source;
-    private boolean acknowledgmentScheduled;
-    private int unacknowledgedFrameCount;
+
+    AcceptedConnection() {
+      super(computeTimeouts());
+    }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
       Runnable checkHandshake =
           () -> {
-            if (receiver == null) {
+            if (source == null) {
               closeChannel(new IOException("the handshake timed out"));
             }
           };
@@ -235,37 +224,11 @@ public final class PeerServer implements AutoCloseable {
     }
 
     @Override
-    int getMaxMessageBytes() {
-      return receiver == null ? MAX_HELLO_BYTES : MAX_FRAME_BYTES;
-    }
-
-    @Override
-    void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
-      if (receiver == null) {
-        answerHello(Hello.parseFrom(message));
-      } else if (receiver.getEventLoop().inEventLoop()) {
-        unacknowledgedFrameCount++;
-        receivedFrameCount.increment();
-        receivedByteCount.add(sizeBytes);
-        receiver.receiveFrame(Frame.parseFrom(message));
-      } else {
+    void onHandshakeMessage(CodedInputStream message) throws IOException {
+      if (source != null) {
         throw new IOException("a frame arrived before the handshake ended");
       }
-    }
-
-    /** Acknowledges a partial frame too, because a large frame can take long on a slow network. */
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      if (receiver != null
-          && receiver.getEventLoop().inEventLoop()
-          && !acknowledgmentScheduled
-          && (unacknowledgedFrameCount >= FRAMES_PER_ACKNOWLEDGMENT || hasPartialMessage())) {
-        acknowledgmentScheduled = true;
-        var _ =
-            receiver
-                .getEventLoop()
-                .schedule(this::sendAcknowledgment, ACKNOWLEDGMENT_DELAY_MILLIS, MILLISECONDS);
-      }
+      answerHello(Hello.parseFrom(message));
     }
 
     @Override
@@ -273,14 +236,6 @@ public final class PeerServer implements AutoCloseable {
       logger.debug("The connection from {} closed: {}", source, cause.toString());
       if (source != null) {
         channels.remove(source, getChannel());
-      }
-    }
-
-    private void sendAcknowledgment() {
-      acknowledgmentScheduled = false;
-      unacknowledgedFrameCount = 0;
-      if (getChannel().isWritable()) {
-        writeMessage(Empty.getDefaultInstance());
       }
     }
 
@@ -310,7 +265,7 @@ public final class PeerServer implements AutoCloseable {
 
     private void moveToLoop(Source newSource) {
       FrameReceiver target = receivers.get(Math.floorMod(newSource.loopIndex(), receivers.size()));
-      receiver = target;
+
       source = newSource;
       // A connection that the peer abandoned during a partition is otherwise never closed.
       Channel abandoned = channels.put(newSource, getChannel());
@@ -325,7 +280,15 @@ public final class PeerServer implements AutoCloseable {
                   target
                       .getEventLoop()
                       .register(getChannel())
-                      .addListener(_ -> writeMessage(HelloReply.getDefaultInstance())));
+                      .addListener(_ -> finishHandshake(target, newSource)));
+    }
+
+    private void finishHandshake(FrameReceiver target, Source peer) {
+      writeMessage(HelloReply.getDefaultInstance());
+      startFrames(target);
+      if (peer.loopIndex() < receivers.size()) {
+        target.adoptChannel(peer.nodeId(), this);
+      }
     }
   }
 

@@ -54,6 +54,7 @@ class TransportTest {
   private static final class Receiver implements PeerServer.FrameReceiver {
     final EventLoop eventLoop = Sockets.createEventLoop("receiver").next();
     final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+    final BlockingQueue<FrameChannel> channels = new LinkedBlockingQueue<>();
 
     @Override
     public EventLoop getEventLoop() {
@@ -61,14 +62,21 @@ class TransportTest {
     }
 
     @Override
-    public void receiveFrame(Frame frame) {
+    public void receiveFrame(Frame frame, int sizeBytes) {
       assertThat(eventLoop.inEventLoop()).isTrue();
+      assertThat(sizeBytes).isEqualTo(frame.getSerializedSize());
       frames.add(frame);
+    }
+
+    @Override
+    public void adoptChannel(int nodeId, FrameChannel channel) {
+      channels.add(channel);
     }
   }
 
   private final EventLoop sender = Sockets.createEventLoop("sender").next();
   private final List<Receiver> receivers = List.of(new Receiver(), new Receiver());
+  private final BlockingQueue<Frame> returnedFrames = new LinkedBlockingQueue<>();
   private PeerServer server;
   private int port;
   private LinkTimeouts timeouts = LinkTimeouts.computeForCluster(2);
@@ -104,6 +112,41 @@ class TransportTest {
       assertThat(receivers.get(1).frames.take().equals(frame)).isTrue();
     }
     assertThat(receivers.get(0).frames).isEmpty();
+  }
+
+  @Test
+  void repliesOnTheAcceptedConnection() throws Exception {
+    String address = "127.0.0.1:" + port;
+    Hello hello = HELLO.toBuilder().setSourceLoopIndex(1).build();
+    sendFrame(
+        new PeerLink(
+            sender,
+            address,
+            PeerSecurity.NONE,
+            hello,
+            () -> timeouts,
+            (frame, _) -> returnedFrames.add(frame)),
+        createFrame(1));
+    Receiver receiver = receivers.get(1);
+    FrameChannel channel = receiver.channels.take();
+
+    // The server would refuse a new connection from this link, which names another target.
+    Hello reverseHello = hello.toBuilder().setSourceNodeId(0).setTargetNodeId(1).build();
+    var reverse =
+        new PeerLink(
+            receiver.eventLoop,
+            address,
+            PeerSecurity.NONE,
+            reverseHello,
+            () -> timeouts,
+            (_, _) -> {});
+    receiver.eventLoop.execute(
+        () -> {
+          reverse.adoptChannel(channel);
+          reverse.sendFrame(createFrame(2));
+        });
+
+    assertThat(returnedFrames.take()).isEqualTo(createFrame(2));
   }
 
   @Test
@@ -153,7 +196,7 @@ class TransportTest {
     try (var listener = new ServerSocket(0, 8, LOOPBACK)) {
       timeouts = new LinkTimeouts(500, 50, 600_000);
       PeerLink link = createLink(listener.getLocalPort());
-      for (int count = 1; count < PeerServer.FRAMES_PER_ACKNOWLEDGMENT; count++) {
+      for (int count = 1; count < FrameChannel.FRAMES_PER_ANSWER; count++) {
         sendFrame(link, createFrame(1));
       }
       try (Socket silent = listener.accept()) {
@@ -171,16 +214,19 @@ class TransportTest {
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       Hello hello = HELLO.toBuilder().setSourceNodeId(nodeId).build();
       sendFrame(
-          new PeerLink(sender, "127.0.0.1:" + port, PeerSecurity.NONE, hello, () -> largeTimeouts),
+          new PeerLink(
+              sender,
+              "127.0.0.1:" + port,
+              PeerSecurity.NONE,
+              hello,
+              () -> largeTimeouts,
+              (_, _) -> {}),
           frame);
     }
     for (int count = 0; count < nodeCount; count++) {
       assertThat(receivers.get(1).frames.take()).isEqualTo(frame);
     }
     assertThat(getServerStatus().getInboundConnectionCount()).isEqualTo(nodeCount);
-    assertThat(getServerStatus().getEventCountsMap())
-        .containsEntry("frame_received", (long) nodeCount)
-        .containsEntry("byte_received", (long) nodeCount * frame.getSerializedSize());
   }
 
   @Test
@@ -223,7 +269,12 @@ class TransportTest {
 
   private PeerLink createLink(int targetPort) {
     return new PeerLink(
-        sender, "127.0.0.1:" + targetPort, PeerSecurity.NONE, HELLO, () -> timeouts);
+        sender,
+        "127.0.0.1:" + targetPort,
+        PeerSecurity.NONE,
+        HELLO,
+        () -> timeouts,
+        (frame, _) -> returnedFrames.add(frame));
   }
 
   private boolean sendFrame(PeerLink link, Frame frame) throws Exception {

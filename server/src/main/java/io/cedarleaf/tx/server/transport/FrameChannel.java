@@ -1,0 +1,157 @@
+package io.cedarleaf.tx.server.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.CodedInputStream;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection that carries frames in both directions once its handshake is over. A
+ * reply then carries TCP's acknowledgment of its request, which would otherwise be another packet.
+ *
+ * <p>After a silent partition, TCP's retransmission backoff would keep a connection stalled long
+ * after the network has healed. So each end answers data, with an empty frame if it has no other,
+ * and closes a connection on which its data gets no answer.
+ */
+public abstract class FrameChannel extends MessageChannel {
+  static final int MAX_QUEUED_BYTES = 64 << 20;
+  private static final int CHECK_INTERVAL_MILLIS = 250;
+
+  /** Fewer frames need no answer, which would double the packets of sparse traffic. */
+  static final int FRAMES_PER_ANSWER = 4;
+
+  private final LinkTimeouts timeouts;
+
+  private @Nullable FrameListener receiver;
+  private boolean answerDue;
+  private boolean answerExpected;
+  private boolean checkScheduled;
+  private int framesSentSinceInput;
+  private int framesReceivedSinceOutput;
+  private boolean used;
+
+  /** Checks are counted, so that a pause of this process is not taken for a silent peer. */
+  private int silentCheckCount;
+
+  /** Takes the frames that arrive on a channel. */
+  public interface FrameListener {
+    void receiveFrame(Frame frame, int sizeBytes);
+  }
+
+  FrameChannel(LinkTimeouts timeouts) {
+    this.timeouts = timeouts;
+  }
+
+  abstract void onHandshakeMessage(CodedInputStream message) throws IOException;
+
+  /** Ends the handshake. Must be called on the event loop that owns the channel from now on. */
+  final void startFrames(FrameListener frameReceiver) {
+    receiver = frameReceiver;
+    answerExpected = false;
+    silentCheckCount = 0;
+    getChannel()
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
+  }
+
+  final boolean isEstablished() {
+    return receiver != null && getChannel().isActive();
+  }
+
+  /** Returns false if frame was dropped because the queue is full. */
+  final boolean writeFrame(Frame frame) {
+    boolean queued = queueFrame(frame);
+    getChannel().flush();
+    return queued;
+  }
+
+  /** Like {@link #writeFrame}, without the flush. */
+  final boolean queueFrame(Frame frame) {
+    used = true;
+    // The other end counts from an earlier moment, so it reaches this count no later.
+    if (++framesSentSinceInput >= FRAMES_PER_ANSWER) {
+      expectAnswer();
+    }
+    return queueIfWritable(frame);
+  }
+
+  /** Returns whether a frame was sent or received since the last call. */
+  final boolean pollUsed() {
+    boolean wasUsed = used;
+    used = false;
+    return wasUsed;
+  }
+
+  final void expectAnswer() {
+    answerExpected = true;
+    scheduleCheck();
+  }
+
+  @Override
+  int getMaxMessageBytes() {
+    return receiver == null ? PeerServer.MAX_HELLO_BYTES : MAX_FRAME_BYTES;
+  }
+
+  @Override
+  final void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
+    if (receiver == null) {
+      onHandshakeMessage(message);
+    } else if (sizeBytes > 0) {
+      used = true;
+      answerDue |= ++framesReceivedSinceOutput >= FRAMES_PER_ANSWER;
+      receiver.receiveFrame(Frame.parseFrom(message), sizeBytes);
+    }
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    if (receiver != null) {
+      answerExpected = false;
+      silentCheckCount = 0;
+      framesSentSinceInput = 0;
+      // A large frame can take long on a slow network.
+      answerDue |= hasPartialMessage();
+      if (answerDue) {
+        scheduleCheck();
+      }
+    }
+  }
+
+  private boolean queueIfWritable(Frame frame) {
+    if (!getChannel().isWritable()) {
+      return false;
+    }
+    answerDue = false;
+    framesReceivedSinceOutput = 0;
+    queueMessage(frame);
+    return true;
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      var _ =
+          getChannel()
+              .eventLoop()
+              .schedule(this::checkAnswers, CHECK_INTERVAL_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void checkAnswers() {
+    checkScheduled = false;
+    if (!getChannel().isOpen()) {
+      return;
+    }
+    if (answerDue && queueIfWritable(Frame.getDefaultInstance())) { getChannel().flush();
+    }
+    if (answerExpected && ++silentCheckCount > timeouts.responseMillis() / CHECK_INTERVAL_MILLIS) {
+      closeChannel(new IOException("sent data was not acknowledged"));
+    } else if (answerExpected) {
+      scheduleCheck();
+    }
+  }
+}

@@ -33,7 +33,8 @@ final class Follower {
   }
 
   void handleAppend(AppendRequest request) {
-    responseDue |= request.getEntriesCount() == 0 || request.getRound() > round;
+    boolean isNewRound = request.getRound() > round;
+    responseDue |= request.getEntriesCount() == 0;
     round = Math.max(round, request.getRound());
     if (request.getEpoch() > epoch) {
       epoch = request.getEpoch();
@@ -47,6 +48,8 @@ final class Follower {
       responseDue = true;
     } else if (log.containsEntry(request.getPreviousIndex(), request.getPreviousTerm())) {
       appendEntries(request);
+      // Otherwise the acknowledgment of the entries confirms the round, which saves a packet.
+      responseDue |= isNewRound && getDurableMatchIndex() == matchIndex;
     } else if (request.getEpoch() == epoch) {
       long candidate =
           log.findMatchCandidate(request.getPreviousIndex(), request.getPreviousTerm());

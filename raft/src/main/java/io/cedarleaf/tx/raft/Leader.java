@@ -154,6 +154,12 @@ final class Leader {
     return hasMajority(Replicator::canJoinMajority);
   }
 
+  /** Returns whether the voters that are ahead of nodeId form a majority with this leader. */
+  boolean isSpare(int nodeId) {
+    Replicator target = replicators.get(nodeId);
+    return target != null && hasMajority(peer -> peer.isResponsive() && peer.isAheadOf(target));
+  }
+
   /** Returns whether so many voters are recovering that only an all-voter election can help. */
   boolean isBlockedByRecovery() {
     return !hasMajority(peer -> !peer.getPeerStart().isBlocked());

@@ -279,6 +279,11 @@ public final class RaftReplica {
     return leader != null && leader.hasRecentMajorityContact();
   }
 
+  /** Returns whether this leader's next commit is unlikely to wait for nodeId. */
+  public boolean isSpare(int nodeId) {
+    return leader != null && leader.isSpare(nodeId);
+  }
+
   /** Returns the newest membership in the log, which is in effect even if uncommitted. */
   public Membership getMembership() {
     return log.getMembership();

@@ -65,6 +65,12 @@ final class Replicator {
     return peerStart.isRecovered() ? matchIndex : 0;
   }
 
+  /** Orders the peers by their counted match index, and then by ID. */
+  boolean isAheadOf(Replicator other) {
+    int order = Long.compare(getCountedMatchIndex(), other.getCountedMatchIndex());
+    return order == 0 ? targetId < other.targetId : order > 0;
+  }
+
   long getAcknowledgedRound() {
     return acknowledgedRound;
   }

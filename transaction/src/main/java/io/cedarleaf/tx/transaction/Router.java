@@ -200,10 +200,10 @@ final class Router {
   }
 
   private long getProbeIntervalNanos() {
- return PROBE_INTERVAL_NANOS * context.getIntervalFactor();
-}
+    return PROBE_INTERVAL_NANOS * context.getIntervalFactor();
+  }
 
- void tick() {
+  void tick() {
     boolean leaderSearchDue = ++tickCount % context.getIntervalFactor() == 0;
     for (Route route : routes) {
       if (route.calls.isEmpty()) {
@@ -213,9 +213,13 @@ final class Router {
       // The first probe corrects a stale route. Until an election can have happened, more would
       // only add to the load that makes a leader slow.
       long silenceNanos =
-          Math.min(overdueNanos, context.getNowNanos() - route.replyNanos - getProbeIntervalNanos());
+          Math.min(
+              overdueNanos, context.getNowNanos() - route.replyNanos - getProbeIntervalNanos());
       boolean firstProbe = silenceNanos >= 0 && silenceNanos < getProbeIntervalNanos();
-      if (firstProbe || silenceNanos >= ELECTION_DELAY_NANOS || (!route.serving && leaderSearchDue)) { for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
+      if (firstProbe
+          || silenceNanos >= ELECTION_DELAY_NANOS
+          || (!route.serving && leaderSearchDue)) {
+        for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
           context.sendCall(nodeId, route.shard, probeCallId, PROBE);
         }
       }

@@ -393,8 +393,8 @@ public final class NodeLoop implements AutoCloseable {
     }
 
     @Override
-    public void sendMessage(RaftMessage message) {
-      outbox.send(message);
+    public void sendMessage(RaftMessage message, boolean isUrgent) {
+      outbox.send(message, isUrgent);
     }
 
     @Override

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects messages into one frame for each other node, and sends it at the end of the turn in
- * which its most urgent message is due. A transaction message is due once the link's interval has
- * passed, a lazy one after a timeout, and any other at once.
+ * which its most urgent message is due. A transaction message, or an append that no commit waits
+ * for, is due once the link's interval has passed, a lazy one after a timeout, and any other at
+ * once.
  */
 final class Outbox {
   /** A frame goes this much early rather than have a timer and a turn of its own. */
@@ -62,14 +63,15 @@ final class Outbox {
     this.nextTurnNanos = context.getNowNanos();
   }
 
-  void send(RaftMessage message) {
-    reserveSpace(message.getTargetId(), message).addRaftMessages(message);
+  void send(RaftMessage message, boolean isUrgent) {
+    Link link = getLink(message.getTargetId());
+    reserveSpace(link, message, isUrgent ? link.sentNanos : getIntervalEndNanos(link))
+        .addRaftMessages(message);
   }
 
   void send(int nodeId, TransactionMessage message) {
     Link link = getLink(nodeId);
-    long intervalNanos = Math.max(budget.getIntervalNanos(), link.peerIntervalNanos);
-    reserveSpace(link, message, link.sentNanos + intervalNanos).addTransactionMessages(message);
+    reserveSpace(link, message, getIntervalEndNanos(link)).addTransactionMessages(message);
   }
 
   void sendLazily(int nodeId, TransactionMessage message) {
@@ -116,6 +118,10 @@ final class Outbox {
       nextTurnNanos = nowNanos + waitNanos;
       context.schedule(waitNanos, () -> {});
     }
+  }
+
+  private long getIntervalEndNanos(Link link) {
+    return link.sentNanos + Math.max(budget.getIntervalNanos(), link.peerIntervalNanos);
   }
 
   private Link getLink(int nodeId) {

@@ -29,7 +29,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     /** Asks for advance and flush at the end of this turn. */
     void markDirty(ReplicaDriver replica);
 
-    void sendMessage(RaftMessage message);
+    void sendMessage(RaftMessage message, boolean isUrgent);
 
     void sendSnapshot(ReplicaDriver replica, int targetId, long term);
   }
@@ -45,6 +45,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private record Confirmation(long round, Runnable callback) {}
 
   private static final long NOT_LEADING = -1;
+  static final boolean THRIFTY = !Boolean.getBoolean("x.nospare");
 
   private final int group;
   private final LoopContext context;
@@ -309,7 +310,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   @Override
   public void sendMessage(RaftMessage message) {
-    host.sendMessage(message);
+    host.sendMessage(
+        message, !(THRIFTY && message.hasAppendRequest() && raft.isSpare(message.getTargetId())));
   }
 
   @Override

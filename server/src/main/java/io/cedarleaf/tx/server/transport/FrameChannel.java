@@ -146,7 +146,8 @@ public abstract class FrameChannel extends MessageChannel {
     if (!getChannel().isOpen()) {
       return;
     }
-    if (answerDue && queueIfWritable(Frame.getDefaultInstance())) { getChannel().flush();
+    if (answerDue && queueIfWritable(Frame.getDefaultInstance())) {
+      getChannel().flush();
     }
     if (answerExpected && ++silentCheckCount > timeouts.responseMillis() / CHECK_INTERVAL_MILLIS) {
       closeChannel(new IOException("sent data was not acknowledged"));

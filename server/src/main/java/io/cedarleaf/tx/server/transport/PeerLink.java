@@ -131,7 +131,7 @@ public final class PeerLink {
         failureLogged = false;
       }
       framesBeforeHandshake.forEach(this::queueFrame);
- getChannel().flush();
+      getChannel().flush();
       framesBeforeHandshake.clear();
     }
 

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the writes and loads of one loop to background threads, in batches.
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
  * that role and runs loads itself, so a typical turn costs one wakeup in each direction.
  */
 final class AsyncStore {
-  private static final long WRITE_DELAY_NANOS = 5_000_000;
+  private static final long WRITE_DELAY_NANOS = 20_000_000;
   private static final int WRITE_BATCH_BYTES = 256 << 10;
   private static final long COLLECTION_STEP_DELAY_NANOS = 5_000_000;
 
@@ -100,6 +101,11 @@ final class AsyncStore {
             submitBatch();
           });
     }
+  }
+
+  /** Returns the value of a data row if that needs neither I/O nor a pending write. */
+  byte @Nullable [] findCachedValue(byte[] key) {
+    return store.findCachedValue(key);
   }
 
   /** Runs a query that reads a few rows. */

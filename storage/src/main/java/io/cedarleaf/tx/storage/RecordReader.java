@@ -80,9 +80,13 @@ final class RecordReader {
     var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
     byte[] row = recordKey.createRow(version, RecordKey.VALUE);
     byte[] value = view.getValue(Table.DATA, row);
-    if (value == null) {
-      return readRecords(request);
-    }
+    return value == null
+        ? readRecords(request)
+        : createValueResponse(request, recordKey, row, value);
+  }
+
+  static Response createValueResponse(
+      ReadRequest request, RecordKey recordKey, byte[] row, byte[] value) {
     KeyRecord.Builder record = describeRow(request.getKeys(0), recordKey, row);
     record.setValue(UnsafeByteOperations.unsafeWrap(value));
     var result = ReadResult.newBuilder().setSnapshot(request.getSnapshot()).addRecords(record);

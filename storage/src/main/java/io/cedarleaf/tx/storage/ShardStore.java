@@ -69,6 +69,9 @@ public interface ShardStore {
    */
   void readValue(ReadRequest request, long version, Consumer<Response> callback);
 
+  /** Returns the result of readValue at once, if the value is in memory. */
+  Optional<Response> findCachedValue(ReadRequest request, long version);
+
   /**
    * Like readRecords; skips absent keys. A scan cursor starts with the snapshot as 8 big-endian
    * bytes, which the store writes and does not check.

@@ -125,6 +125,14 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
+  public Optional<Response> findCachedValue(ReadRequest request, long version) {
+    var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
+    byte[] row = recordKey.createRow(version, RecordKey.VALUE);
+    return Optional.ofNullable(store.findCachedValue(row))
+        .map(value -> RecordReader.createValueResponse(request, recordKey, row, value));
+  }
+
+  @Override
   public void scanRecords(ScanRequest request, Consumer<Response> callback) {
     loadRange(view -> new RecordReader(group, view).scanRecords(request), callback);
   }

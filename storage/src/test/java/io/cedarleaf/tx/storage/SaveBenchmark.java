@@ -50,6 +50,7 @@ public final class SaveBenchmark {
   private static final int SAVES_PER_TURN = 16;
   private static final int COUNTER_COUNT = 25_000;
   private static final int SNAPSHOT_LIFETIME_SECONDS = 60;
+  private static final double LOG_READS_PER_NOTE_READ = 0.3 / 1.4;
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long MEMORY_BYTES = Long.getLong("memoryMib", 1024) << 20;
 
@@ -199,6 +200,9 @@ public final class SaveBenchmark {
     if (random.nextDouble() < profile.readRatio() / REPLICA_COUNT) {
       readNote(random.nextInt(profile.userCount() / REPLICA_COUNT) * REPLICA_COUNT, timestamp - 1);
     }
+    if (random.nextDouble() < profile.readRatio() * LOG_READS_PER_NOTE_READ / REPLICA_COUNT) {
+      readLogTail(user, timestamp - 1);
+    }
     int noteBytes =
         profile.logNormalNotes()
             ? (int) Math.min(256 << 10, 2048 * Math.exp(random.nextGaussian() - 0.5))
@@ -261,8 +265,21 @@ public final class SaveBenchmark {
     if (expectedVersion == 0) {
       stores[user % GROUP_COUNT].readRecords(request.build(), callback);
     } else {
-      stores[user % GROUP_COUNT].readValue(request.build(), expectedVersion, callback);
+      ReplicaStore store = stores[user % GROUP_COUNT];
+      ReadRequest read = request.build();
+      store
+          .findCachedValue(read, expectedVersion)
+          .ifPresentOrElse(callback, () -> store.readValue(read, expectedVersion, callback));
     }
+  }
+
+  private void readLogTail(int user, long snapshot) {
+    RecordKind expectedKind = noteVersions[user] == 0 ? RecordKind.ABSENT : RecordKind.LOG;
+    var request = ReadRequest.newBuilder().addKeys(Steps.key("progress/" + user, ""));
+    stores[user % GROUP_COUNT].readRecords(
+        request.setSnapshot(snapshot).setEntryLimit(1).build(),
+        measureLoad(
+            response -> verify(response.getReadResult().getRecords(0).getKind() == expectedKind)));
   }
 
   private void finishSecond(int second) {

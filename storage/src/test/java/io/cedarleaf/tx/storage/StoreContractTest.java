@@ -198,6 +198,23 @@ abstract class StoreContractTest {
   }
 
   @Test
+  void findsCachedValueBeforeAndAfterItsFileIsWritten() {
+    ByteString value = copyFromUtf8("note".repeat(100));
+    var put = Mutation.newBuilder().setKey(KEY).setKind(RecordKind.VALUE).setValue(value);
+    var request = ReadRequest.newBuilder().addKeys(KEY).setSnapshot(9);
+    store.applyMutation(put.build(), 5, ID);
+    Response expected = read(request);
+    assertThat(store.findCachedValue(request.build(), 5)).contains(expected);
+    assertThat(store.findCachedValue(request.build(), 4)).isEmpty();
+    flushStore();
+    // Some file systems cannot read without blocking.
+    assertThat(store.findCachedValue(request.build(), 5).orElse(expected)).isEqualTo(expected);
+    store.deleteAllRows();
+    environment.runUntilIdle();
+    assertThat(store.findCachedValue(request.build(), 5)).isEmpty();
+  }
+
+  @Test
   void keepsStagedStepsPerTransactionInIndexOrder() {
     ByteString digest = copyFromUtf8("digest");
     for (int stepIndex : List.of(300, 0, 2)) {
@@ -328,6 +345,7 @@ abstract class StoreContractTest {
         Response response =
             environment.awaitResult(done -> store.readValue(request, version, done));
         assertThat(response.getReadResult().getRecordsList()).containsExactly(expected);
+        assertThat(store.findCachedValue(request, version).orElse(response)).isEqualTo(response);
       }
     }
     Key range = KEYS.get(random.nextInt(KEYS.size()));

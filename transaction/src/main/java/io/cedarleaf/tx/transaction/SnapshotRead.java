@@ -181,7 +181,11 @@ final class SnapshotRead {
     if (read.getKeysCount() == 1 && read.getCursor().isEmpty()) {
       KeyState head = reader.validator.keys.getKey(read.getKeys(0));
       if (head.loaded && head.kind == RecordKind.VALUE && head.version <= snapshot) {
-        leadership.store.readValue(read, head.version, callback);
+        leadership
+            .store
+            .findCachedValue(read, head.version)
+            .ifPresentOrElse(
+                this::sendResult, () -> leadership.store.readValue(read, head.version, callback));
         return;
       }
     }

@@ -81,6 +81,11 @@ final class BlobFile {
     return bytes;
   }
 
+  /** Never blocks. The bytes must have been written. */
+  byte @Nullable [] readCachedBytes(int offset, int length) {
+    return getFile().readCachedBytes(offset, length);
+  }
+
   BlobIndex readIndex() throws IOException {
     long indexEnd = Math.max(0, getFile().getSize() - TRAILER_BYTES);
     var trailer = ByteBuffer.wrap(readBytes(indexEnd, TRAILER_BYTES));

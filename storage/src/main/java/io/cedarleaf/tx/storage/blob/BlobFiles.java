@@ -104,6 +104,19 @@ final class BlobFiles {
     return content;
   }
 
+  /** Does no I/O. Returns null if that needs readBlob, which also reports damage. */
+  byte @Nullable [] readCachedBlob(BlobReference reference) {
+    BlobFile file = files.get(reference.fileNumber());
+    if (file == null) {
+      return null;
+    }
+    byte[] content = file.isSealed() ? null : copyFromChunk(reference);
+    if (content == null) {
+      content = file.readCachedBytes(reference.offset(), reference.length());
+    }
+    return content != null && reference.matchesContent(content) ? content : null;
+  }
+
   /** Makes all earlier blobs durable. */
   void sealFiles() throws IOException {
     synchronized (this) {

@@ -41,8 +41,12 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  boolean matchesContent(byte[] content) {
+    return computeChecksum(ByteBuffer.wrap(content)) == checksum;
+  }
+
   void checkContent(byte[] content) throws CorruptBlobException {
-    if (computeChecksum(ByteBuffer.wrap(content)) != checksum) {
+    if (!matchesContent(content)) {
       throw new CorruptBlobException(fileNumber, "has a checksum mismatch at offset=" + offset);
     }
   }

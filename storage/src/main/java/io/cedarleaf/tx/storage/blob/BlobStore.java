@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * refers to it.
  */
 public final class BlobStore implements KeyValueStore {
+  private static final int MAX_CACHED_READ_BYTES = 64 << 10;
+
   /** A file to which no row refers since retirement number sequence. */
   private record RetiredFile(BlobFile file, long sequence) {}
 
@@ -38,7 +40,7 @@ public final class BlobStore implements KeyValueStore {
   private final KeyValueStore rows;
   private final BlobTable blobTable;
   private final BlobCollector collector;
-  private final Set<BlobView> openViews = ConcurrentHashMap.newKeySet();
+  private final Set<FilePin> pins = ConcurrentHashMap.newKeySet();
   private final Queue<RetiredFile> retiredFiles = new ConcurrentLinkedQueue<>();
   private volatile long retirementCount;
 
@@ -87,7 +89,7 @@ public final class BlobStore implements KeyValueStore {
     List<RetiredFile> flushedFiles = List.copyOf(retiredFiles);
     rows.flush();
     for (RetiredFile retired : flushedFiles) {
-      if (openViews.stream().noneMatch(view -> view.mayRead(retired))) {
+      if (pins.stream().noneMatch(pin -> pin.keepsFile(retired))) {
         runUnchecked(() -> files.deleteFile(retired.file()));
         retiredFiles.remove(retired);
       }
@@ -101,6 +103,19 @@ public final class BlobStore implements KeyValueStore {
    */
   public boolean collectBlobs() throws IOException {
     return collector.runStep();
+  }
+
+  /**
+   * Returns the value of a data row if it is a small blob in memory, or else null. Does no I/O, so
+   * a loop may call it.
+   */
+  public byte @Nullable [] findCachedValue(byte[] key) {
+    try (var _ = new FilePin()) {
+      BlobReference reference = blobTable.findReference(key);
+      return reference == null || reference.length() > MAX_CACHED_READ_BYTES
+          ? null
+          : files.readCachedBlob(reference);
+    }
   }
 
   /** Returns whether further flushes may free space, even without further writes. */
@@ -211,25 +226,38 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  private final class BlobView implements View {
+  /** Keeps the files that a reader may find references to from now on. */
+  private final class FilePin implements AutoCloseable {
     private final long startRetirementCount = retirementCount;
+    volatile int newestFileNumber = Integer.MAX_VALUE;
+
+    FilePin() {
+      pins.add(this);
+    }
+
+    boolean keepsFile(RetiredFile retired) {
+      return startRetirementCount < retired.sequence() && retired.file().number <= newestFileNumber;
+    }
+
+    @Override
+    public void close() {
+      pins.remove(this);
+    }
+  }
+
+  private final class BlobView implements View {
+    private final FilePin pin = new FilePin();
     private final boolean snapshot;
     private final View rowView;
-    private volatile int newestFileNumber = Integer.MAX_VALUE;
 
     /** A snapshot if it has an endKey, and otherwise a prefix view. */
     BlobView(byte @Nullable [] endKey) {
       snapshot = endKey != null;
-      openViews.add(this);
       rowView = endKey == null ? rows.openPrefixView() : rows.openSnapshot(endKey);
       if (snapshot) {
         // A long export must not keep the garbage of the files that follow it.
-        newestFileNumber = files.getNewestNumber();
+        pin.newestFileNumber = files.getNewestNumber();
       }
-    }
-
-    boolean mayRead(RetiredFile retired) {
-      return startRetirementCount < retired.sequence() && retired.file().number <= newestFileNumber;
     }
 
     @Override
@@ -253,7 +281,7 @@ public final class BlobStore implements KeyValueStore {
     @Override
     public void close() {
       rowView.close();
-      openViews.remove(this);
+      pin.close();
     }
   }
 

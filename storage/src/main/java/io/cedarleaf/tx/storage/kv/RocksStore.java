@@ -50,6 +50,7 @@ public final class RocksStore implements KeyValueStore {
   private final List<AbstractNativeReference> nativeObjects;
 
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
+  private final List<IteratorPool> iteratorPools = new ArrayList<>();
   private final Set<SnapshotView> openSnapshots = ConcurrentHashMap.newKeySet();
   private final RocksResources resources;
   private final BlobOptions blobOptions;
@@ -90,6 +91,9 @@ public final class RocksStore implements KeyValueStore {
     database = register(RocksDB.open(options, directory.toString(), descriptors, columnFamilies));
     nativeObjects.addAll(columnFamilies);
     columnFamilyIds = columnFamilies.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+    for (ColumnFamilyHandle columnFamily : columnFamilies) {
+      iteratorPools.add(new IteratorPool(() -> database.newIterator(columnFamily, prefixOptions)));
+    }
     checkFormatVersion();
     resources.stores.add(this);
   }
@@ -109,6 +113,7 @@ public final class RocksStore implements KeyValueStore {
   public void write(List<Write> batch) {
     try (var rocksBatch = new WriteBatch(RocksBatchEncoder.encodeBatch(batch, columnFamilyIds))) {
       database.write(writeOptions, rocksBatch);
+      iteratorPools.forEach(IteratorPool::invalidateIterators);
     } catch (RocksDBException | IOException error) {
       throw wrapError(error);
     }
@@ -118,6 +123,8 @@ public final class RocksStore implements KeyValueStore {
   public void flush() {
     try {
       database.flush(flushOptions, columnFamilies);
+      // Releases the flushed memtables.
+      iteratorPools.forEach(IteratorPool::invalidateIterators);
     } catch (RocksDBException error) {
       throw wrapError(error);
     }
@@ -135,7 +142,7 @@ public final class RocksStore implements KeyValueStore {
 
   @Override
   public View openPrefixView() {
-    return new RocksView(prefixOptions);
+    return new PrefixView();
   }
 
   @Override
@@ -148,6 +155,7 @@ public final class RocksStore implements KeyValueStore {
   @Override
   public void close() {
     resources.stores.remove(this);
+    iteratorPools.forEach(IteratorPool::invalidateIterators);
     openSnapshots.forEach(SnapshotView::close);
     nativeObjects.reversed().forEach(AbstractNativeReference::close);
   }
@@ -155,13 +163,14 @@ public final class RocksStore implements KeyValueStore {
   private ColumnFamilyOptions createTableOptions(Table table, RocksResources resources) {
     boolean pointLookups = table == Table.FINAL_RECORDS;
     // Partitioned indexes and filters keep memory within the cache however large the data grows.
+    // Prefix filters grow only with the partition count, and are much faster in one piece.
     var tableConfig =
         new BlockBasedTableConfig()
             .setBlockCache(resources.cache)
             .setFilterPolicy(register(new BloomFilter(10)))
             .setWholeKeyFiltering(pointLookups)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
+            .setPartitionFilters(pointLookups)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinTopLevelIndexAndFilter(true)
@@ -202,21 +211,51 @@ public final class RocksStore implements KeyValueStore {
     return new UncheckedIOException(new IOException("RocksDB: " + error.getMessage(), error));
   }
 
-  private class RocksView implements View {
-    final ReadOptions options;
-    private final Map<Table, RocksCursor> cursors = new EnumMap<>(Table.class);
+  private byte @Nullable [] readValue(Table table, ReadOptions options, byte[] key) {
+    try {
+      return database.get(columnFamilies.get(table.getId()), options, key);
+    } catch (RocksDBException error) {
+      throw wrapError(error);
+    }
+  }
 
-    RocksView(ReadOptions options) {
-      this.options = options;
+  private final class PrefixView implements View {
+    private final Map<Table, IteratorPool.Lease> leases = new EnumMap<>(Table.class);
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+      return readValue(table, prefixOptions, key);
+    }
+
+    @Override
+    public Cursor getCursor(Table table) {
+      IteratorPool pool = iteratorPools.get(table.getId());
+      return new RocksCursor(leases.computeIfAbsent(table, _ -> pool.acquireIterator()).iterator());
+    }
+
+    @Override
+    public void close() {
+      leases.forEach((table, lease) -> iteratorPools.get(table.getId()).releaseIterator(lease));
+      leases.clear();
+    }
+  }
+
+  private final class SnapshotView implements View {
+    private final ReadOptions options = new ReadOptions();
+    private final Map<Table, RocksCursor> cursors = new EnumMap<>(Table.class);
+    private final Snapshot snapshot;
+    private final Slice endKey;
+
+    SnapshotView(Snapshot snapshot, Slice endKey) {
+      this.snapshot = snapshot;
+      this.endKey = endKey;
+      options.setSnapshot(snapshot).setTotalOrderSeek(true);
+      options.setIterateUpperBound(endKey).setFillCache(false);
     }
 
     @Override
     public byte @Nullable [] getValue(Table table, byte[] key) {
-      try {
-        return database.get(columnFamilies.get(table.getId()), options, key);
-      } catch (RocksDBException error) {
-        throw wrapError(error);
-      }
+      return readValue(table, options, key);
     }
 
     @Override
@@ -228,26 +267,8 @@ public final class RocksStore implements KeyValueStore {
 
     @Override
     public void close() {
-      cursors.values().forEach(cursor -> cursor.iterator().close());
-    }
-  }
-
-  private final class SnapshotView extends RocksView {
-    private final Snapshot snapshot;
-    private final Slice endKey;
-
-    SnapshotView(Snapshot snapshot, Slice endKey) {
-      super(new ReadOptions());
-      this.snapshot = snapshot;
-      this.endKey = endKey;
-      options.setSnapshot(snapshot).setTotalOrderSeek(true);
-      options.setIterateUpperBound(endKey).setFillCache(false);
-    }
-
-    @Override
-    public void close() {
       if (openSnapshots.remove(this)) {
-        super.close();
+        cursors.values().forEach(cursor -> cursor.iterator().close());
         options.close();
         endKey.close();
         database.releaseSnapshot(snapshot);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of the real file system. */
 public final class DiskDirectory implements LogDirectory {
@@ -32,7 +33,8 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public LogFile openFile(String name) throws IOException {
-    return new DiskFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+    Path file = path.resolve(name);
+    return new DiskFile(FileChannel.open(file, CREATE, READ, WRITE), new PageCacheReader(file));
   }
 
   @Override
@@ -80,7 +82,7 @@ public final class DiskDirectory implements LogDirectory {
     }
   }
 
-  private record DiskFile(FileChannel channel) implements LogFile {
+  private record DiskFile(FileChannel channel, PageCacheReader cacheReader) implements LogFile {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -98,6 +100,11 @@ public final class DiskDirectory implements LogDirectory {
     }
 
     @Override
+    public byte @Nullable [] readCachedBytes(long position, int length) {
+      return cacheReader.readBytes(position, length);
+    }
+
+    @Override
     public void write(long position, ByteBuffer source) throws IOException {
       while (source.hasRemaining()) {
         position += channel.write(source, position);
@@ -111,6 +118,7 @@ public final class DiskDirectory implements LogDirectory {
 
     @Override
     public void close() throws IOException {
+      cacheReader.close();
       channel.close();
     }
   }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The blocking file operations of one write-ahead log, or of the blob files of one store. */
 public interface LogDirectory {
@@ -13,6 +14,9 @@ public interface LogDirectory {
 
     /** Fills the remainder of target, or throws EOFException. */
     void read(long position, ByteBuffer target) throws IOException;
+
+    /** Never blocks. Returns null unless all length bytes are in memory. */
+    byte @Nullable [] readCachedBytes(long position, int length);
 
     /** Writes the remainder of source. */
     void write(long position, ByteBuffer source) throws IOException;

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A directory with injectable faults, for simulations on one thread. */
 public final class MemoryDirectory implements LogDirectory {
@@ -153,6 +154,14 @@ public final class MemoryDirectory implements LogDirectory {
         throw new EOFException("end of file at position " + size);
       }
       target.put(content, (int) position, target.remaining());
+    }
+
+    /** Every other block counts as cached. */
+    @Override
+    public byte @Nullable [] readCachedBytes(long position, int length) {
+      return position / BLOCK_BYTES % 2 == 0 && position + length <= size
+          ? Arrays.copyOfRange(content, (int) position, (int) position + length)
+          : null;
     }
 
     @Override

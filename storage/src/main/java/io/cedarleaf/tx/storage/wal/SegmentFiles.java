@@ -17,11 +17,15 @@ import java.util.Queue;
 final class SegmentFiles {
   private static final int MAX_SPARE_COUNT = 8;
   private static final int MAX_REUSED_BUFFER_BYTES = 8 << 20;
+  private static final byte[] PAGE_OF_ZEROS = new byte[4096];
 
   private final LogDirectory directory;
   private final List<LogFile> openFiles = new ArrayList<>();
   private final Queue<String> spareNames = new ArrayDeque<>();
   private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
+
+  /** The size that the newest segment's file had before its first write. */
+  private long recycledBytes;
 
   SegmentFiles(LogDirectory directory) {
     this.directory = directory;
@@ -45,6 +49,7 @@ final class SegmentFiles {
             ? Segment.formatName(segment.sequence, Segment.SPARE_SUFFIX)
             : spareNames.remove();
     segment.setFile(openFile(name));
+    recycledBytes = segment.getFile().getSize();
     segment.getFile().write(0, LogFormat.encodeSegmentHeader(segment));
     writeAndSync(frame);
     directory.renameFile(name, segment.getName());
@@ -72,8 +77,13 @@ final class SegmentFiles {
   }
 
   private void writeAndSync(Frame frame) throws IOException {
-    ByteBuffer buffer = reserveBuffer(LogFormat.getFrameBytes(frame.payloadBytes));
+    int frameBytes = LogFormat.getFrameBytes(frame.payloadBytes);
+    // Zeros complete the last page, whose old content the kernel might otherwise have to read.
+    long end = frame.position + frameBytes;
+    int paddingBytes = end < recycledBytes ? Math.floorMod(-end, PAGE_OF_ZEROS.length) : 0;
+    ByteBuffer buffer = reserveBuffer(frameBytes + paddingBytes);
     LogFormat.encodeFrame(frame, buffer);
+    buffer.limit(frameBytes + paddingBytes).put(frameBytes, PAGE_OF_ZEROS, 0, paddingBytes);
     frame.segment.getFile().write(frame.position, buffer);
     frame.segment.getFile().sync();
   }

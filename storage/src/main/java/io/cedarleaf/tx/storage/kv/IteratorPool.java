@@ -1,0 +1,63 @@
+package io.cedarleaf.tx.storage.kv;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Reuses RocksDB iterators between writes, which come in rare drains. Creating and closing an
+ * iterator costs about as much as a seek. Thread-safe.
+ */
+final class IteratorPool {
+  private static final int MAX_IDLE_COUNT = 16;
+
+  /** An iterator keeps reading, and retaining, the files that a compaction has replaced. */
+  private static final long MAX_AGE_NANOS = 1_000_000_000;
+
+  /** An iterator that sees the writes before invalidation number generation. */
+  record Lease(RocksIterator iterator, long generation, long createdNanos) {}
+
+  private final Supplier<RocksIterator> factory;
+  private final Deque<Lease> idleLeases = new ArrayDeque<>();
+  private long generation;
+
+  IteratorPool(Supplier<RocksIterator> factory) {
+    this.factory = factory;
+  }
+
+  Lease acquireIterator() {
+    long startGeneration;
+    synchronized (this) {
+      if (!idleLeases.isEmpty()) {
+        return idleLeases.pop();
+      }
+      startGeneration = generation;
+    }
+    return new Lease(factory.get(), startGeneration, System.nanoTime());
+  }
+
+  void releaseIterator(Lease lease) {
+    synchronized (this) {
+      if (lease.generation() == generation
+          && idleLeases.size() < MAX_IDLE_COUNT
+          && System.nanoTime() - lease.createdNanos() < MAX_AGE_NANOS) {
+        idleLeases.push(lease);
+        return;
+      }
+    }
+    lease.iterator().close();
+  }
+
+  /** Call it after each write, and before the database is closed. */
+  void invalidateIterators() {
+    List<Lease> leases;
+    synchronized (this) {
+      generation++;
+      leases = List.copyOf(idleLeases);
+      idleLeases.clear();
+    }
+    leases.forEach(lease -> lease.iterator().close());
+  }
+}

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,10 @@ final class Router {
 
   private final LoopContext context;
   private final List<Route> routes = new ArrayList<>();
+
+  /** Includes every shard that has calls, so that an idle tick does not visit all routes. */
+  private final BitSet activeShards = new BitSet();
+
   private final long probeCallId;
   private long tickCount;
 
@@ -112,6 +117,7 @@ final class Router {
     Route route = routes.get(shard);
     long callId = context.allocateCallId();
     route.calls.put(callId, pending);
+    activeShards.set(shard);
     if (route.serving) {
       sendCall(route, callId, pending);
     }
@@ -205,8 +211,12 @@ final class Router {
 
   void tick() {
     boolean leaderSearchDue = ++tickCount % context.getIntervalFactor() == 0;
-    for (Route route : routes) {
+    for (int shard = activeShards.nextSetBit(0);
+        shard >= 0;
+        shard = activeShards.nextSetBit(shard + 1)) {
+      Route route = routes.get(shard);
       if (route.calls.isEmpty()) {
+        activeShards.clear(shard);
         continue;
       }
       long overdueNanos = context.hasPassed(route.nextProbeNanos) ? checkCalls(route) : -1;

@@ -113,6 +113,9 @@ public final class AdminClient {
   }
 
   ClusterMap fetchClusterMap(List<String> endpoints) {
+    // The first request also waits for class loading. A short timeout helps only if another
+    // endpoint remains.
+    int timeoutSeconds = endpoints.size() == 1 ? COMMAND_TIMEOUT_SECONDS : TIMEOUT_SECONDS;
     Request request =
         Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance()).build();
     return callAnyNode(
@@ -120,7 +123,7 @@ public final class AdminClient {
         channel -> {
           Response response =
               CedartxGrpc.newBlockingStub(channel)
-                  .withDeadlineAfter(TIMEOUT_SECONDS, SECONDS)
+                  .withDeadlineAfter(timeoutSeconds, SECONDS)
                   .execute(request);
           if (!response.hasClusterMap()) {
             throw Status.UNAVAILABLE

@@ -163,8 +163,10 @@ final class TickClient {
     }
   }
 
+  /** Few nodes ask the oracle itself, so they can look for its new leader at the full rate. */
   private long computeResendNanos() {
-    return context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS * context.getIntervalFactor());
+    int factor = sender.getRoute().relayIds().isEmpty() ? 1 : context.getIntervalFactor();
+    return context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS * factor);
   }
 
   private long getUsedTimestamp() {

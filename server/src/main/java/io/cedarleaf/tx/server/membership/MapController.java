@@ -13,7 +13,6 @@ import io.cedarleaf.tx.server.proto.CommandResult;
 import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.MoveResult;
-import io.cedarleaf.tx.transaction.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ final class MapController {
   private record PlanInput(long mapVersion, NodeHealth health) {}
 
   private final MapAgent agent;
-  private final ReplicatedLog log;
+  private final Runnable proposalRequester;
   private final MapAnnouncer announcer;
   private final Map<Integer, Long> contactTicks = new HashMap<>();
   private final Map<Integer, MoveResult> moveResults = new TreeMap<>();
@@ -54,9 +53,9 @@ final class MapController {
   private boolean planDue;
   private boolean changeInFlight;
 
-  MapController(MapAgent agent, ReplicatedLog log) {
+  MapController(MapAgent agent, Runnable proposalRequester) {
     this.agent = agent;
-    this.log = log;
+    this.proposalRequester = proposalRequester;
     announcer = new MapAnnouncer(agent);
   }
 
@@ -85,7 +84,7 @@ final class MapController {
     nowTick++;
     if (nowTick % PLAN_INTERVAL_TICKS == 0) {
       planDue = true;
-      log.requestProposal();
+      proposalRequester.run();
     }
     if (nowTick - wholeMapTick >= getLivenessTimeoutTicks()) {
       wholeMapTick = nowTick;

@@ -87,7 +87,7 @@ public final class MetadataStateMachine implements GroupStateMachine {
   @Override
   public void startLeading(long term) {
     oracle.startLeading(term);
-    controller = new MapController(agent, log);
+    controller = new MapController(agent, log::requestProposal);
     agent.setController(controller);
     controller.start();
   }

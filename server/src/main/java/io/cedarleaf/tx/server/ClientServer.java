@@ -88,6 +88,7 @@ final class ClientServer implements AutoCloseable {
     try {
       server.start().join();
     } catch (CompletionException e) {
+      server.close();
       throw new IOException(Throwables.getRootCause(e).getMessage(), e);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -24,6 +25,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,11 +106,17 @@ public final class Node implements Closeable {
         new NodeMonitor(
             metrics, admin::collectStatus, config.dataDirectory(), peerServer, security);
     peerServer.serveReports(monitor::collectReport);
-    var clientServer =
-        new ClientServer(
-            config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, monitor);
-    resources.register(clientServer::close);
-    bindEndpoint(config.client(), clientServer::start);
+    // Its classes take over a second to load, which overlaps the recovery and the elections.
+    CompletableFuture<ClientServer> clientServer =
+        CompletableFuture.supplyAsync(
+            () -> startClientServer(security, loopCount, monitor),
+            task -> Thread.ofPlatform().name("client-server-start").start(task));
+    resources.register(
+        () -> clientServer.thenAccept(ClientServer::close).exceptionally(_ -> null).join());
+    if (stored.isEmpty()) {
+      // A node must not enter the cluster map with an address on which it cannot listen.
+      waitForStart(clientServer);
+    }
     bindEndpoint(config.peer(), () -> peerServer.bind(config.peer().resolveBindAddress()));
 
     NodeMetadata metadata =
@@ -137,12 +146,31 @@ public final class Node implements Closeable {
                 MembershipCommand.newBuilder().setJoin(node).build(), callback));
     dispatcher.attachLoops(loopGroup.getThreads(), metadata.getClusterMap().getShardsCount());
     admin.attachLoops(loopGroup, peerServer);
+    waitForStart(clientServer);
     logger.info(
         "Node {} of cluster {} started with {} loops; clients connect to {}",
         metadata.getNodeId(),
         metadata.getClusterMap().getClusterId(),
         loopCount,
         config.client().advertisedAddress());
+  }
+
+  private ClientServer startClientServer(
+      @Nullable NodeSecurity security, int loopCount, NodeMonitor monitor) {
+    var server =
+        new ClientServer(
+            config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, monitor);
+    bindEndpoint(config.client(), server::start);
+    return server;
+  }
+
+  private static void waitForStart(CompletableFuture<ClientServer> clientServer) {
+    try {
+      clientServer.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(e.getCause());
+      throw e;
+    }
   }
 
   private NodeMetadata joinCluster(PeerServer peerServer, DataDirectory directory, int loopCount)

@@ -58,8 +58,12 @@ final class RecordKey {
     int partitionEnd = findStringEnd(bytes, Table.PREFIX_BYTES);
     return Key.newBuilder()
         .setPartition(decodeString(Table.PREFIX_BYTES, partitionEnd))
-        .setItem(decodeString(partitionEnd + 1, bytes.length - 1))
+        .setItem(decodeItem())
         .build();
+  }
+
+  String decodeItem() {
+    return decodeString(findStringEnd(bytes, Table.PREFIX_BYTES) + 1, bytes.length - 1);
   }
 
   /** Returns the lower bound of this key's rows. */

@@ -150,7 +150,7 @@ final class RecordReader {
         continue;
       }
       if (recordKey.getType(row) != RecordKey.TOMBSTONE) {
-        Key key = recordKey.decodeKey();
+        Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
         if (result.getRecordsCount() == getPageSize(request.getLimit())
             || remainingBytes < MAX_RECORD_BYTES) {
           result.setCursor(
@@ -166,7 +166,10 @@ final class RecordReader {
       }
       row = skipKey(recordKey, row);
     }
-    return Response.newBuilder().setReadResult(result).build();
+    Response response = Response.newBuilder().setReadResult(result).build();
+    // The records cache their sizes, which the event loop would otherwise compute.
+    var _ = response.getSerializedSize();
+    return response;
   }
 
   /** Moves to the next key's first row. The cursor is at row if that is a value. */

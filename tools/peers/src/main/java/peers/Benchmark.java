@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Closed-loop load generator. Loads a newly started peer, then prints one CSV row per run. */
 public final class Benchmark {
-  private static final int WARMUP_SECONDS = 2;
+  private static final int WARMUP_SECONDS = Integer.getInteger("laterWarmupSeconds", 4);
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MILLIS_PER_CLOCK_TICK = 10;
 

@@ -98,3 +98,28 @@ In round 1 both systems were slow, and the virtual CPUs waited 5.6 s for the hos
 Open: with 2 loops, a cluster's second run cost 286 to 333 µs per save in three of four cases, also on `uniform` (with 4,096
 clients), where the first cost 168 to 179. Garbage collection of versions begins after the snapshot lifetime of 60 s, and
 compaction grows with the data; either may be the cause. Running `viral` first, and one long `uniform` run, would tell.
+
+## Client counts, on an idle machine
+
+Single runs of 4 s, on one cluster per system. Saves/s by client count; the chosen count is bold, and a
+count in parentheses was chosen from the earlier runs above. Neighbouring counts differ by no more than repeated runs do.
+
+| System | `uniform` | `zipf` | `viral` |
+| --- | --- | --- | --- |
+| PostgreSQL | 96: 14,582; 192: 18,197; (**128**) | 16: 7,182; 32: 6,961; **64**: 8,007 | 8: 4,415; **16**: 5,126; 32: 4,704; 64: 4,908 |
+| PostgreSQL, 2PC | 256: 7,998; 768: 7,884; (**512**) | 32: 5,157; **48**: 5,998; 96: 5,175 | 16: 2,692; 24: 3,678; 48: 3,614; (**32**) |
+| etcd | 128: 2,692; 512: 2,724; (**256**) | **16**: 1,981; 64: 1,294 | 8: 925; 32: 752; (**16**) |
+| Ignite | 128: 2,380; **256**: 2,846; 512: 2,787 | **64**: 1,058; 128: 1,092 | **32**: 882; 96: 842 |
+
+etcd stays at Debian's 3.4.23: conda-forge offered 3.4.16.
+
+## A steady state in 25 minutes
+
+The runs above end before cedartx collects garbage and before PostgreSQL's first checkpoint, and `uniform` is always first.
+
+| Option | Verdict |
+| --- | --- |
+| A new cluster and 65 s of warm-up for every run | No order at all, but 33 runs of 100 s take 55 minutes |
+| A shorter snapshot lifetime, so that collection starts early | Old versions would die in the write buffer, which flatters cedartx |
+| Generators scheduled back to back, so that the load never pauses | One run's verification would fall into the next one's measurement |
+| One warm-up per system, with the order of systems and of profiles rotated over three rounds | **Chosen** |

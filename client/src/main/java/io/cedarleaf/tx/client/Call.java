@@ -7,7 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One logical request, over all of its sends. Times are relative to the dispatcher's start. */
 final class Call {
+  /** A probe queues behind a large request, which is allowed to travel at 10 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 100;
+
   final Request request;
+
+  /** -1 if the request concerns no shard. */
+  final int slot;
+
   final CompletableFuture<Response> future = new CompletableFuture<>();
   final long deadlineNanos;
   final long timeoutNanos;
@@ -34,8 +41,14 @@ final class Call {
 
   Call(Request request, long nowNanos, long timeoutNanos) {
     this.request = request;
+    slot = Router.getSlot(request);
     this.timeoutNanos = timeoutNanos;
     deadlineNanos = nowNanos + timeoutNanos;
+  }
+
+  /** Returns the time since the latest send, less the time that its transfer may take. */
+  long getWaitedNanos(long nowNanos) {
+    return nowNanos - sentNanos - request.getSerializedSize() * TRANSFER_NANOS_PER_BYTE;
   }
 
   /** Stops waiting for the latest send, which may still take effect. */

@@ -22,20 +22,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>Failure is detected per node, not per call. A node that has an outstanding request and sends
  * nothing gets a probe, which it answers without consulting any other node. Only if the probe also
- * goes unanswered do its calls move, so a slow cluster receives no duplicates. One periodic tick,
- * which stops when idle, serves all timeouts. Everything but submit and close runs on the
- * scheduler.
+ * goes unanswered do its calls move, so a slow cluster receives no duplicates. {@link Route} covers
+ * a node that answers probes only. One periodic tick, which stops when idle, serves all timeouts.
+ * Everything but submit and close runs on the scheduler.
  */
 final class Dispatcher implements Transport.Listener {
   private static final long TICK_NANOS = 25_000_000;
   private static final long PROBE_INTERVAL_NANOS = 200_000_000;
   private static final long PROBE_TIMEOUT_NANOS = 600_000_000;
+
+  /** Spaces the attempts to connect to a large cluster that is down: at most 1,000 a second. */
+  private static final long CONNECT_NANOS_PER_MEMBER = 1_000_000;
+
   private static final long RECONNECT_TIMEOUT_NANOS = 5_000_000_000L;
   private static final long MAX_REPLY_MARGIN_NANOS = 250_000_000;
   private static final long INITIAL_BACKOFF_NANOS = 25_000_000;
-
-  /** A probe queues behind a large request, which is allowed to travel at 10 MB/s. */
-  private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
   /**
    * With this many calls outstanding, a new one waits BATCH_DELAY_NANOS for others to share a
@@ -135,6 +136,7 @@ final class Dispatcher implements Transport.Listener {
     node.accessDenied = false;
     node.silent = false;
     node.lastResponseNanos = nowNanos;
+    boolean wasSearching = node.available && !wasAvailable && router.resetSearch();
     for (Response response : responses) {
       if (response.hasLeaderHint() && !router.applyHint(response.getLeaderHint())) {
         sendProbe(node); // Its answer is the node's map.
@@ -142,9 +144,11 @@ final class Dispatcher implements Transport.Listener {
       Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
       if (call != null) {
         handleResponse(call, response, node);
+      } else if (response.getRequestId() >>> SEND_COUNT_BITS == 0) {
+        router.recordLeaderQuery(response, node, nowNanos);
       }
     }
-    if (node.available && !wasAvailable) {
+    if (wasSearching) {
       checkCalls();
     }
     flushOutboxes();
@@ -159,6 +163,13 @@ final class Dispatcher implements Transport.Listener {
     node.available = false;
     node.verified = false;
     node.silent = false;
+    node.nextProbeNanos =
+        Math.max(
+            node.nextProbeNanos, nowNanos + router.getMemberCount() * CONNECT_NANOS_PER_MEMBER);
+    if (!node.hasCalls) {
+      return;
+    }
+    node.hasCalls = false;
     for (Call call : calls.values()) {
       if (node.equals(call.node)) {
         call.abandonSend();
@@ -235,9 +246,11 @@ final class Dispatcher implements Transport.Listener {
     for (Call call : calls.values()) {
       if (punctual && call.inFlight && call.node != null) {
         checkLiveness(call, call.node);
+        checkProgress(call);
       }
     }
     limiter.growWindow();
+    router.resetSearch();
     checkCalls();
     flushOutboxes();
     scheduleTick();
@@ -252,6 +265,17 @@ final class Dispatcher implements Transport.Listener {
       lastFailure = node.endpoint + " stopped responding";
     }
     sendProbe(node);
+  }
+
+  private void checkProgress(Call call) {
+    Route route = router.getRoute(call);
+    if (route != null && route.needsLeaderQuery(call.getWaitedNanos(nowNanos), nowNanos)) {
+      Request query = route.startLeaderQuery(nowNanos);
+      Node node = router.chooseNode(call, call.node);
+      if (node != null) {
+        enqueueRequest(node, query);
+      }
+    }
   }
 
   /** Ends calls at their deadline, and sends those that are due. */
@@ -280,12 +304,15 @@ final class Dispatcher implements Transport.Listener {
   }
 
   private boolean shouldResend(Call call) {
-    long waitedNanos =
-        nowNanos - call.sentNanos - call.request.getSerializedSize() * TRANSFER_NANOS_PER_BYTE;
+    long waitedNanos = call.getWaitedNanos(nowNanos);
     if (call.node != null && !call.node.available) {
       return waitedNanos >= 0;
     }
-    // A node that answers probes may still have lost the request, or be cut off from its peers.
+    Route route = router.getRoute(call);
+    if (route != null && route.isOvertaken(call, waitedNanos, nowNanos)) {
+      return true;
+    }
+    // A node that serves other calls may still have lost this one.
     return waitedNanos >= Math.max(call.timeoutNanos / 3, PROBE_TIMEOUT_NANOS)
         && limiter.tryAcquireResend();
   }
@@ -300,7 +327,7 @@ final class Dispatcher implements Transport.Listener {
     boolean overloaded =
         call.lastRefusal != null
             && call.lastRefusal.getRefusal().getCode() == RefusalCode.OVERLOADED;
-    Node node = router.chooseNode(call.request, overloaded && !call.inFlight ? null : call.node);
+    Node node = router.chooseNode(call, overloaded && !call.inFlight ? null : call.node);
     if (node == null && call.node != null && call.node.available) {
       node = call.node;
     }
@@ -308,6 +335,7 @@ final class Dispatcher implements Transport.Listener {
       return;
     }
     call.abandonSend();
+    node.hasCalls = true;
     call.node = node;
     call.inFlight = true;
     call.sentNanos = nowNanos;
@@ -328,9 +356,7 @@ final class Dispatcher implements Transport.Listener {
     boolean unknown =
         response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN;
     if (!unknown && !response.hasRefusal()) {
-      if (call.sendCount > 1 && !response.hasLeaderHint()) {
-        router.recordServedResend(call.request, node);
-      }
+      router.recordServed(call, node, response.hasLeaderHint(), nowNanos);
       limiter.recordCompletion();
       completeCall(call, response);
       return;

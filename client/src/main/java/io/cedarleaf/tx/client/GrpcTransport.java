@@ -13,6 +13,8 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,9 @@ final class GrpcTransport implements Transport {
   /** A batch ends at this size, so only a single larger request makes a larger message. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  /** Requests that the dispatcher has given up on stay queued, so the queue has its own bound. */
+  /**
+   * Requests that the dispatcher has given up on stay queued, so the queues together have a bound.
+   */
   private static final long MAX_QUEUED_BYTES = 512L << 20;
 
   /** Response batches that may wait for the scheduler before flow control stops the node. */
@@ -32,6 +36,8 @@ final class GrpcTransport implements Transport {
   private final Scheduler scheduler;
   private final Credentials credentials;
   private final Map<String, Connection> connections = new LinkedHashMap<>();
+
+  private long totalQueuedBytes;
 
   @SuppressWarnings("NullAway.Init") // Set by start.
   private Listener listener;
@@ -96,6 +102,7 @@ final class GrpcTransport implements Transport {
   public void disconnect(String endpoint) {
     Connection connection = connections.remove(endpoint);
     if (connection != null) {
+      totalQueuedBytes -= connection.queuedBytes;
       connection.channel.shutdownNow();
     }
   }
@@ -149,12 +156,18 @@ final class GrpcTransport implements Transport {
     private void enqueueRequests(List<Request> requests) {
       for (Request request : requests) {
         queue.add(request);
-        queuedBytes += request.getSerializedSize();
+        addQueuedBytes(request.getSerializedSize());
       }
       writeBatches();
-      if (queuedBytes > MAX_QUEUED_BYTES) {
-        scheduleFailure("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
+      if (totalQueuedBytes > MAX_QUEUED_BYTES) {
+        Collections.max(connections.values(), Comparator.comparingLong(other -> other.queuedBytes))
+            .scheduleFailure("the send queues exceed " + MAX_QUEUED_BYTES + " bytes");
       }
+    }
+
+    private void addQueuedBytes(long sizeBytes) {
+      queuedBytes += sizeBytes;
+      totalQueuedBytes += sizeBytes;
     }
 
     private void writeBatches() {
@@ -167,7 +180,7 @@ final class GrpcTransport implements Transport {
           batchBytes += request.getSerializedSize();
         } while (!queue.isEmpty()
             && batchBytes + queue.element().getSerializedSize() <= MAX_BATCH_BYTES);
-        queuedBytes -= batchBytes;
+        addQueuedBytes(-batchBytes);
         call.sendMessage(batch.build());
       }
     }

@@ -23,6 +23,9 @@ final class Node {
   /** Whether the last connection failed because of the credentials. */
   boolean accessDenied;
 
+  /** Whether a call has been sent to the node since its last connection broke. */
+  boolean hasCalls;
+
   long silentSinceNanos;
   long nextProbeNanos;
   long lastResponseNanos;

@@ -2,11 +2,11 @@ package io.cedarleaf.tx.client;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +23,12 @@ final class Router {
   private final Consumer<Node> prober;
   private ClusterMap map = ClusterMap.getDefaultInstance();
 
-  /** For each shard, its replicas with the presumed leader first. */
-  private final List<List<Node>> replicas = new ArrayList<>();
-
+  private final List<Route> routes = new ArrayList<>();
   private List<Node> members = List.of();
   private int rotation;
+
+  /** Set when a search found no available node, so that a backlog does not repeat it per call. */
+  private boolean exhausted;
 
   /** prober is given each unavailable node that would otherwise have been chosen. */
   Router(List<String> endpoints, Consumer<Node> prober) {
@@ -43,16 +44,34 @@ final class Router {
     return nodesByEndpoint.values().stream().allMatch(node -> node.accessDenied);
   }
 
+  int getMemberCount() {
+    return members.size();
+  }
+
+  /**
+   * Lets the next call search, and probe, all nodes again. Returns whether the last search failed.
+   */
+  boolean resetSearch() {
+    boolean wasExhausted = exhausted;
+    exhausted = false;
+    return wasExhausted;
+  }
+
+  /** Returns null if call concerns no shard, or there is no map yet. */
+  @Nullable Route getRoute(Call call) {
+    return call.slot < 0 || routes.isEmpty() ? null : routes.get(call.slot % routes.size());
+  }
+
   long getMapVersion() {
     return map.getVersion();
   }
 
   /** Adopts newMap if it is newer. Returns false if it describes another cluster. */
   boolean updateMap(ClusterMap newMap) {
-    if (!replicas.isEmpty() && !newMap.getClusterId().equals(map.getClusterId())) {
+    if (!routes.isEmpty() && !newMap.getClusterId().equals(map.getClusterId())) {
       return false;
     }
-    if (replicas.isEmpty() || newMap.getVersion() > map.getVersion()) {
+    if (routes.isEmpty() || newMap.getVersion() > map.getVersion()) {
       map = newMap;
       nodesById.clear();
       for (NodeDescriptor descriptor : map.getNodesList()) {
@@ -61,14 +80,17 @@ final class Router {
         }
       }
       members = List.copyOf(nodesById.values());
-      replicas.clear();
-      for (GroupPlacement placement : map.getShardsList()) {
-        replicas.add(
-            new ArrayList<>(
-                placement.getNodeIdsList().stream()
+      while (routes.size() < map.getShardsCount()) {
+        routes.add(new Route(routes.size()));
+      }
+      for (int shard = 0; shard < map.getShardsCount(); shard++) {
+        routes
+            .get(shard)
+            .setReplicas(
+                map.getShards(shard).getNodeIdsList().stream()
                     .filter(nodesById::containsKey)
                     .map(nodesById::get)
-                    .toList()));
+                    .toList());
       }
     }
     return true;
@@ -77,46 +99,59 @@ final class Router {
   /** Returns false if the map does not list the leader as a replica, and is therefore stale. */
   boolean applyHint(LeaderHint hint) {
     Node leader = nodesById.get(hint.getNodeId());
-    if (leader == null || hint.getShard() < 0 || hint.getShard() >= replicas.size()) {
+    if (leader == null || hint.getShard() < 0 || hint.getShard() >= routes.size()) {
       return false;
     }
-    List<Node> nodes = replicas.get(hint.getShard());
-    boolean listed = nodes.contains(leader);
-    moveToFront(nodes, leader);
+    Route route = routes.get(hint.getShard());
+    boolean listed = route.replicas.contains(leader);
+    route.setLeader(leader);
     return listed;
   }
 
-  /**
-   * Takes note that node served a resend of request without forwarding it. The presumed leader may
-   * be cut off from its peers; it would still answer probes, and so delay every later request.
-   */
-  void recordServedResend(Request request, Node node) {
-    int slot = getSlot(request);
-    if (slot >= 0 && !replicas.isEmpty()) {
-      List<Node> nodes = replicas.get(slot % replicas.size());
-      if (nodes.contains(node) && nodes.get(0).available) {
-        moveToFront(nodes, node);
+  /** Takes note that node served call, by forwarding it if hasHint is set. */
+  void recordServed(Call call, Node node, boolean hasHint, long nowNanos) {
+    Route route = getRoute(call);
+    if (route == null) {
+      return;
+    }
+    route.recordServed(node, nowNanos);
+    // The presumed leader may be cut off from its peers; it would still answer probes.
+    if (call.sendCount > 1
+        && !hasHint
+        && route.replicas.contains(node)
+        && route.replicas.get(0).available) {
+      route.setLeader(node);
+    }
+  }
+
+  /** Handles the response from node to a request of {@link Route#startLeaderQuery}. */
+  void recordLeaderQuery(Response response, Node node, long nowNanos) {
+    long shard = response.getRequestId() - 1;
+    if (shard >= 0 && shard < routes.size() && response.hasOutcome()) {
+      Route route = routes.get((int) shard);
+      route.recordServed(node, nowNanos);
+      if (!response.hasLeaderHint()) {
+        route.setLeader(node);
       }
     }
   }
 
-  private static void moveToFront(List<Node> nodes, Node leader) {
-    nodes.remove(leader);
-    nodes.add(0, leader);
-  }
-
   /** Returns the best available node other than excluded, or null if there is none. */
-  @Nullable Node chooseNode(Request request, @Nullable Node excluded) {
-    int slot = getSlot(request);
-    Node node =
-        slot < 0 || replicas.isEmpty()
-            ? null
-            : findAvailable(replicas.get(slot % replicas.size()), 0, excluded);
+  @Nullable Node chooseNode(Call call, @Nullable Node excluded) {
+    if (exhausted) {
+      return null;
+    }
+    Route route = getRoute(call);
+    Node node = route == null ? null : findAvailable(route.replicas, 0, excluded);
     if (node == null) {
       rotation = (rotation + 1) & Integer.MAX_VALUE;
       node = findAvailable(configuredNodes, rotation, excluded);
     }
-    return node != null ? node : findAvailable(members, rotation, excluded);
+    if (node == null) {
+      node = findAvailable(members, rotation, excluded);
+    }
+    exhausted = node == null && (excluded == null || !excluded.available);
+    return node;
   }
 
   private @Nullable Node findAvailable(List<Node> nodes, long startIndex, @Nullable Node excluded) {
@@ -132,7 +167,7 @@ final class Router {
   }
 
   /** Returns -1 if the request concerns no shard. */
-  private static int getSlot(Request request) {
+  static int getSlot(Request request) {
     return switch (request.getBodyCase()) {
       case COMMIT -> Sharding.getSlot(request.getCommit().getId());
       case STAGE -> Sharding.getSlot(request.getStage().getId());

@@ -69,6 +69,36 @@ class DispatcherTest {
   }
 
   @Test
+  void movesCallsFromNodeThatAnswersOnlyProbesOnceAnotherLeads() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> cluster.sends.size() > 1_000 ? COMMITTED : null;
+    cluster.answersLeaderQueries = true;
+    var commits = new ArrayList<CompletableFuture<Outcome>>();
+    for (int index = 0; index < 1_000; index++) {
+      commits.add(client.commit(ID, STEPS));
+    }
+    cluster.advanceMillis(600);
+    assertThat(cluster.sends).hasSize(1_000);
+    cluster.advanceMillis(200);
+    assertThat(commits).allMatch(CompletableFuture::isDone);
+    assertThat(cluster.sends).hasSize(2_000);
+  }
+
+  @Test
+  void keepsPresumedLeaderWhenMapChanges() {
+    var client = cluster.createConnectedClient();
+    cluster.handler =
+        request ->
+            COMMITTED.toBuilder().setLeaderHint(LeaderHint.newBuilder().setNodeId(2)).build();
+    cluster.getResult(client.commit(ID, STEPS));
+    Response.Builder newMap = FakeCluster.createMapResponse().toBuilder();
+    newMap.getClusterMapBuilder().setVersion(2);
+    cluster.listener.onResponses("n:1", List.of(newMap.build()));
+    cluster.getResult(client.commit(ID, STEPS));
+    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:0", "n:2");
+  }
+
+  @Test
   void boundsResendsToSlowCluster() {
     var client = cluster.createConnectedClient();
     var commits = new ArrayList<CompletableFuture<Outcome>>();

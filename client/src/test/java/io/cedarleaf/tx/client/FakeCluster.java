@@ -40,11 +40,14 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
 
   private record Task(long nanos, long sequenceNumber, Runnable action) {}
 
-  /** Every request except probes. */
+  /** Every request except probes and leader queries. */
   final List<Send> sends = new ArrayList<>();
 
   final Set<String> silentEndpoints = new HashSet<>();
   Listener listener;
+
+  /** Whether a node that gets a leader query answers it as the leader. */
+  boolean answersLeaderQueries;
 
   /** Returns the response to a request, or null to leave it unanswered. */
   Function<Request, Response> handler = request -> null;
@@ -111,6 +114,13 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
   public void send(String endpoint, List<Request> requests) {
     for (Request request : requests) {
       var send = new Send(endpoint, request, nowNanos);
+      if (request.hasInspect() && request.getInspect().getId().getHigh() == 0) {
+        if (answersLeaderQueries) {
+          var outcome = Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND);
+          schedule(1_000_000, () -> respond(send, createResponse(outcome)));
+        }
+        continue;
+      }
       if (!request.hasGetClusterMap()) {
         sends.add(send);
       }
@@ -142,7 +152,7 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
     return nowNanos / 1_000_000;
   }
 
-  private static Response createMapResponse() {
+  static Response createMapResponse() {
     var map =
         ClusterMap.newBuilder()
             .addShards(GroupPlacement.newBuilder().addAllNodeIds(List.of(0, 1, 2)));

@@ -8,7 +8,6 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
@@ -39,7 +38,7 @@ final class Admission {
   private final LoopContext context;
   private final Consumer<ClientRequest> starter;
   private final ConcurrencyLimit limit;
-  private final ArrayDeque<ClientRequest> queue = new ArrayDeque<>();
+  private final AdmissionQueue queue = new AdmissionQueue();
   private final int[] requestCounts;
   private final long[] progressNanos;
   private int requestCount;
@@ -115,9 +114,7 @@ final class Admission {
       }
     }
     startRequests();
-    while (!queue.isEmpty() && hasWaitedTooLong(queue.element())) {
-      refuseDelayed(queue.remove());
-    }
+    queue.removeOldest(this::hasWaitedTooLong, this::refuseDelayed);
   }
 
   private void startRequests() {

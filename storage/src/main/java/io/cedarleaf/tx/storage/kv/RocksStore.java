@@ -180,7 +180,9 @@ public final class RocksStore implements KeyValueStore {
             .setTableFormatConfig(tableConfig)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setLevel0FileNumCompactionTrigger(4)
+            // 12 files cost seeks little, and compactions a third of what 4 do. Metadata rows,
+            // which include staged values, die young and should not wait for so many.
+            .setLevel0FileNumCompactionTrigger(table == Table.METADATA ? 4 : 12)
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
             .setMaxBytesForLevelMultiplier(5)

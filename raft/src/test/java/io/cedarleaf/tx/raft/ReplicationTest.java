@@ -98,6 +98,32 @@ final class ReplicationTest {
   }
 
   @Test
+  void confirmsWithTheAcknowledgmentOfEntriesInTheSameRequest() {
+    cluster.drainIo();
+    cluster.deliveredMessages.clear();
+    long confirmedRound = nodeA.replica.getConfirmedRound();
+    nodeA.runTurn(
+        replica -> {
+          replica.requestConfirmation();
+          replica.propose(cluster.createValue());
+        });
+    cluster.drainIo();
+    assertThat(nodeA.replica.getConfirmedRound()).isEqualTo(confirmedRound + 1);
+    assertThat(cluster.deliveredMessages).filteredOn(RaftMessage::hasAppendResponse).hasSize(2);
+  }
+
+  @Test
+  void treatsTheFollowerThatIsBehindAsSpare() {
+    assertThat(nodeA.replica.isSpare(nodeB.id)).isFalse();
+    assertThat(nodeA.replica.isSpare(nodeC.id)).isTrue();
+
+    cluster.isolateNode(nodeB.id);
+    cluster.commitValue();
+    assertThat(nodeA.replica.isSpare(nodeB.id)).isTrue();
+    assertThat(nodeA.replica.isSpare(nodeC.id)).isFalse();
+  }
+
+  @Test
   void boundsInflightAndUncommittedBytes() {
     cluster.isolateNode(nodeA.id);
     ByteString data = ByteString.copyFrom(new byte[1 << 20]);

@@ -5,7 +5,9 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
+import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
@@ -42,6 +44,7 @@ final class LoopGroup implements Closeable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerSecurity security;
   private final RocksResources resources;
+  private final LoopOptions options;
   private final long incarnation = new SecureRandom().nextLong();
   private final List<LoopThread> threads = new CopyOnWriteArrayList<>();
 
@@ -49,7 +52,7 @@ final class LoopGroup implements Closeable {
       NodeMetadata metadata,
       MapStore maps,
       DataDirectory directory,
-      long storeMemoryBytes,
+      NodeConfig config,
       PeerSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.metadata = metadata;
@@ -57,7 +60,8 @@ final class LoopGroup implements Closeable {
     this.directory = directory;
     this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
-    resources = new RocksResources(storeMemoryBytes);
+    resources = new RocksResources(config.storeMemoryBytes());
+    options = LoopOptions.DEFAULT.withMaxFrameRate(config.maxFrameRate() / metadata.getLoopCount());
   }
 
   /** Recovers all loops in parallel. A loop with a corrupt store starts empty. */
@@ -169,7 +173,12 @@ final class LoopGroup implements Closeable {
     var identity =
         new LoopIdentity(metadata.getNodeId(), loopIndex, metadata.getLoopCount(), incarnation);
     return new LoopThread(
-        identity, maps, threads::get, security, error -> reportFatalError(loopIndex, error));
+        identity,
+        options,
+        maps,
+        threads::get,
+        security,
+        error -> reportFatalError(loopIndex, error));
   }
 
   private CompletableFuture<Void> startThread(int loopIndex) throws IOException {

@@ -47,6 +47,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
 
   private final LoopIdentity identity;
+  private final LoopOptions options;
   private final MapStore maps;
   private final IntFunction<LoopThread> siblings;
   private final PeerSecurity security;
@@ -65,11 +66,13 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   LoopThread(
       LoopIdentity identity,
+      LoopOptions options,
       MapStore maps,
       IntFunction<LoopThread> siblings,
       PeerSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.identity = identity;
+    this.options = options;
     this.maps = maps;
     this.siblings = siblings;
     this.security = security;
@@ -267,11 +270,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     var logDirectory = new DiskDirectory(directory.resolve("log"));
     if (maps.getMap().getMetadata().getNodeIdsCount() == 1) {
       // NodeLoop discards a corrupt log. Without a peer to rebuild from, corruption must throw.
-      WriteAheadLog.open(logDirectory, LoopOptions.DEFAULT.log(), this).close();
+      WriteAheadLog.open(logDirectory, options.log(), this).close();
     }
     RocksStore store = RocksStore.open(directory.resolve("store"), resources);
     try {
-      return new NodeLoop(identity, maps.getMap(), LoopOptions.DEFAULT, this, logDirectory, store);
+      return new NodeLoop(identity, maps.getMap(), options, this, logDirectory, store);
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;

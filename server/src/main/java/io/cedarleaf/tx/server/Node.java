@@ -128,13 +128,7 @@ public final class Node implements Closeable {
     maps.addListener(map -> followMap(map, metadata.getNodeId(), peerServer));
     var loopGroup =
         resources.register(
-            new LoopGroup(
-                metadata,
-                maps,
-                directory,
-                config.storeMemoryBytes(),
-                peerSecurity,
-                fatalErrorHandler));
+            new LoopGroup(metadata, maps, directory, config, peerSecurity, fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;
     // Resources close in reverse order. No connection may move to a loop that has stopped.

@@ -115,7 +115,7 @@ final class PeerProxies implements AutoCloseable {
       byte[] helloReply = input.readNBytes(input.readInt());
       output.writeInt(helloReply.length);
       output.write(helloReply);
-      relayMessages(target, source, targetId, sourceId);
+      relayMessages(target, source, /* sourceId= */ targetId, /* targetId= */ sourceId);
     }
   }
 

@@ -102,6 +102,14 @@ final class NodeOptions {
   private @Nullable Integer storeMemoryMib;
 
   @Option(
+      names = "--max-frame-rate",
+      paramLabel = "COUNT",
+      description =
+          "Frames per second to and from other nodes, above which messages wait up to 12 ms"
+              + " to share a frame. Default: 12000 for each core.")
+  private @Nullable Integer maxFrameRate;
+
+  @Option(
       names = "--security-directory",
       paramLabel = "DIRECTORY",
       description = "Require TLS and tokens, with this node's files from 'security init'.")
@@ -159,6 +167,9 @@ final class NodeOptions {
         shardCount,
         loopCount,
         storeMemoryMib == null ? getMachineMemoryBytes() / 4 : (long) storeMemoryMib << 20,
+        requireNonNullElse(
+            maxFrameRate,
+            NodeConfig.DEFAULT_FRAME_RATE_PER_CORE * Runtime.getRuntime().availableProcessors()),
         securityDirectory,
         insecure);
   }

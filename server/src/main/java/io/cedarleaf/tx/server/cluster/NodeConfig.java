@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardCount null accepts the cluster's count, or the default for a new cluster
  * @param loopCount null accepts the data directory's count, or the default for a new directory
  * @param storeMemoryBytes the size of the store's caches and write buffers
+ * @param maxFrameRate the frames per second to and from other nodes above which messages wait
  * @param securityDirectory holds the certificates and tokens; null selects plaintext
  * @param insecure permits plaintext on addresses other than loopback
  */
@@ -31,12 +32,18 @@ public record NodeConfig(
     @Nullable Integer shardCount,
     @Nullable Integer loopCount,
     long storeMemoryBytes,
+    int maxFrameRate,
     @Nullable Path securityDirectory,
     boolean insecure) {
   public static final int DEFAULT_SHARD_COUNT = 60;
   public static final int MAX_SHARD_COUNT = 16_384;
   private static final long MIN_STORE_MEMORY_MIB = 16;
   private static final int MAX_LOOP_COUNT = 64;
+  private static final int MAX_FRAME_RATE = 100_000_000;
+
+  /** About an eighth of a core, at 10 us for a frame. */
+  public static final int DEFAULT_FRAME_RATE_PER_CORE = 12_000;
+
   private static final int MAX_DEFAULT_LOOP_COUNT = 4;
 
   /** The HOST:PORT that others connect to, and the one that the node listens on. */
@@ -74,6 +81,7 @@ public record NodeConfig(
     }
     validateCount("--shards", shardCount, MAX_SHARD_COUNT);
     validateCount("--loops", loopCount, MAX_LOOP_COUNT);
+    validateCount("--max-frame-rate", maxFrameRate, MAX_FRAME_RATE);
     if (storeMemoryBytes < MIN_STORE_MEMORY_MIB << 20) {
       throw new ConfigurationException(
           "--store-memory-mib is %d; the minimum is %d"

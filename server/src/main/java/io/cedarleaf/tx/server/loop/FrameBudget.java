@@ -44,6 +44,7 @@ final class FrameBudget {
       intervalNanos = intervalNanos < MIN_INTERVAL_NANOS ? 0 : intervalNanos * 15 / 16;
     }
     windowStartNanos = nowNanos;
-    frameCount = 0;
+    // Links tend to send in the same tick, so a remainder carries over.
+    frameCount = Math.clamp(frameCount - allowedCount, -allowedCount, allowedCount);
   }
 }

@@ -28,10 +28,18 @@ public record LoopOptions(
           new Retention(Duration.ofSeconds(30), 256L << 20, Duration.ofMinutes(2), 4L << 30),
           32 << 20,
           512 << 10,
-          new Batching(
-              1 << 20,
-              Duration.ofNanos(1000 * Long.getLong("x.pace", 1000)),
-              Integer.getInteger("x.rate", 50_000)));
+          new Batching(1 << 20, Duration.ofMillis(1), 24_000));
+
+  public LoopOptions withMaxFrameRate(int maxFrameRate) {
+    return new LoopOptions(
+        transactions,
+        raft,
+        log,
+        retention,
+        maxStoreBacklogBytes,
+        snapshotChunkBytes,
+        new Batching(batching.frameBytes(), batching.replicationInterval(), maxFrameRate));
+  }
 
   /**
    * How messages to other nodes are combined.

@@ -52,7 +52,6 @@ public final class NodeLoop implements AutoCloseable {
   /** How often local messages are delivered within one turn, so that their effects share it. */
   private static final int MAX_LOCAL_ROUND_COUNT = 4;
 
-  static final boolean DEFER = !Boolean.getBoolean("x.nodefer");
   private final LoopIdentity identity;
 
   private final LoopContext context;
@@ -447,7 +446,7 @@ public final class NodeLoop implements AutoCloseable {
 
     @Override
     public void sendLazily(int nodeId, TransactionMessage message) {
-      if (DEFER && nodeId != identity.nodeId() && pacer.isBusy()) {
+      if (nodeId != identity.nodeId() && pacer.isBusy()) {
         outbox.sendLazily(nodeId, message);
       } else {
         send(nodeId, message);

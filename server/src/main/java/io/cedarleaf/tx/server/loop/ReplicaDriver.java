@@ -45,7 +45,6 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private record Confirmation(long round, Runnable callback) {}
 
   private static final long NOT_LEADING = -1;
-  static final boolean THRIFTY = !Boolean.getBoolean("x.nospare");
 
   private final int group;
   private final LoopContext context;
@@ -310,8 +309,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   @Override
   public void sendMessage(RaftMessage message) {
-    host.sendMessage(
-        message, !(THRIFTY && message.hasAppendRequest() && raft.isSpare(message.getTargetId())));
+    boolean isSpareAppend = message.hasAppendRequest() && raft.isSpare(message.getTargetId());
+    host.sendMessage(message, /* isUrgent= */ !isSpareAppend);
   }
 
   @Override

@@ -155,6 +155,7 @@ class BootstrapTest {
         8,
         null,
         64 << 20,
+        NodeConfig.DEFAULT_FRAME_RATE_PER_CORE,
         /* securityDirectory= */ null,
         /* insecure= */ false);
   }

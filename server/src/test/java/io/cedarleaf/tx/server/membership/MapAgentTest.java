@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the agents of 1,000 nodes and one controller, with messages that take no time. */
 class MapAgentTest {
-  private static final int NODE_COUNT = 1_000;
+  private static final int MEMBER_COUNT = 1_000;
   private static final int TICKS_PER_SECOND = 100;
 
   /**
@@ -39,7 +39,7 @@ class MapAgentTest {
   @BeforeEach
   void startCluster() {
     List<NodeDescriptor> nodes =
-        IntStream.range(0, NODE_COUNT)
+        IntStream.range(0, MEMBER_COUNT)
             .mapToObj(
                 id ->
                     NodeDescriptor.newBuilder()
@@ -48,7 +48,7 @@ class MapAgentTest {
                         .setZone("zone" + id % 3)
                         .build())
             .toList();
-    ClusterMap.Builder map = Placement.createMap("test", nodes, NODE_COUNT).toBuilder();
+    ClusterMap.Builder map = Placement.createMap("test", nodes, MEMBER_COUNT).toBuilder();
     map.getMoveSettingsBuilder().setRebuildDelayMillis(1_000);
     nodes.forEach(node -> agents.add(new MapAgent(new Network(node.getNodeId()), map.build())));
     electLeader(map.getMetadata().getNodeIds(0));
@@ -81,7 +81,7 @@ class MapAgentTest {
         .allMatch(id -> agents.get(id).getMap().getVersion() == map.getVersion());
 
     runSeconds(11);
-    assertThat(IntStream.range(0, NODE_COUNT).filter(id -> !stoppedIds.get(id)))
+    assertThat(IntStream.range(0, MEMBER_COUNT).filter(id -> !stoppedIds.get(id)))
         .allMatch(id -> agents.get(id).getMap().getVersion() >= map.getVersion());
   }
 
@@ -104,7 +104,7 @@ class MapAgentTest {
   }
 
   private void runTick() {
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < MEMBER_COUNT; nodeId++) {
       if (!stoppedIds.get(nodeId)) {
         agents.get(nodeId).tick();
       }

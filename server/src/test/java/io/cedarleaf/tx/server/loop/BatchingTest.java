@@ -1,0 +1,169 @@
+package io.cedarleaf.tx.server.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Checks when frames leave and rounds start, on a clock that the test advances. */
+final class BatchingTest {
+  private static final int MAX_FRAME_RATE = 10_000;
+  private static final int PEER_ID = 1;
+  private static final TransactionMessage CALL = TransactionMessage.getDefaultInstance();
+  private static final RaftMessage APPEND = RaftMessage.newBuilder().setTargetId(PEER_ID).build();
+
+  private final List<Frame> frames = new ArrayList<>();
+  private final TreeSet<Long> timerNanos = new TreeSet<>();
+  private long nowNanos;
+  private final LoopEnvironment environment = new FakeEnvironment();
+  private final LoopContext context =
+      new LoopContext(
+          new LoopIdentity(0, 0, 1, 1),
+          ClusterMap.getDefaultInstance(),
+          LoopOptions.DEFAULT.withMaxFrameRate(MAX_FRAME_RATE),
+          environment,
+          () -> {});
+  private final FrameBudget budget = new FrameBudget(context);
+  private final Outbox outbox = new Outbox(context, environment, budget);
+  private final ReplicationPacer pacer = new ReplicationPacer(context, budget);
+
+  @Test
+  void sendsLazyMessageWithTheNextFrame() {
+    outbox.sendLazily(PEER_ID, CALL);
+    advanceTime(39);
+    assertThat(frames).isEmpty();
+
+    outbox.send(PEER_ID, CALL);
+    outbox.flush();
+    assertThat(frames).extracting(Frame::getTransactionMessagesCount).containsExactly(2);
+  }
+
+  @Test
+  void sendsLazyMessageAloneAfterTimeout() {
+    outbox.sendLazily(PEER_ID, CALL);
+    advanceTime(40);
+    assertThat(frames).hasSize(1);
+  }
+
+  @Test
+  void keepsIntervalOfPeerExceptForUrgentAppend() {
+    outbox.observeFrame(
+        Frame.newBuilder().setSourceNodeId(PEER_ID).setIntervalMicros(5_000).build());
+    outbox.send(PEER_ID, CALL);
+    outbox.flush();
+    outbox.send(PEER_ID, CALL);
+    outbox.send(APPEND, /* isUrgent= */ false);
+    outbox.flush();
+    assertThat(frames).hasSize(1);
+    assertThat(timerNanos).containsExactly(MILLISECONDS.toNanos(5));
+
+    outbox.send(APPEND, /* isUrgent= */ true);
+    outbox.flush();
+    assertThat(frames).extracting(Frame::getRaftMessagesCount).containsExactly(0, 2);
+  }
+
+  @Test
+  void holdsFrameRateAndReturnsToNoDelay() {
+    sendToAllPeers(1_000);
+    frames.clear();
+    sendToAllPeers(1_000);
+    assertThat(frames.size()).isBetween(MAX_FRAME_RATE * 8 / 10, MAX_FRAME_RATE * 11 / 10);
+    assertThat(frames.getLast().getIntervalMicros()).isPositive();
+
+    for (int millis = 0; millis < 1_000; millis++) {
+      advanceTime(1);
+    }
+    assertThat(budget.getIntervalNanos()).isZero();
+  }
+
+  @Test
+  void allowsBurstAndThenOneRoundPerInterval() {
+    advanceTime(100);
+    assertThat(startRounds()).isEqualTo(4);
+    assertThat(pacer.isBusy()).isTrue();
+    assertThat(timerNanos).containsExactly(MILLISECONDS.toNanos(101));
+    advanceTime(1);
+    assertThat(startRounds()).isEqualTo(1);
+    advanceTime(100);
+    assertThat(pacer.isBusy()).isFalse();
+  }
+
+  private int startRounds() {
+    int roundCount = 0;
+    while (pacer.tryStartRound()) {
+      roundCount++;
+    }
+    return roundCount;
+  }
+
+  /** Offers five times the frame rate. */
+  private void sendToAllPeers(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis++) {
+      for (int nodeId = 1; nodeId <= 50; nodeId++) {
+        outbox.send(nodeId, CALL);
+      }
+      advanceTime(1);
+    }
+  }
+
+  private void advanceTime(int millis) {
+    nowNanos += MILLISECONDS.toNanos(millis);
+    if (nowNanos % NodeLoop.TICK_NANOS == 0) {
+      budget.tick();
+    }
+    outbox.flush();
+  }
+
+  private final class FakeEnvironment implements LoopEnvironment {
+    @Override
+    public long getNowNanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public long getEpochMicros() {
+      return 0;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return new SplittableRandom(1);
+    }
+
+    @Override
+    public void execute(Runnable task) {}
+
+    @Override
+    public void executeInBackground(Runnable task) {}
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      timerNanos.add(nowNanos + delayNanos);
+    }
+
+    @Override
+    public void sendToNode(int nodeId, Frame frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void sendToLoop(int loopIndex, Frame frame) {}
+
+    @Override
+    public void storeMap(ClusterMap map) {}
+
+    @Override
+    public void reportFatalError(String message, Throwable cause) {
+      throw new AssertionError(message, cause);
+    }
+  }
+}

@@ -101,7 +101,7 @@ final class Admission {
             && client.startNanos - lastStallNanos < 0
             && !context.hasPassed(lastStallNanos + FAILOVER_SUSPICION_NANOS);
     if (answered && outcome.getStatus() != TransactionStatus.ABORTED && !waitedForElection) {
-      limit.recordLatency(nowNanos - client.startNanos);
+      limit.recordLatency(nowNanos - client.startNanos, client.request.hasCommit());
     }
     startRequests();
   }

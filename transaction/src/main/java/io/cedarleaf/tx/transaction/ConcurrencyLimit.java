@@ -21,6 +21,9 @@ final class ConcurrencyLimit {
   private int promptCount;
   private int slowCount;
 
+  /** Prompt commits minus slow ones. */
+  private int commitBalance;
+
   ConcurrencyLimit(LoopContext context, int maxLimit) {
     this.context = context;
     this.maxLimit = maxLimit;
@@ -44,8 +47,12 @@ final class ConcurrencyLimit {
     cost -= requestCost;
   }
 
-  void recordLatency(long latencyNanos) {
-    if (latencyNanos > TARGET_LATENCY_NANOS) {
+  void recordLatency(long latencyNanos, boolean isCommit) {
+    boolean slow = latencyNanos > TARGET_LATENCY_NANOS;
+    if (isCommit) {
+      commitBalance += slow ? -1 : 1;
+    }
+    if (slow) {
       slowCount++;
     } else {
       promptCount++;
@@ -56,7 +63,8 @@ final class ConcurrencyLimit {
     if (!context.hasPassed(windowEndNanos)) {
       return;
     }
-    if (slowCount > promptCount) {
+    // One slow home delays every read of a hot counter, and fewer reads would be no faster.
+    if (slowCount > promptCount && commitBalance <= 0) {
       limit = Math.min(limit, peakCost) * 7 / 8;
     } else if (promptCount > 0) {
       limit = Math.max(limit, slowCount * 10 < promptCount ? peakCost * 3 / 2 : peakCost * 9 / 8);
@@ -69,5 +77,6 @@ final class ConcurrencyLimit {
     peakCost = cost;
     promptCount = 0;
     slowCount = 0;
+    commitBalance = 0;
   }
 }

@@ -103,9 +103,10 @@ final class RecordReader {
     long snapshot = request.getSnapshot();
     var result = ReadResult.newBuilder().setSnapshot(snapshot);
     var records = new ArrayList<KeyRecord.Builder>(request.getKeysCount());
+    byte[] row = null;
     for (Key key : request.getKeysList()) {
       var recordKey = RecordKey.encodeKey(group, key);
-      byte[] row = seekSnapshot(recordKey, snapshot);
+      row = seekSnapshot(recordKey, snapshot);
       records.add(
           row == null
               ? KeyRecord.newBuilder().setKey(key).setVersion(Versions.ofAbsentSince(snapshot))
@@ -121,7 +122,9 @@ final class RecordReader {
     for (KeyRecord.Builder record : records) {
       if (record.getKind() == RecordKind.LOG) {
         var recordKey = RecordKey.encodeKey(group, record.getKey());
-        byte[] row = seekLogEntry(recordKey, snapshot, logCursor);
+        if (records.size() > 1 || !logCursor.isEmpty()) {
+          row = seekLogEntry(recordKey, snapshot, logCursor);
+        }
         readLog(record, recordKey, row, snapshot, getPageSize(request.getEntryLimit()));
       }
       result.addRecords(record);

@@ -83,11 +83,15 @@ class BlobStoreTest {
   @CsvSource({"false, false, 2.4", "false, true, 2.4", "true, false, 1.5"})
   void boundsFileSizesByLiveSize(boolean lowSpace, boolean restarts, double maxRatio)
       throws IOException {
-    directory.setCapacityBytes(lowSpace ? 1 : Long.MAX_VALUE);
+    fillRows(1500);
+    long capacityBytes = lowSpace ? getFileBytes() * 16 / 10 : Long.MAX_VALUE;
+    directory.setCapacityBytes(capacityBytes);
     for (int round = 0; round < 40; round++) {
-      for (int count = 0; count < 300; count++) {
+      for (int count = 0; count < 200; count++) {
         replaceRandomRow(1500);
       }
+      flushAndCollect();
+      assertThat(getFileBytes()).isLessThan(capacityBytes);
       collectUntilIdle();
       assertThat(getFileBytes()).isLessThan((long) (maxRatio * getLiveBytes()));
       if (restarts) {

@@ -110,7 +110,8 @@ final class ReportMetrics {
 
   private void addDisk(DiskUsage disk) {
     createGauge("log_bytes", "Size of the write-ahead logs").set((double) disk.getLogBytes());
-    createGauge("store_bytes", "Size of the RocksDB files").set((double) disk.getStoreBytes());
+    createGauge("store_bytes", "Size of the RocksDB and blob files")
+        .set((double) disk.getStoreBytes());
     createGauge("disk_available_bytes", "Usable space on the data directory's file system")
         .set((double) disk.getAvailableBytes());
     createGauge("disk_size_bytes", "Size of the data directory's file system")

@@ -57,6 +57,10 @@ final class BlobCollector {
     double getLiveRatio() {
       return (double) liveSamples.size() / SAMPLE_COUNT;
     }
+
+    long getLiveBytes() {
+      return (long) (sizeBytes * getLiveRatio());
+    }
   }
 
   /** A file that is being emptied, and its remaining blobs in key order. */
@@ -76,6 +80,7 @@ final class BlobCollector {
   private final Deque<Estimate> smallVictims = new ArrayDeque<>();
   private int newestListedNumber;
   private int passEstimateCount;
+  private long passRelocationBytes;
   private volatile int staleEstimateCount;
   private @Nullable Relocation relocation;
 
@@ -115,14 +120,17 @@ final class BlobCollector {
       return true;
     }
     Estimate victim = selectVictim();
-    if (victim != null) {
-      estimates.remove(victim);
-      List<Blob> blobs = readBlobs(victim.file());
-      blobs.removeIf(blob -> isKnownGarbage(victim.file(), blob));
-      blobs.sort(comparing(Blob::key, ByteString.unsignedLexicographicalComparator()));
-      relocation = new Relocation(victim.file(), new ArrayDeque<>(blobs));
+    if (victim == null || victim.getLiveBytes() > passRelocationBytes) {
+      return false;
     }
-    return victim != null;
+    passRelocationBytes -= victim.getLiveBytes();
+    estimates.remove(victim);
+    smallVictims.remove(victim);
+    List<Blob> blobs = readBlobs(victim.file());
+    blobs.removeIf(blob -> isKnownGarbage(victim.file(), blob));
+    blobs.sort(comparing(Blob::key, ByteString.unsignedLexicographicalComparator()));
+    relocation = new Relocation(victim.file(), new ArrayDeque<>(blobs));
+    return true;
   }
 
   private void startPass() {
@@ -133,6 +141,12 @@ final class BlobCollector {
     int staleCount = rowsChanged.getAndSet(false) ? Integer.MAX_VALUE : staleEstimateCount;
     staleEstimateCount = Math.min(staleCount, estimates.size() + newFiles.size());
     passEstimateCount = Math.min(staleEstimateCount, MAX_PASS_ESTIMATE_COUNT);
+    // The originals stay until the next flush, so the copies must not fill the disk.
+    LogDirectory directory = options.directory();
+    passRelocationBytes =
+        directory.getCapacityBytes() == 0
+            ? Long.MAX_VALUE
+            : Math.max(0, directory.getAvailableBytes() / 2);
   }
 
   private void updateEstimates() throws IOException {
@@ -186,13 +200,13 @@ final class BlobCollector {
       }
     }
     if (!smallVictims.isEmpty()) {
-      return smallVictims.remove();
+      return smallVictims.element();
     }
     double totalBytes = 0;
-    double liveBytes = 0;
+    long liveBytes = 0;
     for (Estimate estimate : estimates) {
       totalBytes += estimate.sizeBytes();
-      liveBytes += estimate.sizeBytes() * estimate.getLiveRatio();
+      liveBytes += estimate.getLiveBytes();
     }
     LogDirectory directory = options.directory();
     boolean lowSpace = directory.getAvailableBytes() < directory.getCapacityBytes() / 4;

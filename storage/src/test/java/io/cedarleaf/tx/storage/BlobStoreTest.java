@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
@@ -73,6 +74,7 @@ class BlobStoreTest {
         requiredRows.retainAll(liveRows);
       }
       restartStore();
+      assertThatCode(this::readRows).doesNotThrowAnyException();
       liveRows.clear();
       liveRows.addAll(readRows());
       assertThat(liveRows).containsAll(requiredRows);

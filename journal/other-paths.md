@@ -30,7 +30,7 @@ CPU seconds of `cedartx get`, in three alternating runs:
 Both were kept. The first data command of a build writes the archive, which makes that one take about 2 s longer. An AOT
 cache was no faster than the archive (1.8 s of CPU each, before the picocli change) and took twice as long to create.
 
-## Profiled and not improved
+## First profiles
 
 | Path | Profile |
 |---|---|
@@ -39,6 +39,66 @@ cache was no faster than the archive (1.8 s of CPU each, before the picocli chan
 | 1 MiB values | Copies, checksums and page faults: draining to RocksDB 17%, its flush 14%, the log 10%, peer frames 6%, zeroing new arrays 6%. Building RocksDB's write batch alone is 10% |
 | Catch-up | 8 of 13 s passed before the node had started. The JIT compiler took 40% or more of the samples, and applying entries 7% |
 
-These remain the worst results: the p99 of saturating 1 MiB saves (559 ms), HTTP and fully staged saves at about three
-times a save's CPU, and the CPU per save at a low rate (1.2 ms at 5,000 saves/s, with 2 loops per node). A class data
-archive for nodes was not tried. Twenty 1 MiB saves a second nearly double the p99 of small saves, from 7.7 to 14 ms.
+The worst results were the p99 of saturating 1 MiB saves (559 ms), and HTTP and fully staged saves at about three times a
+save's CPU. Twenty 1 MiB saves a second nearly doubled the p99 of small saves, from 7.7 to 14 ms.
+
+## The copies of a value
+
+Counted in the source, from the client's socket to the file that keeps the value:
+
+| Stage | Passes over the value | Replicas |
+|---|---|---|
+| gRPC | Socket read, Armeria's deframer if the message spans frames, parsing | Leader |
+| Step digest | SHA-256 | Leader |
+| Log entry | Serialization | Leader |
+| Replication | Per follower: into the frame, socket write, socket read, into an array that the parsed entry aliases | All |
+| Write-ahead log | Into the buffer, two CRC-32Cs (record and frame), file write | All |
+| Store, with RocksDB's blobs | Write buffer, encoded batch, at least two copies in JNI, memtable, checksum, file buffer, file write; more in each relocation | All |
+| Store, with its own blob files | Into a chunk, CRC-32C, file write | All |
+
+The copies themselves were cheap, and the new memory was not: the kernel's zeroing of new pages had 18% of the samples,
+`memcpy` and array copies 8%, SHA-256 2% and CRC-32C 0.3%. So the fix belonged in the store, which now has its own blob
+files. With them a 1 MiB save took 15 to 18 ms of CPU in four of five runs, not 47, and 36 in the first run on a new
+machine. In a profile after that change, array copies, CRC-32C and SHA-256 together had 4% of the samples, so the
+remaining passes were left alone.
+
+HTTP/2 frames of 256 KiB, not 16, gained nothing (17.1, 14.6 and 17.6 ms against 36.2 and 15.8) and were not kept.
+
+## HTTP, staging, scans and restart
+
+Each change affects only its own path, so they were measured together, against the same commit with them reverted:
+alternately on an idle machine, for 3 s each. One of the three runs without them was lost to a script timeout, and another,
+the first on the machine, was slow on every path. So the comparison rests on one run, and the gains are about 10%.
+
+| Change | Without | With |
+|---|---|---|
+| HTTP: no route and path caches, and a response in one piece. CPU per save, µs | 781 (and 1,381) | 671, 713, 686 |
+| Staged steps of up to 4 KiB stay in memory until a checkpoint. CPU per save, µs | 904 (and 3,675) | 833, 675, 798 |
+| Scans decode the partition once, and size the response off the loop. CPU per scan, µs | 1,612 (and 2,561) | 2,269, 1,624, 1,469 |
+| The client port starts during recovery. Restart of all nodes, s | 6.6 (and 8.3) | 7.3, 6.6, 6.0 |
+
+The last two show no gain beyond the noise. They were kept because they remove work that the profiles showed: 8% of a scan's
+samples on the event loop, and 1.4 s of class loading, half of it a JSON marshaller that Armeria's gRPC builder always
+generates, before a node opened its log.
+
+- **HTTP.** Every path holds a new ID, so Armeria's caches missed, evicted and woke a maintenance thread for each request: 4% of
+  the samples. The JIT compiler had 35% even after 15 s of HTTP load, and Armeria's threads 16%, of which parsing JSON is
+  1.5. The rest of the ratio to gRPC is forwarding, and smaller batches at the lower rate.
+- **Staging.** Loading the steps had 9% of the samples, and the write buffer 7%. A fully staged save is four requests and
+  nine replicated commands before resolution, where a plain save is one and three, so it will stay near three times the cost.
+  A client that stalls for more than a second gains nothing from the buffer.
+- **1,000 steps.** Still flat, with nothing above 5% but page faults. Not changed.
+
+## An ahead-of-time cache for nodes
+
+JDK 25's cache, with classes and method profiles from 15 s of `cedarleaf`. Three nodes on 12 cores of an idle machine, three
+alternating runs:
+
+| | Without | With |
+|---|---|---|
+| First start, s | 5.7, 4.7, 5.4 | 3.9, 3.9, 3.9 |
+| Restart of all nodes, s | 5.6, 6.4, 6.2 | 5.0, 5.3, 5.0 |
+| `uniform` saves/s over the first 16 s | 20,436, 30,753, 26,692 | 28,699, 24,621, 27,980 |
+
+It saves 1.2 to 1.5 s of a start, and does not shorten the warm-up: the cache holds no compiled code. Training takes 41 s
+and 70 MB for each build, so `bin/cedartx` does not do it.

@@ -19,7 +19,14 @@ final class Scenario {
   final boolean[] staged;
   final char[][] steps;
   final String[] readers;
-  final int keyCount, shardCount, transactionCount, tickGap, elections, duplicates, retries, fences;
+  final int keyCount,
+      shardCount,
+      transactionCount,
+      tickGap,
+      maxElectionCount,
+      maxDuplicateCount,
+      maxRetryCount,
+      maxFenceCount;
   final boolean sharesTicks;
 
   Scenario(String text) {
@@ -42,10 +49,10 @@ final class Scenario {
         1 + Math.max(Arrays.stream(keyShard).max().orElse(0), Arrays.stream(home).max().orElse(0));
     readers = fields.containsKey("readers") ? fields.get("readers").split(",") : new String[0];
     tickGap = Integer.parseInt(fields.getOrDefault("gap", "2"));
-    elections = Integer.parseInt(fields.getOrDefault("elections", "0"));
-    duplicates = Integer.parseInt(fields.getOrDefault("duplicates", "0"));
-    retries = Integer.parseInt(fields.getOrDefault("retries", "0"));
-    fences = Integer.parseInt(fields.getOrDefault("fences", "0"));
+    maxElectionCount = Integer.parseInt(fields.getOrDefault("elections", "0"));
+    maxDuplicateCount = Integer.parseInt(fields.getOrDefault("duplicates", "0"));
+    maxRetryCount = Integer.parseInt(fields.getOrDefault("retries", "0"));
+    maxFenceCount = Integer.parseInt(fields.getOrDefault("fences", "0"));
     sharesTicks = fields.getOrDefault("shared_ticks", "0").equals("1");
   }
 

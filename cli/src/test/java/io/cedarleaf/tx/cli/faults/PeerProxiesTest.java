@@ -15,6 +15,8 @@ import java.net.SocketTimeoutException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerProxiesTest {
   @Test
@@ -38,6 +40,36 @@ class PeerProxiesTest {
       proxies.healPartition();
       blockedTarget.setSoTimeout(0);
       assertThat(blockedTarget.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 11);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(30)
+  void stallsOnlyTheBlockedDirectionOfAConnection(boolean blocksAcceptor) throws IOException {
+    try (var node = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"));
+        var proxies = new PeerProxies(List.of("127.0.0.1:" + node.getLocalPort()));
+        Socket connector = connectAs(1, proxies);
+        Socket acceptor = acceptHello(node)) {
+      int blockedId = blocksAcceptor ? 0 : 1;
+      Socket blocked = blocksAcceptor ? acceptor : connector;
+      Socket open = blocksAcceptor ? connector : acceptor;
+      proxies.blockLinks((source, _) -> source == blockedId);
+      new DataOutputStream(acceptor.getOutputStream()).writeInt(0);
+      assertThat(new DataInputStream(connector.getInputStream()).readInt())
+          .as("length of the hello reply")
+          .isZero();
+      blocked.getOutputStream().write(new byte[] {0, 0, 0, 1, 11});
+      open.getOutputStream().write(new byte[] {0, 0, 0, 1, 22});
+
+      assertThat(blocked.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 22);
+      open.setSoTimeout(200);
+      assertThatThrownBy(() -> open.getInputStream().read())
+          .isInstanceOf(SocketTimeoutException.class);
+
+      proxies.healPartition();
+      open.setSoTimeout(0);
+      assertThat(open.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 11);
     }
   }
 

@@ -59,7 +59,7 @@ final class DiskScenarios {
     run.proxies.blockLinks(FaultInjector.selectLinksOf(NODE_C));
     List<KeyRecord> expected = commitAndRead();
     cluster.getNode(NODE_A).kill();
-    run.injector.wipeNode(NODE_B);
+    run.cluster.getNode(NODE_B).killAndWipe();
     if (oldDisk != null) {
       Files.move(oldDisk, cluster.getNode(NODE_B).getDataDirectory());
     }
@@ -102,7 +102,7 @@ final class DiskScenarios {
             .setWarmUp(Duration.ofSeconds(5));
     Future<WorkloadReport> load = FaultsCommand.startTask(() -> run.runLoad(options));
     Thread.sleep(WIPE_DELAY);
-    run.injector.wipeNode(NODE_B);
+    run.cluster.getNode(NODE_B).killAndWipe();
     var stopwatch = Stopwatch.createStarted();
     cluster.startNode(NODE_B);
     run.injector.waitUntilHealthy();

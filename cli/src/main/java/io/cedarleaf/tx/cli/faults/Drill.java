@@ -2,17 +2,14 @@ package io.cedarleaf.tx.cli.faults;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.cli.operator.ClusterStatus;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.cli.operator.NodeMaintenance;
-import io.cedarleaf.tx.cli.operator.NodeProcess;
+import io.cedarleaf.tx.cli.operator.TemporaryCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -40,25 +37,19 @@ final class Drill {
   private static final Duration REBUILD_DELAY = Duration.ofSeconds(5);
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
 
-  private final Path directory;
-  private final LocalCluster.Settings settings;
+  private final TemporaryCluster temporary;
   private final Consumer<String> progress;
-  private volatile LocalCluster cluster;
+  private LocalCluster cluster;
 
-  Drill(Path directory, LocalCluster.Settings settings, Consumer<String> progress)
-      throws IOException {
-    this.directory = directory;
-    this.settings = settings;
+  Drill(TemporaryCluster temporary, Consumer<String> progress) {
+    this.temporary = temporary;
     this.progress = progress;
-    cluster = new LocalCluster(directory, settings);
-  }
-
-  LocalCluster getCluster() {
-    return cluster;
+    cluster = temporary.getCluster();
   }
 
   void runScenario(Scenario scenario) throws IOException, InterruptedException {
     ClusterStatus status = cluster.waitUntil(ClusterStatus::serving, STEP_TIMEOUT);
+    int nodeCount = cluster.getEndpoints().size();
     int oracleNodeId = requireNonNull(status.metadata().leaderId());
     switch (scenario) {
       case REBUILD -> {
@@ -72,9 +63,9 @@ final class Drill {
         destroyNode(oracleNodeId);
         destroyNode(findPeerWithMostSharedGroups(status, oracleNodeId));
       }
-      case GROW -> addNodes(Math.ceilDiv(settings.nodeCount(), 4));
+      case GROW -> addNodes(Math.ceilDiv(nodeCount, 4));
       case RESTART -> {
-        for (int nodeId = 0; nodeId < settings.nodeCount(); nodeId++) {
+        for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
           restartNode(nodeId);
         }
       }
@@ -90,16 +81,15 @@ final class Drill {
 
   private void destroyNode(int nodeId) throws IOException, InterruptedException {
     progress.accept("Destroying node " + nodeId);
-    NodeProcess node = cluster.getNode(nodeId);
-    node.kill();
-    MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    cluster.getNode(nodeId).killAndWipe();
     cluster.waitUntil(status -> status.getNode(nodeId).replicaCount() == 0, STEP_TIMEOUT);
     progress.accept("Rebuilt the replicas of node " + nodeId);
   }
 
   private void addNodes(int count) throws IOException, InterruptedException {
     progress.accept("Adding %d nodes".formatted(count));
-    cluster = new LocalCluster(directory, settings.withNodeCount(settings.nodeCount() + count));
+    temporary.addNodes(count);
+    cluster = temporary.getCluster();
     cluster.start(STEP_TIMEOUT);
     // The leader counts include the oracle, and are balanced only between replicas of a shard.
     cluster.waitUntil(

@@ -2,20 +2,17 @@ package io.cedarleaf.tx.cli.faults;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.cli.operator.TemporaryCluster;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.WorkloadReport;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -87,28 +84,19 @@ public final class DrillCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
-    LocalCluster.Settings settings = createSettings();
-    Path directory = Files.createTempDirectory("cedartx-drill-");
-    output.getErr().println("Logs and data are in " + directory + ", and stay after a failure");
-    var drill = new Drill(directory, settings, line -> output.getErr().println(">>> " + line));
-    var killNodes = new Thread(() -> drill.getCluster().requestKill());
-    Runtime.getRuntime().addShutdownHook(killNodes);
-    Result result;
-    try {
-      drill.getCluster().start(LocalCluster.START_TIMEOUT);
-      result = runLoad(drill);
-    } finally {
-      drill.getCluster().kill();
-      Runtime.getRuntime().removeShutdownHook(killNodes);
+    try (TemporaryCluster temporary =
+        clusterOptions.createCluster("drill", getNodeCount(), shardCount, List.of(), output)) {
+      temporary.getCluster().start(LocalCluster.START_TIMEOUT);
+      Result result = runLoad(temporary);
+      output.printResult(result, formatResult(result));
+      if (result.passed()) {
+        temporary.deleteDirectoryOnClose();
+      }
+      return result.passed() ? 0 : 1;
     }
-    output.printResult(result, formatResult(result));
-    if (result.passed()) {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-    return result.passed() ? 0 : 1;
   }
 
-  private LocalCluster.Settings createSettings() {
+  private int getNodeCount() {
     int lostCount =
         switch (scenario) {
           case REBUILD -> 2;
@@ -122,17 +110,18 @@ public final class DrillCommand implements Callable<Integer> {
               .formatted(
                   count, duration.toSeconds(), MIN_NODE_COUNT + lostCount, BASELINE_SECONDS + 1));
     }
-    return clusterOptions.createSettings(count, shardCount, List.of());
+    return count;
   }
 
-  private Result runLoad(Drill drill) throws IOException, ExecutionException, InterruptedException {
+  private Result runLoad(TemporaryCluster temporary)
+      throws IOException, ExecutionException, InterruptedException {
     WorkloadOptions options =
         new WorkloadOptions(Profile.VIRAL)
             .setRate(rate)
             .setPreload(false)
             .setWarmUp(WARM_UP)
             .setDuration(duration);
-    ClientOptions clientOptions = drill.getCluster().createClientOptions();
+    ClientOptions clientOptions = temporary.getCluster().createClientOptions();
     Instant loadEndTime = Instant.now().plus(WARM_UP).plus(duration);
     Future<WorkloadReport> task =
         FaultsCommand.startTask(
@@ -140,7 +129,7 @@ public final class DrillCommand implements Callable<Integer> {
     // The load's clock starts slightly later, so the baseline ends one second before the scenario.
     Thread.sleep(WARM_UP.plusSeconds(BASELINE_SECONDS + 2));
     Instant startTime = Instant.now();
-    drill.runScenario(scenario);
+    new Drill(temporary, line -> output.getErr().println(">>> " + line)).runScenario(scenario);
     Instant endTime = Instant.now();
     output.getErr().println(">>> The scenario has ended");
     WorkloadReport load = task.get();

@@ -1,7 +1,5 @@
 package io.cedarleaf.tx.cli.faults;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import java.io.IOException;
@@ -46,7 +44,7 @@ final class FaultInjector {
           partitionFor(duration, selectLinksOf(nodeId).and(selectLinksOf(nodeIds.get(1))));
       case NO_MAJORITY -> partitionFor(duration, (_, _) -> true);
       case WIPE -> {
-        wipeNode(nodeId);
+        cluster.getNode(nodeId).killAndWipe();
         restartAfter(duration, nodeId);
       }
       case ROLLBACK -> rollBackNode(nodeId, duration);
@@ -88,7 +86,7 @@ final class FaultInjector {
     cluster.startNode(nodeId);
     waitUntilHealthy();
     Thread.sleep(duration);
-    wipeNode(nodeId);
+    cluster.getNode(nodeId).killAndWipe();
     Files.move(copy, cluster.getNode(nodeId).getDataDirectory());
     cluster.startNode(nodeId);
   }
@@ -102,17 +100,11 @@ final class FaultInjector {
     proxies.blockLinks(selectLinksOf(laggingId));
     Thread.sleep(duration.plusSeconds(1));
     cluster.getNode(currentId).kill();
-    wipeNode(wipedId);
+    cluster.getNode(wipedId).killAndWipe();
     proxies.healPartition();
     cluster.startNode(wipedId);
     // Long enough for the wiped node to start and, wrongly, to vote.
     restartAfter(duration.plusSeconds(4), currentId);
-  }
-
-  void wipeNode(int nodeId) throws IOException, InterruptedException {
-    cluster.getNode(nodeId).kill();
-    MoreFiles.deleteRecursively(
-        cluster.getNode(nodeId).getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   private void restartAfter(Duration delay, int nodeId) throws IOException, InterruptedException {

@@ -3,12 +3,11 @@ package io.cedarleaf.tx.cli.faults;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.cli.operator.TemporaryCluster;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.Workload;
@@ -20,7 +19,6 @@ import io.cedarleaf.tx.workload.history.HistoryChecker;
 import io.cedarleaf.tx.workload.history.random.RandomRun;
 import io.cedarleaf.tx.workload.history.random.RandomWorkload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,8 +98,7 @@ public final class FaultsCommand implements Callable<Integer> {
     if (nodeCount < 3) {
       throw new CommandException("--nodes is " + nodeCount + "; faults need at least 3");
     }
-    LocalCluster.Settings settings =
-        clusterOptions.createSettings(nodeCount, shardCount, List.of());
+
     var randomOptions = RandomWorkload.Options.create("random", seed, sessionCount);
     WorkloadOptions saveOptions =
         new WorkloadOptions(Profile.CEDARLEAF)
@@ -110,24 +107,19 @@ public final class FaultsCommand implements Callable<Integer> {
             .setPreload(false)
             .setWarmUp(WARM_UP)
             .setDuration(duration.plus(maxFaultDuration));
-    Path directory = Files.createTempDirectory("cedartx-faults-");
-    printProgress("Logs, data and histories are in " + directory + ", and stay after a failure");
-    var cluster = new LocalCluster(directory, settings);
-    var killNodes = new Thread(cluster::requestKill);
-    Runtime.getRuntime().addShutdownHook(killNodes);
-    boolean verified;
-    try (var proxies = new PeerProxies(cluster.getPeerBindAddresses())) {
+    try (TemporaryCluster temporary =
+            clusterOptions.createCluster("faults", nodeCount, shardCount, List.of(), output);
+        var proxies = new PeerProxies(temporary.getCluster().getPeerBindAddresses())) {
+      LocalCluster cluster = temporary.getCluster();
       cluster.setPeerAddresses(proxies.getAddresses());
       cluster.start(LocalCluster.START_TIMEOUT);
-      verified = runLoad(cluster, proxies, directory, saveOptions, randomOptions);
-    } finally {
-      cluster.kill();
-      Runtime.getRuntime().removeShutdownHook(killNodes);
+      boolean verified =
+          runLoad(cluster, proxies, temporary.getDirectory(), saveOptions, randomOptions);
+      if (verified) {
+        temporary.deleteDirectoryOnClose();
+      }
+      return verified ? 0 : 1;
     }
-    if (verified) {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-    return verified ? 0 : 1;
   }
 
   private boolean runLoad(

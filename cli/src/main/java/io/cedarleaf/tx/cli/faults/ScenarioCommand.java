@@ -2,13 +2,9 @@ package io.cedarleaf.tx.cli.faults;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.cedarleaf.tx.cli.OutputOptions;
-import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.cli.operator.TemporaryCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -57,15 +53,12 @@ final class ScenarioCommand implements Callable<Integer> {
   public Integer call() throws IOException, ExecutionException, InterruptedException {
     // With five nodes, some shards can lose their majority while others keep it.
     int nodeCount = scenario == Scenario.NO_MAJORITY ? 5 : 3;
-    LocalCluster.Settings settings =
-        clusterOptions.createSettings(
-            nodeCount,
-            ScenarioRun.SHARD_COUNT,
-            scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of());
-    Path directory = Files.createTempDirectory("cedartx-scenario-");
-    output.getErr().println("Logs and data are in " + directory + ", and stay after a failure");
-    List<ScenarioRun.Finding> findings;
-    try (var run = new ScenarioRun(directory, settings, output)) {
+    List<String> jvmOptions =
+        scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of();
+    try (TemporaryCluster temporary =
+            clusterOptions.createCluster(
+                "scenario", nodeCount, ScenarioRun.SHARD_COUNT, jvmOptions, output);
+        var run = new ScenarioRun(temporary, output)) {
       // A proxy would add to the latency and the CPU time that these two measure.
       run.startCluster(scenario != Scenario.CONTENTION && scenario != Scenario.OVERLOAD);
       switch (scenario) {
@@ -77,13 +70,13 @@ final class ScenarioCommand implements Callable<Integer> {
         case OVERLOAD -> new LoadScenarios(run).runOverload(nodeCpus);
       }
       run.checkHistories();
-      findings = run.getFindings();
+      List<ScenarioRun.Finding> findings = run.getFindings();
+      boolean passed = findings.stream().allMatch(ScenarioRun.Finding::passed);
+      output.printResult(findings, "Scenario " + scenario + (passed ? " passed" : " FAILED"));
+      if (passed) {
+        temporary.deleteDirectoryOnClose();
+      }
+      return passed ? 0 : 1;
     }
-    boolean passed = findings.stream().allMatch(ScenarioRun.Finding::passed);
-    output.printResult(findings, "Scenario " + scenario + (passed ? " passed" : " FAILED"));
-    if (passed) {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-    return passed ? 0 : 1;
   }
 }

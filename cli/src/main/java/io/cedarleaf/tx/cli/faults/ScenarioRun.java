@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.cli.operator.TemporaryCluster;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.WorkloadOptions;
@@ -44,21 +45,18 @@ final class ScenarioRun implements AutoCloseable {
 
   private final Path directory;
   private final OutputOptions output;
-  private final Thread shutdownHook;
+
   private final List<Path> loadHistoryFiles = new ArrayList<>();
   private final List<Finding> findings = new ArrayList<>();
 
-  ScenarioRun(Path directory, LocalCluster.Settings settings, OutputOptions output)
-      throws IOException {
-    this.directory = directory;
+  ScenarioRun(TemporaryCluster temporary, OutputOptions output) throws IOException {
     this.output = output;
-    cluster = new LocalCluster(directory, settings);
+    directory = temporary.getDirectory();
+    cluster = temporary.getCluster();
     proxies = new PeerProxies(cluster.getPeerBindAddresses());
     injector = new FaultInjector(cluster, proxies);
     recorder = HistoryRecorder.createInFile(directory.resolve("scenario.history"));
     client = connectClient();
-    shutdownHook = new Thread(cluster::requestKill);
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
   void startCluster(boolean useProxies) throws IOException, InterruptedException {
@@ -154,8 +152,7 @@ final class ScenarioRun implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    cluster.requestKill();
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+
     client.close();
     recorder.close();
     proxies.close();

@@ -2,7 +2,10 @@ package io.cedarleaf.tx.cli.faults;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
+import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.cli.operator.TemporaryCluster;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Option;
@@ -16,8 +19,19 @@ final class TemporaryClusterOptions {
       description = "As for 'cluster start'. Default: free ports.")
   private Optional<Integer> basePort;
 
-  LocalCluster.Settings createSettings(int nodeCount, int shardCount, List<String> jvmOptions) {
+  TemporaryCluster createCluster(
+      String commandName,
+      int nodeCount,
+      int shardCount,
+      List<String> jvmOptions,
+      OutputOptions output)
+      throws IOException {
     int port = basePort.orElseGet(() -> LocalCluster.Settings.findFreeBasePort(nodeCount));
-    return new LocalCluster.Settings(nodeCount, shardCount, port, jvmOptions, List.of());
+    var settings = new LocalCluster.Settings(nodeCount, shardCount, port, jvmOptions, List.of());
+    var temporary = new TemporaryCluster(commandName, settings);
+    output
+        .getErr()
+        .printf("Logs and data are in %s, and stay after a failure%n", temporary.getDirectory());
+    return temporary;
   }
 }

@@ -1,8 +1,5 @@
 package io.cedarleaf.tx.cli.operator;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
@@ -11,14 +8,10 @@ import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.WorkloadReport;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +26,6 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int CLUSTER_SIZE = 3;
   private static final int USER_COUNT = 20_000;
   private static final Duration WARM_UP = Duration.ofSeconds(5);
-  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
 
   @Option(names = "--rate", paramLabel = "SAVES", description = "Saves per second.")
   private int rate = Math.clamp(250L * Runtime.getRuntime().availableProcessors(), 250, 2_000);
@@ -53,18 +45,13 @@ public final class DemoCommand implements Callable<Integer> {
             .setPreload(false)
             .setWarmUp(WARM_UP)
             .setDuration(Duration.ofSeconds(durationSeconds));
-    // On Ctrl-C the hook interrupts this thread, so that one thread starts and ends all processes.
-    var cleanedUp = new CountDownLatch(1);
-    Thread demoThread = Thread.currentThread();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptDemo(demoThread, cleanedUp)));
+
     try {
       WorkloadReport report = runInTemporaryCluster(options);
       output.printResult(report, "\n" + report.formatText());
       return report.verified() ? 0 : 1;
     } catch (InterruptedException e) {
       throw new CommandException("the demo was interrupted", e);
-    } finally {
-      cleanedUp.countDown();
     }
   }
 
@@ -72,16 +59,11 @@ public final class DemoCommand implements Callable<Integer> {
       throws IOException, ExecutionException, InterruptedException {
     var settings =
         LocalCluster.Settings.createWithFreePorts(CLUSTER_SIZE, NodeConfig.DEFAULT_SHARD_COUNT);
-    Path directory = Files.createTempDirectory("cedartx-demo-");
-    var cluster = new LocalCluster(directory, settings);
-    try {
-      printProgress("Starting 3 nodes with 60 shards x 3 replicas in " + directory);
-      cluster.start(LocalCluster.START_TIMEOUT);
-      return runLoadWithFault(cluster, options);
-    } finally {
-      Thread.interrupted();
-      cluster.kill();
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    try (var temporary = new TemporaryCluster("demo", settings)) {
+      temporary.deleteDirectoryOnClose();
+      printProgress("Starting 3 nodes with 60 shards x 3 replicas in " + temporary.getDirectory());
+      temporary.getCluster().start(LocalCluster.START_TIMEOUT);
+      return runLoadWithFault(temporary.getCluster(), options);
     }
   }
 
@@ -109,14 +91,5 @@ public final class DemoCommand implements Callable<Integer> {
 
   private void printProgress(String line) {
     output.getErr().println(line);
-  }
-
-  private static void interruptDemo(Thread demoThread, CountDownLatch cleanedUp) {
-    if (cleanedUp.getCount() > 0) {
-      demoThread.interrupt();
-      var _ =
-          Uninterruptibles.awaitUninterruptibly(
-              cleanedUp, CLEANUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    }
   }
 }

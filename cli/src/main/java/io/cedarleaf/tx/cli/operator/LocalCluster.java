@@ -265,7 +265,7 @@ public final class LocalCluster {
   }
 
   /** Sends SIGKILL to all nodes, and does not wait. */
-  public void requestKill() {
+  void requestKill() {
     nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
   }
 

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.cli.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.Main;
@@ -65,6 +67,12 @@ public final class NodeProcess {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Ends the node with SIGKILL, and deletes its data directory. */
+  public void killAndWipe() throws IOException, InterruptedException {
+    kill();
+    MoreFiles.deleteRecursively(getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   /** Ends the node with SIGKILL, and waits until it is gone. */

@@ -162,7 +162,7 @@ public final class Node implements Closeable {
     try {
       clientServer.join();
     } catch (CompletionException e) {
-      Throwables.throwIfUnchecked(e.getCause());
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
       throw e;
     }
   }

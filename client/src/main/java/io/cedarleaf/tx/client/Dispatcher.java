@@ -46,6 +46,14 @@ final class Dispatcher implements Transport.Listener {
 
   private static final long BATCH_DELAY_NANOS = 500_000;
 
+  /**
+   * Limits probes of unavailable nodes to 100 a second. Connecting to 1,000 nodes at once delays
+   * all answers, which makes more nodes look unavailable.
+   */
+  private static final long SEARCH_PROBE_NANOS = 10_000_000;
+
+  private static final int MAX_SEARCH_PROBE_BURST = 100;
+
   private static final int MAX_OVERLOAD_RETRY_COUNT = 2;
   private static final int MAX_CALLS_PER_TASK = 1_024;
 
@@ -65,6 +73,10 @@ final class Dispatcher implements Transport.Listener {
   private long lastSequenceNumber;
   private long nowNanos;
   private long lastTickNanos;
+
+  /** When the probes sent to unavailable nodes would have ended at SEARCH_PROBE_NANOS each. */
+  private long searchProbesEndNanos;
+
   private boolean tickScheduled;
   private boolean closed;
   private String lastFailure = "no response";
@@ -403,7 +415,7 @@ final class Dispatcher implements Transport.Listener {
   }
 
   private void sendProbe(Node node) {
-    if (nowNanos < node.nextProbeNanos) {
+    if (nowNanos < node.nextProbeNanos || (!node.available && !tryAcquireSearchProbe())) {
       return;
     }
     node.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
@@ -422,6 +434,14 @@ final class Dispatcher implements Transport.Listener {
     // The request_id of 0 belongs to no call.
     var mapRequest = ClusterMapRequest.newBuilder().setKnownVersion(router.getMapVersion());
     enqueueRequest(node, Request.newBuilder().setGetClusterMap(mapRequest).build());
+  }
+
+  private boolean tryAcquireSearchProbe() {
+    if (searchProbesEndNanos - nowNanos >= MAX_SEARCH_PROBE_BURST * SEARCH_PROBE_NANOS) {
+      return false;
+    }
+    searchProbesEndNanos = Math.max(searchProbesEndNanos, nowNanos) + SEARCH_PROBE_NANOS;
+    return true;
   }
 
   private void enqueueRequest(Node node, Request request) {

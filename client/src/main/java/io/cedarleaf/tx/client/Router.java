@@ -142,19 +142,24 @@ final class Router {
       return null;
     }
     Route route = getRoute(call);
-    Node node = route == null ? null : findAvailable(route.replicas, 0, excluded);
+    Node node = route == null ? null : findAvailable(route.replicas, 0, excluded, prober);
     if (node == null) {
       rotation = (rotation + 1) & Integer.MAX_VALUE;
-      node = findAvailable(configuredNodes, rotation, excluded);
+      node = findAvailable(configuredNodes, rotation, excluded, prober);
     }
     if (node == null) {
-      node = findAvailable(members, rotation, excluded);
+      // Any member can forward the call, so the others need a probe only if none is available.
+      node = findAvailable(members, rotation, excluded, unused -> {});
+    }
+    if (node == null) {
+      node = findAvailable(members, rotation, excluded, prober);
     }
     exhausted = node == null && (excluded == null || !excluded.available);
     return node;
   }
 
-  private @Nullable Node findAvailable(List<Node> nodes, long startIndex, @Nullable Node excluded) {
+  private static @Nullable Node findAvailable(
+      List<Node> nodes, long startIndex, @Nullable Node excluded, Consumer<Node> prober) {
     for (int offset = 0; offset < nodes.size(); offset++) {
       Node node = nodes.get((int) ((startIndex + offset) % nodes.size()));
       if (!node.available) {

@@ -29,6 +29,9 @@ final class Monitor implements AutoCloseable {
   /** Each sample of a node opens a connection, so their rate is bounded. */
   private static final long MIN_SAMPLE_SPACING_MILLIS = 50;
 
+  /** Connecting to more nodes at once would disturb the load, so none of them is sampled. */
+  private static final int MAX_SAMPLED_NODE_COUNT = 200;
+
   /** The CPU time of a process at timeNanos; cpuNanos is negative if it did not report. */
   private record Sample(long timeNanos, long cpuNanos) {}
 
@@ -39,6 +42,7 @@ final class Monitor implements AutoCloseable {
           2, Thread.ofPlatform().daemon().name("workload-monitor").factory());
   private final List<CedartxClient> clients;
   private final List<NodeDescriptor> nodes;
+  private final boolean skipsNodes;
   private final Statistics statistics;
   private final TimelineRecorder timeline;
   private final @Nullable Path stopFile;
@@ -55,7 +59,8 @@ final class Monitor implements AutoCloseable {
       WorkloadOptions options,
       Consumer<String> progress) {
     this.clients = clients;
-    this.nodes = nodes;
+    skipsNodes = nodes.size() > MAX_SAMPLED_NODE_COUNT;
+    this.nodes = skipsNodes ? List.of() : nodes;
     this.statistics = statistics;
     this.progress = progress;
     timeline = statistics.getTimeline();
@@ -70,7 +75,7 @@ final class Monitor implements AutoCloseable {
     if (options.timelineFile != null) {
       schedulePeriodically(this::probeClients, LAG_PROBE_INTERVAL_MILLIS);
     }
-    if (options.timelineFile != null && !nodes.isEmpty()) {
+    if (options.timelineFile != null && !this.nodes.isEmpty()) {
       schedulePeriodically(
           this::sampleNextNode,
           Math.max(MIN_SAMPLE_SPACING_MILLIS, NODE_SAMPLE_INTERVAL_MILLIS / nodes.size()));
@@ -98,7 +103,7 @@ final class Monitor implements AutoCloseable {
         serverCores += cores.getAsDouble();
       }
     }
-    return usage.setServerCores(serverCores).build();
+    return skipsNodes ? usage.build() : usage.setServerCores(serverCores).build();
   }
 
   @Override

@@ -110,12 +110,69 @@ busy disk, one drain was late and delayed loads by 0.8 s.
 - RocksDB's wiki page "Atomic flush" states that the listed column families persist all or nothing, and
   that no flush falls inside a batch. A manual flush must list them all, as `RocksStore` does.
 
+## Second round
+
+Values moved to [blob files](blob-files.md) of the store's own, and the head cache went. The benchmark's `cedarleaf`
+now loads heads only at a user's first save, and also reads 0.3 log tails per save, so its figures are not
+comparable with those above.
+
+### Settings, each alone
+
+240 s, three runs each, on an idle machine with the files in memory. Variants in one table ran concurrently,
+which inflates all of them; the first run of the first table also waited for its host.
+
+| `data` compaction | `cedarleaf` compaction | `cedarleaf` store threads | `uniform` compaction |
+|---|---|---|---|
+| Leveled, 4 level-0 files | 42, 43, 46 | 138, 125, 128 | 32, 29, 28 |
+| Leveled, 8 | 28, 20, 27 | 141, 125, 130 | 30, 24, 25 |
+| **Leveled, 12** | 16, 13, 12 | 143, 129, 131 | 21, 15, 17 |
+| Universal, 4 runs | 40, 42, 41 | 140, 124, 128 | 37, 31, 34 |
+| Universal, 8 | 31, 27, 30 | 144, 128, 129 | 27, 27, 26 |
+
+The guess that larger flushes would make 4 files affordable was wrong.
+
+| Variant of leveled with 4 files, `cedarleaf` | Store threads | Loop | Compaction |
+|---|---|---|---|
+| No compression, which leaves reads as they are: the reference | 112, 111, 106 | 32, 31, 31 | 34, 35, 38 |
+| Partitioned prefix filters | 121, 121, 112 | 30, 31, 31 | 36, 40, 37 |
+| No reuse of iterators | 115, 119, 109 | 32, 31, 29 | 38, 39, 38 |
+| No reads on the loop | 113, 113, 106 | 28, 28, 26 | 36, 40, 37 |
+| Universal with 12 runs | 118, 117, 110 | 30, 30, 31 | 18, 20, 17 |
+
+Whole filters and reused iterators are kept. Compression costs about 3 and stays. Reads on the loop lose about 3
+here, where 16 saves share a handoff. They are meant for a low load: at 2,000 saves/s on three nodes, waking and
+parking the disk threads took 8% of a node's CPU, and creating iterators 5%. They were not measured alone there, nor
+were the longer write delay (20 ms, from 5) and the removal of a second seek for a log's tail (3% of the profile).
+
+### Syncs
+
+A script wrote to a recycled file and synced, 800 times per mode, three runs, on a busy machine. µs of CPU per
+write, of which 31 are the script's pause.
+
+| Mode | 3,000 bytes | 30,000 bytes |
+|---|---|---|
+| `fdatasync` | 157, 152, 148 | 165, 192, 201 |
+| The same, file not in the page cache | 184, 187, 201 | 329, 262, 275 |
+| `O_DSYNC` | 165, 122, 142 | 174, 185, 196 |
+| `O_DIRECT` and `O_DSYNC` | 135, 135, 105 | 158, 174, 178 |
+
+`O_DSYNC` gains nothing certain. `O_DIRECT` gains about 10%, and would need aligned reads and a fallback; it was
+not taken. An uncached page is read before a partial write, which is to be expected where the notes exceed the
+memory, so writes to a recycled segment now end at a page boundary. That change was not measured.
+
+### What did not help
+
+Chaining new rows to their slot, and linking them into the skip list only at a read or the drain. Insertion
+fell from 10.8% to 6.5% of the `uniform` profile and the drain rose from 10.8% to 14.5%. The store's threads
+took 56 and 63 against 59 and 65, in two runs on a busy machine. It was dropped.
+
 ## What remains
 
-The cost is now spread over six rows per save, each of which misses the cache in the buffer, the drain,
-the flush and several compactions. Reaching 50 µs needs fewer rows, or fewer passes over them. Not tried:
+On `uniform`, the store's threads spend about 16 µs per save in the write buffer, 16 in the drain, 10 on blobs and
+10 on finding the deltas below a fold. On `cedarleaf` the largest item is the seek for a log's tail, which visits
+every sorted run. Not tried:
 
-- Values in a column family of their own, so that logs and deltas can use universal compaction and
-  reads of notes visit fewer, smaller runs.
-- One row for a counter's deltas in a buffer. It would help only hot counters.
-- Notes that stay in the write-ahead log's segments instead of being written again as blobs.
+- One row for a counter's deltas in a buffer. With uniform traffic a counter has about three there.
+- Drains as ingested table files. Memtable insertion is only 2.5% of the profile, and a table file takes one JNI
+  call per row.
+- Folding after more than 32 adds, which would spare every replica most of those seeks and slow cold heads.

@@ -20,8 +20,18 @@ With four loops, no Java method had more than 4% of the profile's samples. In th
 throughput collapsed, although every record verified; the cause was not found, and the second run
 did not repeat it.
 
-**Decision.** One loop for every two cores, at most four, which leaves cores for the disk, client
-and collector threads and favours the ceiling over CPU per save at low load. `--loops` overrides it.
+The first default was one loop for every two cores, to favour the ceiling. On nine 4-core machines
+that ceiling turned out lower, because the loops' threads waited for a core as long as they ran
+(`cedarleaf`, G1, one run each):
+
+| Offered saves/s | One loop: p50, p99, CPU per save | Two loops |
+|---|---|---|
+| 10,000 | 20 ms, 37 ms, 1,076 µs | 36 ms, 137 ms, 1,449 µs |
+| 21,000 | 36 ms, 96 ms, 601 µs | 45 ms, 130 ms, 713 µs |
+| 27,000 | 54 ms, 293 ms, 499 µs | 12% failed |
+
+**Decision.** One loop for every three cores, at most four, which leaves cores for the disk, client
+and collector threads. `--loops` overrides it.
 The count is fixed in the data directory, because group g lives in the files of loop g % count.
 
 **Consequence for placement.** Assigning leaders round-robin by shard number would put all of a

@@ -199,7 +199,12 @@ public final class LocalCluster {
     jvmOptions.add("-Xmx" + Math.clamp(memoryBytes / 4, 512 * MIB, 4096 * MIB) / MIB + "m");
     jvmOptions.add("-XX:+ExitOnOutOfMemoryError");
     if (settings.jvmOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
-      jvmOptions.add("-XX:+UseZGC");
+      jvmOptions.add("-XX:+UseG1GC");
+    }
+    jvmOptions.add("-XX:MaxGCPauseMillis=10");
+    jvmOptions.add("-XX:+UseCompactObjectHeaders");
+    if (System.getProperty("os.name").equals("Linux")) {
+      jvmOptions.add("-XX:+UseTransparentHugePages");
     }
     jvmOptions.addAll(settings.jvmOptions());
 

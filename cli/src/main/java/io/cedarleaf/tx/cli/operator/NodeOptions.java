@@ -91,7 +91,7 @@ final class NodeOptions {
       names = "--loops",
       paramLabel = "COUNT",
       description =
-          "Event loops, fixed when the data directory is created. Default: one for every two"
+          "Event loops, fixed when the data directory is created. Default: one for every three"
               + " cores, at most 4.")
   private @Nullable Integer loopCount;
 

@@ -70,5 +70,5 @@ load, on nine of those machines, then caused no refusal. That is one run on each
 The overload scenario, on an idle machine, gave ratios of 0.91, 1.00 and 1.15 afterward. Before this change and on a busier
 machine it gave 1.01, 0.93 and 0.91. The margin is thin, and the second second of overload is usually the worst.
 
-**Left open.** In both failover runs, single clients saw gaps of 2.6 to 3.8 s on the three home shards that shared a loop
-with the viral counter, although other clients committed there. The cause was not found.
+In both failover runs, single clients saw gaps of 2.6 to 3.8 s on the three home shards that shared a loop
+with the viral counter, although other clients committed there. [client-failover.md](client-failover.md) has the cause.

@@ -18,6 +18,7 @@ final class Call {
   final CompletableFuture<Response> future = new CompletableFuture<>();
   final long deadlineNanos;
   final long timeoutNanos;
+  private final long transferNanos;
   long sequenceNumber;
 
   /** The request_id of the latest send. */
@@ -41,6 +42,7 @@ final class Call {
 
   Call(Request request, long nowNanos, long timeoutNanos) {
     this.request = request;
+    transferNanos = request.getSerializedSize() * TRANSFER_NANOS_PER_BYTE;
     slot = Router.getSlot(request);
     this.timeoutNanos = timeoutNanos;
     deadlineNanos = nowNanos + timeoutNanos;
@@ -48,7 +50,7 @@ final class Call {
 
   /** Returns the time since the latest send, less the time that its transfer may take. */
   long getWaitedNanos(long nowNanos) {
-    return nowNanos - sentNanos - request.getSerializedSize() * TRANSFER_NANOS_PER_BYTE;
+    return nowNanos - sentNanos - transferNanos;
   }
 
   /** Stops waiting for the latest send, which may still take effect. */

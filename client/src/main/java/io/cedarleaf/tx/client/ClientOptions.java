@@ -15,6 +15,7 @@ import java.util.List;
  * @param maxOutstandingBytes the same bound on the encoded size of requests (256 MiB)
  * @param interceptor sees every logical request
  * @param credentials for TLS and authentication (none)
+ * @param batchDelay how long a request of a busy client waits for others to share a packet (0.5 ms)
  */
 public record ClientOptions(
     List<String> endpoints,
@@ -23,7 +24,10 @@ public record ClientOptions(
     int maxOutstandingRequests,
     long maxOutstandingBytes,
     RequestInterceptor interceptor,
-    Credentials credentials) {
+    Credentials credentials,
+    Duration batchDelay) {
+  private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(100);
+
   public ClientOptions {
     endpoints = List.copyOf(endpoints);
     Preconditions.checkArgument(!endpoints.isEmpty(), "endpoints must not be empty");
@@ -37,6 +41,11 @@ public record ClientOptions(
         timeout.toMillis() > 0, "timeout=%s must be at least 1 ms", timeout);
     Preconditions.checkArgument(
         !runTimeout.isNegative(), "runTimeout=%s must not be negative", runTimeout);
+    Preconditions.checkArgument(
+        !batchDelay.isNegative() && batchDelay.compareTo(MAX_BATCH_DELAY) <= 0,
+        "batchDelay=%s must be from 0 to %s",
+        batchDelay,
+        MAX_BATCH_DELAY);
     Preconditions.checkArgument(
         maxOutstandingRequests > 0 && maxOutstandingBytes > 0,
         "maxOutstandingRequests=%s and maxOutstandingBytes=%s must be positive",
@@ -52,7 +61,8 @@ public record ClientOptions(
         100_000,
         256L << 20,
         (request, next) -> next.apply(request),
-        Credentials.NONE);
+        Credentials.NONE,
+        Duration.ofNanos(500_000));
   }
 
   public ClientOptions withTimeout(Duration value) {
@@ -63,7 +73,8 @@ public record ClientOptions(
         maxOutstandingRequests,
         maxOutstandingBytes,
         interceptor,
-        credentials);
+        credentials,
+        batchDelay);
   }
 
   public ClientOptions withRunTimeout(Duration value) {
@@ -74,12 +85,20 @@ public record ClientOptions(
         maxOutstandingRequests,
         maxOutstandingBytes,
         interceptor,
-        credentials);
+        credentials,
+        batchDelay);
   }
 
   public ClientOptions withMaxOutstanding(int requestCount, long sizeBytes) {
     return new ClientOptions(
-        endpoints, timeout, runTimeout, requestCount, sizeBytes, interceptor, credentials);
+        endpoints,
+        timeout,
+        runTimeout,
+        requestCount,
+        sizeBytes,
+        interceptor,
+        credentials,
+        batchDelay);
   }
 
   public ClientOptions withInterceptor(RequestInterceptor value) {
@@ -90,7 +109,8 @@ public record ClientOptions(
         maxOutstandingRequests,
         maxOutstandingBytes,
         value,
-        credentials);
+        credentials,
+        batchDelay);
   }
 
   public ClientOptions withCredentials(Credentials value) {
@@ -101,6 +121,19 @@ public record ClientOptions(
         maxOutstandingRequests,
         maxOutstandingBytes,
         interceptor,
+        value,
+        batchDelay);
+  }
+
+  public ClientOptions withBatchDelay(Duration value) {
+    return new ClientOptions(
+        endpoints,
+        timeout,
+        runTimeout,
+        maxOutstandingRequests,
+        maxOutstandingBytes,
+        interceptor,
+        credentials,
         value);
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -65,7 +64,7 @@ public final class Credentials {
   }
 
   /** Returns a builder of gRPC channels to HOST:PORT that use these credentials. */
-  public ManagedChannelBuilder<?> createChannelBuilder(String endpoint) {
+  public NettyChannelBuilder createChannelBuilder(String endpoint) {
     HostAndPort address = HostAndPort.fromString(endpoint);
     if (sources == null) {
       return NettyChannelBuilder.forAddress(

@@ -9,10 +9,12 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,12 +41,9 @@ final class Dispatcher implements Transport.Listener {
   private static final long INITIAL_BACKOFF_NANOS = 25_000_000;
 
   /**
-   * With this many calls outstanding, a new one waits BATCH_DELAY_NANOS for others to share a
-   * write.
+   * With this many calls outstanding, a new one waits the batch delay for others to share a write.
    */
   private static final int MIN_BATCHING_CALL_COUNT = 16;
-
-  private static final long BATCH_DELAY_NANOS = 500_000;
 
   /**
    * Limits probes of unavailable nodes to 100 a second. Connecting to 1,000 nodes at once delays
@@ -69,6 +68,7 @@ final class Dispatcher implements Transport.Listener {
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final List<Node> nodesToFlush = new ArrayList<>();
+  private final Set<Node> disconnectedNodes = new HashSet<>();
   private volatile long batchDelayNanos;
   private long lastSequenceNumber;
   private long nowNanos;
@@ -178,15 +178,24 @@ final class Dispatcher implements Transport.Listener {
     node.nextProbeNanos =
         Math.max(
             node.nextProbeNanos, nowNanos + router.getMemberCount() * CONNECT_NANOS_PER_MEMBER);
-    if (!node.hasCalls) {
-      return;
+    if (node.hasCalls) {
+      node.hasCalls = false;
+      if (disconnectedNodes.isEmpty()) {
+        environment.scheduler().schedule(0, this::resendDisconnectedCalls);
+      }
+      disconnectedNodes.add(node);
     }
-    node.hasCalls = false;
+  }
+
+  /** One pass over the calls serves all connections that broke together. */
+  private void resendDisconnectedCalls() {
+    nowNanos = readClock();
     for (Call call : calls.values()) {
-      if (node.equals(call.node)) {
+      if (disconnectedNodes.contains(call.node)) {
         call.abandonSend();
       }
     }
+    disconnectedNodes.clear();
     checkCalls();
     flushOutboxes();
   }
@@ -234,7 +243,9 @@ final class Dispatcher implements Transport.Listener {
       }
     }
     batchDelayNanos =
-        submissions.isEmpty() && calls.size() >= MIN_BATCHING_CALL_COUNT ? BATCH_DELAY_NANOS : 0;
+        submissions.isEmpty() && calls.size() >= MIN_BATCHING_CALL_COUNT
+            ? options.batchDelay().toNanos()
+            : 0;
     if (!submissions.isEmpty()) {
       scheduleDrain();
     }

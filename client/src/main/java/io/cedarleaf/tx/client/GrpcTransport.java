@@ -33,6 +33,12 @@ final class GrpcTransport implements Transport {
   /** Response batches that may wait for the scheduler before flow control stops the node. */
   private static final int MAX_PENDING_BATCH_COUNT = 256;
 
+  /** Each renewal of that allowance is a task for a network thread, so it covers many batches. */
+  private static final int RENEWAL_BATCH_COUNT = 64;
+
+  /** A fixed window turns off the pings with which gRPC tunes it, each of which is two packets. */
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+
   private final Scheduler scheduler;
   private final Credentials credentials;
   private final Map<String, Connection> connections = new LinkedHashMap<>();
@@ -48,9 +54,9 @@ final class GrpcTransport implements Transport {
   }
 
   static ManagedChannel createChannel(String endpoint, Credentials credentials) {
-    return credentials
-        .createChannelBuilder(endpoint)
+    return NetworkThreads.assignThreads(credentials.createChannelBuilder(endpoint))
         .directExecutor()
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .disableRetry()
         .disableServiceConfigLookUp()
         .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
@@ -119,6 +125,7 @@ final class GrpcTransport implements Transport {
     private final ClientCall<RequestBatch, ResponseBatch> call;
     private final Queue<Request> queue = new ArrayDeque<>();
     private long queuedBytes;
+    private long receivedCount;
 
     Connection(String endpoint) {
       this.endpoint = endpoint;
@@ -130,7 +137,9 @@ final class GrpcTransport implements Transport {
     public void onMessage(ResponseBatch batch) {
       scheduleIfCurrent(
           () -> {
-            call.request(1);
+            if (++receivedCount % RENEWAL_BATCH_COUNT == 0) {
+              call.request(RENEWAL_BATCH_COUNT);
+            }
             listener.onResponses(endpoint, batch.getResponsesList());
           });
     }

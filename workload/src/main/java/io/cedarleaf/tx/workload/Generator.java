@@ -3,10 +3,15 @@ package io.cedarleaf.tx.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.proto.GeneratorResult;
 import java.io.IOException;
@@ -25,6 +30,8 @@ final class Generator {
 
   /** Time to build the load's state before its first request is due. */
   private static final Duration SETUP_TIME = Duration.ofMillis(200);
+
+  private static final int CONNECT_CONCURRENCY = 64;
 
   private Generator() {}
 
@@ -56,6 +63,7 @@ final class Generator {
             new Preloader(dataSet, requesters, context.shardCount())
                 .writeNotes(Versions.ABSENT, context.saveTable()::recordPreload, progress);
       }
+      clients.forEach(client -> openConnections(client, context.shardCount()));
       return runLoad(context, requesters, selectNodes(map, options), timelineStream, progress);
     } finally {
       requesters.forEach(Requester::close);
@@ -110,6 +118,19 @@ final class Generator {
     }
     result.setMeasurements(statistics.finishMeasurements());
     return addViolations(result, context.violations());
+  }
+
+  /** Reads from every shard, so that the first saves do not all go through the endpoints. */
+  private static void openConnections(CedartxClient client, int shardCount) {
+    Batches.runBatches(
+        shardCount,
+        1,
+        CONNECT_CONCURRENCY,
+        (shard, _) -> {
+          Key key = Steps.key(Sharding.findPartition("connect/", shard, shardCount), "");
+          var read = ReadRequest.newBuilder().addKeys(key);
+          client.execute(Request.newBuilder().setRead(read).build()).join();
+        });
   }
 
   /** Returns this generator's share of the nodes, whose CPU time it reports. */

@@ -66,7 +66,8 @@ final class Monitor implements AutoCloseable {
     timeline = statistics.getTimeline();
     stopFile = options.stopFile;
     // The first call loads classes, which must not delay the first sample.
-    var _ = sampleCpu();
+    var _ = sampleGenerator();
+    nodes.stream().findFirst().ifPresent(this::sampleNode);
     startSamples = scheduleSamples(statistics.getStartNanos());
     long firstNanos = statistics.getStartNanos() - options.warmUp.toNanos() - System.nanoTime();
     var _ =

@@ -6,6 +6,7 @@ import static picocli.CommandLine.Help.Visibility.NEVER;
 import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
+import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.Workload;
 import io.cedarleaf.tx.workload.WorkloadOptions;
@@ -125,6 +126,14 @@ final class RunCommand implements Callable<Integer> {
   private Optional<Integer> threadCount;
 
   @Option(
+      names = "--batch-delay",
+      paramLabel = "<duration>",
+      converter = DurationConverter.class,
+      showDefaultValue = NEVER,
+      description = "How long a request waits for others to share a packet. Default: 0.5 ms.")
+  private Optional<Duration> batchDelay;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       showDefaultValue = NEVER,
@@ -197,9 +206,10 @@ final class RunCommand implements Callable<Integer> {
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(command.commandLine(), exception.getMessage(), exception);
     }
+    ClientOptions defaults = endpoints.createClientOptions();
+    ClientOptions clientOptions = batchDelay.map(defaults::withBatchDelay).orElse(defaults);
     return printReport(
-        output,
-        Workload.runWorkload(endpoints.createClientOptions(), options, output.getErr()::println));
+        output, Workload.runWorkload(clientOptions, options, output.getErr()::println));
   }
 
   private WorkloadOptions createOptions() {

@@ -30,7 +30,6 @@ import picocli.CommandLine.Spec;
         "Stage intents from a child process, kill it, and time and verify the settlement.")
 final class StrandCommand implements Callable<Integer> {
   private static final String READY_LINE = "ready";
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   @Spec private CommandSpec command;
 
@@ -58,8 +57,7 @@ final class StrandCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var client =
-        CedartxClient.connect(endpoints.createClientOptions().withTimeout(REQUEST_TIMEOUT))) {
+    try (var client = CedartxClient.connect(endpoints.createClientOptions())) {
       int shardCount = client.asBlocking().getClusterMap().getShardsCount();
       Instant deadline = childDeadline.orElseGet(() -> Instant.now().plus(lifetime));
       var transactions = StrandedTransactions.create(intentCount, deadline, shardCount);

@@ -92,7 +92,7 @@ public record TimelineReport(
 
   /** Returns one table of windows and one of faults. */
   public String formatText() {
-    return ("Run %s, %d of %d generators. Times are in ms; shard gaps below %d ms are not recorded.%s%s")
+    return "Run %s, %d of %d generators. Times are in ms; shard gaps below %d ms are not recorded.%s%s"
         .formatted(
             runId,
             timelineCount,

@@ -67,7 +67,7 @@ final class Monitor implements AutoCloseable {
     stopFile = options.stopFile;
     // The first call loads classes, which must not delay the first sample.
     var _ = sampleGenerator();
-    nodes.stream().findFirst().ifPresent(this::sampleNode);
+    var _ = nodes.stream().findFirst().map(this::sampleNode);
     startSamples = scheduleSamples(statistics.getStartNanos());
     long firstNanos = statistics.getStartNanos() - options.warmUp.toNanos() - System.nanoTime();
     var _ =

@@ -79,12 +79,29 @@ All used loopback and 22 cores that other work shared, so latencies say little. 
 | 150 | 150 | 53 s | 300 | 10 nodes, one machine | Verified, but 203 saves failed and the median was 4.7 s. The load average was 190 |
 | 504 | 21 | 19 s | 100 | 24 nodes, one machine | Verified, no failed save; longest gap 1.5 s. All 73 replicas were rebuilt under load, with a rebuild delay of 20 s |
 | 1,008 | 21 | 36 s and 44 s | none | none | All nodes became ready. The cores were then saturated, and `cedartx status` timed out |
+| 1,008 | 21 | 95 s, with the optimizing compiler | 50 | 48 nodes, one machine | Verified, but only 6 saves committed. The cores were saturated |
+| 504 | 21 | 29 s | 50 | 24 nodes, one machine | Most saves failed, and the generator was stopped before it verified. Other work used about 20 of the cores just afterward |
+| 252 | 21 | 28 s | 50 | 12 nodes, one machine | The same build. Verified, no failed save; longest gap 1.7 s |
 
 At 504 nodes, leaders changed 0.2 to 0.8 times a second in the whole idle cluster, and the first `status` took 18 live nodes for
 down. The load average was above 300, which is the likely cause; it was not examined further. With 60 nodes, neither happened.
 
 A wrong guess: the 1,008 idle nodes spent about 90% of their CPU time in user mode, and the tick over all routes looked like the
 cause. Removing it changed nothing visible, since the cores stayed saturated. The profile afterward is flat.
+
+An idle cluster of 1,008 needs about all 22 cores. So a build that is not in the repository slowed the loops' tick from 10 to
+30 ms, which still saturated them, and then to 80 ms. That one served 50 verified saves a second to a generator on one core, with a commit p99
+of 42 ms. After the oracle's machine was killed, nothing committed in the remaining 27 s, and the run verified afterward. Elections
+were eight times slower than normal and the load average rose to 500, but the cause was not isolated. **No run here shows that 1,000
+nodes recover promptly from that loss.**
+
+### The client connected to every node at once
+
+In the saturated runs, the generator used its whole core for 50 to 100 saves a second, mostly to open connections and send probes. When a shard's
+replicas and the configured endpoints all looked unavailable, the client probed its way through the members, each five times a second. The generator also
+opened a connection to every node, three times, to sample CPU time. The client now sends at most 100 probes a second to unavailable nodes, and the
+generator samples no more than 200 nodes. With both changes, on the cluster with 80 ms ticks, the commit p99 was 42 ms, against 1,206 ms without,
+and the generator used 0.12 cores against 0.25: one run each, and not measured apart. The probe limit alone did not rescue a saturated cluster.
 
 The slow first packet was not reproduced here. The timeouts for it are reasoned, not measured.
 

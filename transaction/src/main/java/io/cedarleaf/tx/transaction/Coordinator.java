@@ -116,7 +116,8 @@ final class Coordinator {
     if (finalRecord.getFingerprint() == 0 || finalRecord.getFingerprint() == call.fingerprint) {
       call.responder.sendResponse(Messages.createResponse(finalRecord));
     } else {
-      call.responder.sendRefusal(
+      leadership.sendRefusal(
+          call.responder,
           RefusalCode.ID_REUSED,
           "the transaction ID was already used with different steps; use a new ID for a new transaction");
     }
@@ -141,10 +142,8 @@ final class Coordinator {
       status.commit.start();
       return true;
     } catch (InvalidRequestException exception) {
-      // The OPEN record of a deposed leader may be incomplete, or may already be final.
-      leadership.confirmLeadership(
-          () ->
-              call.responder.sendRefusal(exception.getCode(), exception.toRefusal().getMessage()));
+      leadership.sendRefusal(
+          call.responder, exception.getCode(), exception.toRefusal().getMessage());
       return false;
     }
   }

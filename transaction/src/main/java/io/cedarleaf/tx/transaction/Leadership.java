@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction;
 
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
@@ -82,6 +83,14 @@ final class Leadership {
   void confirmLeadership(Runnable callback) {
     Consumer<Runnable> runner = guardCallback(Runnable::run);
     log.confirmLeadership(() -> runner.accept(callback));
+  }
+
+  /**
+   * Refuses a call once this leader has confirmed its leadership. A deposed leader's state may be
+   * stale, so its caller must get the answer from the successor.
+   */
+  void sendRefusal(Responder responder, RefusalCode code, String message) {
+    confirmLeadership(() -> responder.sendResponse(Messages.createRefusal(code, message)));
   }
 
   /**

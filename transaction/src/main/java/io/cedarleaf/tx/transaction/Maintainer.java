@@ -40,7 +40,7 @@ final class Maintainer {
     }
     // The calls of other shards are resent until their deadlines.
     if (call.hasRequest()) {
-      responder.sendRefusal(RefusalCode.UNAVAILABLE, describeRestore());
+      leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, describeRestore());
     }
     return true;
   }
@@ -93,20 +93,24 @@ final class Maintainer {
     for (int nodeId : Sharding.getReplicaNodes(context.map, group)) {
       context.sendCall(nodeId, group, context.allocateCallId(), raise);
     }
-    responder.sendRefusal(
-        RefusalCode.UNAVAILABLE, "the timestamp oracle has not passed the backup's snapshot yet");
+    leadership.sendRefusal(
+        responder,
+        RefusalCode.UNAVAILABLE,
+        "the timestamp oracle has not passed the backup's snapshot yet");
   }
 
   private void pinSnapshot(PinRequest request, long tick, Responder responder) {
     UUID id = Messages.toUuid(request.getPinId());
     if (table.isRestoring()) {
-      responder.sendRefusal(RefusalCode.INVALID_ARGUMENT, describeRestore());
+      leadership.sendRefusal(responder, RefusalCode.INVALID_ARGUMENT, describeRestore());
     } else if (request.getSnapshot() > tick) {
-      responder.sendRefusal(
+      leadership.sendRefusal(
+          responder,
           RefusalCode.INVALID_ARGUMENT,
           "snapshot %d is above the newest timestamp, %d".formatted(request.getSnapshot(), tick));
     } else if (table.pins.get(id) == null && table.pins.getRows().size() >= MAX_PIN_COUNT) {
-      responder.sendRefusal(
+      leadership.sendRefusal(
+          responder,
           RefusalCode.LIMIT_EXCEEDED,
           "shard %d has reached its limit of %d pins".formatted(leadership.shard, MAX_PIN_COUNT));
     } else {
@@ -144,13 +148,14 @@ final class Maintainer {
   private void readPage(PageRequest request, Responder responder) {
     Pin pin = table.pins.get(Messages.toUuid(request.getPinId()));
     if (pin == null) {
-      leadership.confirmLeadership(() -> refuseExpired(responder));
+      refuseExpired(responder);
       return;
     }
     long snapshot = pin.getSnapshot();
     if (leadership.state.validatedIntents.getRows().values().stream()
         .anyMatch(stored -> stored.getIntent().getMinCommitTimestamp() <= snapshot)) {
-      responder.sendRefusal(
+      leadership.sendRefusal(
+          responder,
           RefusalCode.UNAVAILABLE,
           "shard %d has unsettled intents at or below the snapshot".formatted(leadership.shard));
       return;
@@ -199,7 +204,8 @@ final class Maintainer {
   private void finishRestore(RestoreRequest request, long tick, Responder responder) {
     long horizon = request.getFinish().getHorizon();
     if (horizon > tick || horizon <= table.getState().getBackupSnapshot()) {
-      responder.sendRefusal(
+      leadership.sendRefusal(
+          responder,
           RefusalCode.INVALID_ARGUMENT,
           "horizon is %d; expected a tick from describe".formatted(horizon));
       return;
@@ -224,13 +230,11 @@ final class Maintainer {
               && outcome.getCommitTimestamp() <= snapshot;
     }
     if (!valid) {
-      // A deposed leader may not know that the restore has begun.
-      leadership.confirmLeadership(
-          () ->
-              responder.sendRefusal(
-                  RefusalCode.INVALID_ARGUMENT,
-                  "load has content outside shard %d or above the backup's snapshot, %d"
-                      .formatted(leadership.shard, snapshot)));
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "load has content outside shard %d or above the backup's snapshot, %d"
+              .formatted(leadership.shard, snapshot));
     }
     return valid;
   }
@@ -244,7 +248,8 @@ final class Maintainer {
   }
 
   private void refuseExpired(Responder responder) {
-    responder.sendRefusal(
+    leadership.sendRefusal(
+        responder,
         RefusalCode.SNAPSHOT_EXPIRED,
         "the snapshot's pin on shard %d has expired".formatted(leadership.shard));
   }

@@ -61,20 +61,20 @@ final class Participant {
 
     @Override
     public void onFailed(Outcome abort) {
-      // A deposed leader may not know the version that the client expects.
-      leadership.confirmLeadership(
-          () -> {
-            validations.remove(id, this);
-            responder.sendReply(Reply.newBuilder().setFailure(abort));
-          });
+      sendFailure(Reply.newBuilder().setFailure(abort));
     }
 
     @Override
     public void onStepMissing(int stepIndex) {
+      sendFailure(Reply.newBuilder().setResponse(Commit.createStepMissing(stepIndex)));
+    }
+
+    /** A deposed leader may know neither the expected version nor the staged step. */
+    private void sendFailure(Reply.Builder reply) {
       leadership.confirmLeadership(
           () -> {
             validations.remove(id, this);
-            responder.sendResponse(Commit.createStepMissing(stepIndex));
+            responder.sendReply(reply);
           });
     }
   }

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction;
 
-import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -22,12 +21,9 @@ record Responder(
         .build();
   }
 
+  /** For a refusal, use {@link Leadership#sendRefusal}. */
   void sendResponse(Response response) {
     sendReply(Reply.newBuilder().setResponse(response));
-  }
-
-  void sendRefusal(RefusalCode code, String message) {
-    sendResponse(Messages.createRefusal(code, message));
   }
 
   void sendDone() {

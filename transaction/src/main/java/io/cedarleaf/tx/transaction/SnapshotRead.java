@@ -70,7 +70,8 @@ final class SnapshotRead {
             startAt(requested == 0 ? tick : requested);
           } else {
             // Commits could still land below such a snapshot.
-            responder.sendRefusal(
+            leadership.sendRefusal(
+                responder,
                 RefusalCode.INVALID_ARGUMENT,
                 "snapshot %d was not issued by this cluster; the newest timestamp is %d"
                     .formatted(requested, tick));
@@ -216,7 +217,8 @@ final class SnapshotRead {
   private void sendResult(Response response) {
     if (snapshot < leadership.state.getHorizon()) {
       leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
-      responder.sendRefusal(RefusalCode.SNAPSHOT_EXPIRED, describeExpiry(snapshot, leadership));
+      leadership.sendRefusal(
+          responder, RefusalCode.SNAPSHOT_EXPIRED, describeExpiry(snapshot, leadership));
     } else {
       responder.sendResponse(response);
     }

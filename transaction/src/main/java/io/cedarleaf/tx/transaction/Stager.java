@@ -101,18 +101,21 @@ final class Stager {
             + sizeBytes
             + status.proposedSteps.stream().mapToLong(OpenRecord::getSizeBytes).sum();
     if (totalBytes > Limits.MAX_TRANSACTION_BYTES) {
-      call.responder.sendRefusal(
+      leadership.sendRefusal(
+          call.responder,
           RefusalCode.LIMIT_EXCEEDED,
           "the staged steps would total %d bytes; the limit is %d"
               .formatted(totalBytes, Limits.MAX_TRANSACTION_BYTES));
     } else if (!open.hasId()
         && leadership.state.openRecords.getRows().size() >= MAX_OPEN_RECORD_COUNT) {
-      call.responder.sendRefusal(
+      leadership.sendRefusal(
+          call.responder,
           RefusalCode.OVERLOADED,
           "shard %d has reached its limit of %d open transactions"
               .formatted(leadership.shard, MAX_OPEN_RECORD_COUNT));
     } else if (isOpenMemoryFull()) {
-      call.responder.sendRefusal(
+      leadership.sendRefusal(
+          call.responder,
           RefusalCode.OVERLOADED,
           "the open transactions of shard %d have reached their limit of %d bytes of keys"
               .formatted(leadership.shard, MAX_OPEN_BYTES));
@@ -137,7 +140,8 @@ final class Stager {
       // A deposed leader must not acknowledge a step of a transaction that has since finished.
       leadership.confirmLeadership(() -> writeIntent(open.getDeadline(), call));
     } else {
-      call.responder.sendRefusal(
+      leadership.sendRefusal(
+          call.responder,
           RefusalCode.ID_REUSED,
           "a different step is already staged at step index %d".formatted(existing.getStepIndex()));
     }

@@ -17,6 +17,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
@@ -154,6 +156,19 @@ class StagingTest extends Scenario {
     cluster.advanceMillis(20);
 
     assertThat(submit(cluster.addStaleGateway(), createCommit(id, reference)).awaitCommit())
+        .isEqualTo(timestamp);
+  }
+
+  @Test
+  void deposedHomeDoesNotRefuseStepOfCommittedTransaction() {
+    Step reference = stage(0, step);
+    home.deposeLeader();
+    long timestamp = startCommit(id, reference).awaitCommit();
+    var otherStep = StageRequest.newBuilder().setId(id).setStepIndex(0).setStep(add(KEY, 2));
+
+    assertThat(
+            submit(cluster.addStaleGateway(), Request.newBuilder().setStage(otherStep))
+                .awaitCommit())
         .isEqualTo(timestamp);
   }
 

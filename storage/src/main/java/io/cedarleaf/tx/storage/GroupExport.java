@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -59,6 +61,22 @@ final class GroupExport implements ReplicaStore.Export {
       releaseSnapshot();
     }
     closed = true;
+  }
+
+  /** Returns the rows of a chunk from {@link #readChunk}. */
+  static List<RowChunk.Row> parseChunk(int group, ByteString chunk) {
+    RowChunk rows;
+    try {
+      rows = RowChunk.parseFrom(chunk);
+    } catch (InvalidProtocolBufferException error) {
+      throw new IllegalArgumentException("malformed chunk for group=" + group, error);
+    }
+    checkArgument(
+        rows.getFormatVersion() == KeyValueStore.FORMAT_VERSION,
+        "chunk has format_version=%s; expected %s",
+        rows.getFormatVersion(),
+        KeyValueStore.FORMAT_VERSION);
+    return rows.getRowsList();
   }
 
   private void releaseSnapshot() {

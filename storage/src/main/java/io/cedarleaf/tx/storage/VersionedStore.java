@@ -6,8 +6,6 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -22,8 +20,6 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
-import io.cedarleaf.tx.storage.kv.KeyValueStore;
-import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.Write;
@@ -31,7 +27,6 @@ import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.RowChunk;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -150,10 +145,7 @@ final class VersionedStore implements ReplicaStore {
       completeLoad(Optional.empty(), callback);
       return;
     }
-    loadPoint(
-        view ->
-            readMessage(view, Table.FINAL_RECORDS, keys.createFinalKey(id), FinalRecord.parser()),
-        callback);
+    loadPoint(view -> new MetadataReader(keys, view).readFinalRecord(id), callback);
   }
 
   @Override
@@ -190,7 +182,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
-    loadPoint(view -> readStagedSteps(view, id), callback);
+    loadPoint(view -> new MetadataReader(keys, view).readStagedSteps(id), callback);
   }
 
   @Override
@@ -205,7 +197,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void loadStateRows(Consumer<List<StateRow>> callback) {
-    loadRange(this::readStateRows, callback);
+    loadRange(view -> new MetadataReader(keys, view).readStateRows(), callback);
   }
 
   @Override
@@ -216,12 +208,11 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void loadCheckpoint(Consumer<Optional<SnapshotMetadata>> callback) {
     record Stored(Optional<SnapshotMetadata> checkpoint, Optional<byte[]> filterSlots) {}
-    byte[] key = keys.createCheckpointKey();
     loadPoint(
-        view ->
-            new Stored(
-                readMessage(view, Table.METADATA, key, SnapshotMetadata.parser()),
-                Optional.ofNullable(view.getValue(Table.METADATA, keys.createFilterKey()))),
+        view -> {
+          var reader = new MetadataReader(keys, view);
+          return new Stored(reader.readCheckpoint(), reader.readFilterSlots());
+        },
         stored -> {
           stored.filterSlots().ifPresent(slots -> filter.mergeSlots(unsafeWrap(slots)));
           filterLoaded = true;
@@ -273,20 +264,9 @@ final class VersionedStore implements ReplicaStore {
     if (chunk.isEmpty()) {
       return;
     }
-    RowChunk rows;
-    try {
-      rows = RowChunk.parseFrom(chunk);
-    } catch (InvalidProtocolBufferException error) {
-      throw new IllegalArgumentException("malformed chunk for group=" + group, error);
-    }
-    checkArgument(
-        rows.getFormatVersion() == KeyValueStore.FORMAT_VERSION,
-        "chunk has format_version=%s; expected %s",
-        rows.getFormatVersion(),
-        KeyValueStore.FORMAT_VERSION);
     Table[] tables = Table.values();
     byte[] filterKey = keys.createFilterKey();
-    for (RowChunk.Row row : rows.getRowsList()) {
+    for (RowChunk.Row row : GroupExport.parseChunk(group, chunk)) {
       byte[] key = row.getKey().toByteArray();
       checkArgument(Ints.fromByteArray(key) == group, "chunk has a row outside group=%s", group);
       putRow(tables[row.getTable()], key, row.getValue());
@@ -340,39 +320,5 @@ final class VersionedStore implements ReplicaStore {
         callback.accept(result);
       }
     };
-  }
-
-  private static <T> Optional<T> readMessage(View view, Table table, byte[] key, Parser<T> parser)
-      throws IOException {
-    byte[] value = view.getValue(table, key);
-    return value == null ? Optional.empty() : Optional.of(parser.parseFrom(value));
-  }
-
-  private List<StagedStep> readStagedSteps(View view, TransactionId id) throws IOException {
-    var steps = new ArrayList<StagedStep>();
-    Cursor cursor = view.getCursor(Table.METADATA);
-    byte[] firstKey = keys.createStagedKey(id, 0, ByteString.EMPTY);
-    byte[] key = cursor.seek(firstKey);
-    for (; key != null && GroupKeys.haveSameTransaction(firstKey, key); key = cursor.next()) {
-      Step step = Step.parseFrom(cursor.getValue());
-      steps.add(
-          StagedStep.newBuilder()
-              .setStepIndex(GroupKeys.getStagedIndex(key))
-              .setDigest(GroupKeys.getStagedDigest(key))
-              .setKey(step.getKey())
-              .setStep(step)
-              .build());
-    }
-    return steps;
-  }
-
-  private List<StateRow> readStateRows(View view) {
-    var rows = new ArrayList<StateRow>();
-    Cursor cursor = view.getCursor(Table.METADATA);
-    byte[] firstKey = keys.createStateKey(0, ByteString.EMPTY);
-    for (byte[] key = cursor.seek(firstKey); key != null; key = cursor.next()) {
-      rows.add(GroupKeys.decodeStateRow(key, unsafeWrap(cursor.getValue())));
-    }
-    return rows;
   }
 }

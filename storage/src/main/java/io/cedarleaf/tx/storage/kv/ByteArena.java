@@ -40,8 +40,8 @@ final class ByteArena {
     while (bytes.size() < length) {
       int position = offset + bytes.size();
       int start = position % CHUNK_BYTES;
-      int pieceBytes = Math.min(length - bytes.size(), CHUNK_BYTES - start);
-      bytes = bytes.concat(unsafeWrap(chunks.get(position / CHUNK_BYTES), start, pieceBytes));
+      int sliceBytes = Math.min(length - bytes.size(), CHUNK_BYTES - start);
+      bytes = bytes.concat(unsafeWrap(chunks.get(position / CHUNK_BYTES), start, sliceBytes));
     }
     return bytes;
   }

@@ -1,0 +1,68 @@
+package io.cedarleaf.tx.storage;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads the rows of one group that are not user data: its protocol state and final records. */
+record MetadataReader(GroupKeys keys, View view) {
+  Optional<FinalRecord> readFinalRecord(TransactionId id) throws IOException {
+    return readMessage(Table.FINAL_RECORDS, keys.createFinalKey(id), FinalRecord.parser());
+  }
+
+  Optional<SnapshotMetadata> readCheckpoint() throws IOException {
+    return readMessage(Table.METADATA, keys.createCheckpointKey(), SnapshotMetadata.parser());
+  }
+
+  Optional<byte[]> readFilterSlots() {
+    return Optional.ofNullable(view.getValue(Table.METADATA, keys.createFilterKey()));
+  }
+
+  List<StagedStep> readStagedSteps(TransactionId id) throws IOException {
+    var steps = new ArrayList<StagedStep>();
+    Cursor cursor = view.getCursor(Table.METADATA);
+    byte[] firstKey = keys.createStagedKey(id, 0, ByteString.EMPTY);
+    byte[] key = cursor.seek(firstKey);
+    for (; key != null && GroupKeys.haveSameTransaction(firstKey, key); key = cursor.next()) {
+      Step step = Step.parseFrom(cursor.getValue());
+      steps.add(
+          StagedStep.newBuilder()
+              .setStepIndex(GroupKeys.getStagedIndex(key))
+              .setDigest(GroupKeys.getStagedDigest(key))
+              .setKey(step.getKey())
+              .setStep(step)
+              .build());
+    }
+    return steps;
+  }
+
+  List<StateRow> readStateRows() {
+    var rows = new ArrayList<StateRow>();
+    Cursor cursor = view.getCursor(Table.METADATA);
+    byte[] firstKey = keys.createStateKey(0, ByteString.EMPTY);
+    for (byte[] key = cursor.seek(firstKey); key != null; key = cursor.next()) {
+      rows.add(GroupKeys.decodeStateRow(key, unsafeWrap(cursor.getValue())));
+    }
+    return rows;
+  }
+
+  private <T> Optional<T> readMessage(Table table, byte[] key, Parser<T> parser)
+      throws IOException {
+    byte[] value = view.getValue(table, key);
+    return value == null ? Optional.empty() : Optional.of(parser.parseFrom(value));
+  }
+}

@@ -20,6 +20,8 @@ import io.cedarleaf.tx.cli.security.SecurityCommand;
 import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -84,6 +86,17 @@ public final class Main {
   /** Returns the command tree. Commands print through its getOut() and getErr(). */
   public static CommandLine createCommandLine() {
     return createCommandLine(SUBCOMMANDS);
+  }
+
+  /** Returns a mutable command that runs this program in a new JVM, still without arguments. */
+  public static List<String> createJavaCommand(List<String> jvmOptions) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    return command;
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {

@@ -104,13 +104,9 @@ public final class NodeProcess {
   }
 
   void start(List<String> jvmOptions, List<String> nodeOptions) throws IOException {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(getMarkerArgument());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    List<String> allJvmOptions = new ArrayList<>(List.of(getMarkerArgument()));
+    allJvmOptions.addAll(jvmOptions);
+    List<String> command = Main.createJavaCommand(allJvmOptions);
     command.addAll(List.of("node", "start", "--data-directory=" + dataDirectory));
     command.addAll(nodeOptions);
     logStartOffset = Files.exists(logFile) ? Files.size(logFile) : 0;

@@ -9,10 +9,8 @@ import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.workload.SettlementObserver;
 import io.cedarleaf.tx.workload.StrandedTransactions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -74,15 +72,7 @@ final class StrandCommand implements Callable<Integer> {
   }
 
   private void runAndKillChild(Instant deadline) throws IOException, InterruptedException {
-    List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
+    List<String> arguments = Main.createJavaCommand(List.of());
     arguments.addAll(command.root().commandLine().getParseResult().expandedArgs());
     arguments.add("--child-deadline=" + deadline);
     Process child =

@@ -108,7 +108,7 @@ These three are arguments from the code, not measurements. The two rules about t
 | transaction-retention-resolved | Only fully resolved records are purged. | `RetentionTest#unresolvedRecordIsNotPurged` | caught by an assertion |
 | transaction-same-attempt | A repeated validation of the same attempt repeats the first reply. | `RetryTest#repeatedValidationKeepsIntent` | caught by an assertion |
 | transaction-settle-proposed-flip | A settle answer waits for a proposed flip that names the intent. | `SettlementTest#answerWaitsForProposedFlip` | caught by an assertion |
-| transaction-settle-term | A home leader does not judge an attempt of a later term. | `SettlementTest#deposedHomeDoesNotJudgeAttemptOfLaterTerm` | caught by an assertion |
+| transaction-settle-term | A home leader does not judge an attempt of a later term. | `SettlementTest#deposedHomeDoesNotSettleAttemptOfLaterTerm` | caught by an assertion |
 | transaction-stage-digest | A commit names each staged step by its index and digest. | `StagingTest#commitMustListEveryStagedStep` | caught by an assertion |
 | transaction-stage-index | Another step under a used step index is refused. | `StagingTest#indexTakesOnlyOneStep` | caught by an assertion |
 | transaction-stage-waits | Staging waits while a commit is running or a final record is proposed. | `StagingTest#stagingDuringCommitGetsItsOutcome` | caught by an assertion |

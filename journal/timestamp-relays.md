@@ -62,8 +62,8 @@ interval costs almost two at p99, because a caller waits at its node and again a
 
 - Requests are spaced by time. A limit on the number in flight lets them leave together and then wait together.
 - A reply also ends the earlier requests of its loop. So only the newest is resent, and a relay keeps one call
-  per asker, which bounds its queue while the oracle is down.
-- An asker cannot tell a dead relay from an oracle without a leader. If it went to the oracle after one
+  per requester, which bounds its queue while the oracle is down.
+- A requester cannot tell a dead relay from an oracle without a leader. If it went to the oracle after one
   timeout, all nodes would do so in every failover, so it tries all relays first. The price is one timeout per
   dead relay in a row: 20 ms, rising to 200 ms at 1,000 nodes. If all 32 relays of such a cluster failed and the
   oracle did not, a node would wait 6.4 s once.

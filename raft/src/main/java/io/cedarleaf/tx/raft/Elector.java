@@ -52,7 +52,7 @@ final class Elector {
   }
 
   /** Campaigns without a full timeout if no leader is known: at once on the preferred leader. */
-  void expediteElection() {
+  void shortenElectionTimeout() {
     if (leaderId != RaftReplica.NO_NODE || election != null) {
       return;
     }
@@ -148,8 +148,8 @@ final class Elector {
       return;
     }
     if (request.getPreVote()) {
-      boolean outranked = logOrder < 0 || candidateId < state.nodeId;
-      if (outranked && (state.recovering || !message.getRecovering())) {
+      boolean candidateHasPriority = logOrder < 0 || candidateId < state.nodeId;
+      if (candidateHasPriority && (state.recovering || !message.getRecovering())) {
         withdrawPreVote();
       }
     } else if (state.getVotedFor() == RaftReplica.NO_NODE || state.getVotedFor() == candidateId) {

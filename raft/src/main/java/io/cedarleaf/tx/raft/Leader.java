@@ -155,7 +155,7 @@ final class Leader {
   }
 
   /** Returns whether the voters that are ahead of nodeId form a majority with this leader. */
-  boolean isSpare(int nodeId) {
+  boolean isOutsideFastestQuorum(int nodeId) {
     Replicator target = replicators.get(nodeId);
     return target != null && hasMajority(peer -> peer.isResponsive() && peer.isAheadOf(target));
   }

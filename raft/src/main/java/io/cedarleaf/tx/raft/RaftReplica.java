@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
@@ -36,7 +37,7 @@ public final class RaftReplica {
     termDiscovery = new TermDiscovery(state);
     elector = new Elector(state, termDiscovery, random);
     termDiscovery.requestTerms(state.getVoterIds());
-    elector.expediteElection();
+    elector.shortenElectionTimeout();
   }
 
   /** Advances time by one tick. All groups of a loop get the same, consecutive tick numbers. */
@@ -191,7 +192,7 @@ public final class RaftReplica {
   public void trustDisk() {
     if (state.recovering) {
       finishRecovery();
-      elector.expediteElection();
+      elector.shortenElectionTimeout();
       advanceRole();
     }
   }
@@ -270,7 +271,8 @@ public final class RaftReplica {
   }
 
   /** Returns the voters whose answer this recovering replica still waits for. */
-  public List<Integer> getAwaitedVoterIds() {
+  @VisibleForTesting
+  List<Integer> getAwaitedVoterIds() {
     return state.recovering ? termDiscovery.getAwaitedIds() : List.of();
   }
 
@@ -280,8 +282,8 @@ public final class RaftReplica {
   }
 
   /** Returns whether this leader's next commit is unlikely to wait for nodeId. */
-  public boolean isSpare(int nodeId) {
-    return leader != null && leader.isSpare(nodeId);
+  public boolean isOutsideFastestQuorum(int nodeId) {
+    return leader != null && leader.isOutsideFastestQuorum(nodeId);
   }
 
   /** Returns the newest membership in the log, which is in effect even if uncommitted. */
@@ -337,7 +339,7 @@ public final class RaftReplica {
     } else if (sourceId == getLeaderId()) {
       // Only a recovering replica asks, so the leader has restarted.
       elector.forgetLeader();
-      elector.expediteElection();
+      elector.shortenElectionTimeout();
     }
   }
 
@@ -350,7 +352,7 @@ public final class RaftReplica {
       receive(deferredRequest);
     }
     if (state.recovering && termDiscovery.hasAnswersFrom(state.getVoterIds())) {
-      elector.expediteElection();
+      elector.shortenElectionTimeout();
     }
   }
 

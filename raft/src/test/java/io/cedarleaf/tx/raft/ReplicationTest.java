@@ -114,13 +114,13 @@ final class ReplicationTest {
 
   @Test
   void treatsTheFollowerThatIsBehindAsSpare() {
-    assertThat(nodeA.replica.isSpare(nodeB.id)).isFalse();
-    assertThat(nodeA.replica.isSpare(nodeC.id)).isTrue();
+    assertThat(nodeA.replica.isOutsideFastestQuorum(nodeB.id)).isFalse();
+    assertThat(nodeA.replica.isOutsideFastestQuorum(nodeC.id)).isTrue();
 
     cluster.isolateNode(nodeB.id);
     cluster.commitValue();
-    assertThat(nodeA.replica.isSpare(nodeB.id)).isTrue();
-    assertThat(nodeA.replica.isSpare(nodeC.id)).isFalse();
+    assertThat(nodeA.replica.isOutsideFastestQuorum(nodeB.id)).isTrue();
+    assertThat(nodeA.replica.isOutsideFastestQuorum(nodeC.id)).isFalse();
   }
 
   @Test

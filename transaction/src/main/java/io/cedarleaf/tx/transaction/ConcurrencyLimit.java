@@ -18,10 +18,10 @@ final class ConcurrencyLimit {
 
   private long windowEndNanos;
   private int peakCost;
-  private int promptCount;
+  private int fastCount;
   private int slowCount;
 
-  /** Prompt commits minus slow ones. */
+  /** Fast commits minus slow ones. */
   private int commitBalance;
 
   ConcurrencyLimit(LoopContext context, int maxLimit) {
@@ -55,7 +55,7 @@ final class ConcurrencyLimit {
     if (slow) {
       slowCount++;
     } else {
-      promptCount++;
+      fastCount++;
     }
   }
 
@@ -64,10 +64,10 @@ final class ConcurrencyLimit {
       return;
     }
     // One slow home delays every read of a hot counter, and fewer reads would be no faster.
-    if (slowCount > promptCount && commitBalance <= 0) {
+    if (slowCount > fastCount && commitBalance <= 0) {
       limit = Math.min(limit, peakCost) * 7 / 8;
-    } else if (promptCount > 0) {
-      limit = Math.max(limit, slowCount * 10 < promptCount ? peakCost * 3 / 2 : peakCost * 9 / 8);
+    } else if (fastCount > 0) {
+      limit = Math.max(limit, slowCount * 10 < fastCount ? peakCost * 3 / 2 : peakCost * 9 / 8);
     } else if (!hasCapacity()) {
       // Nothing finished. Requests for a shard that is down must not lock out all others.
       limit += MIN_LIMIT / 4;
@@ -75,7 +75,7 @@ final class ConcurrencyLimit {
     limit = Math.max(MIN_LIMIT, Math.min(limit, maxLimit));
     windowEndNanos = context.getDeadlineNanos(WINDOW_MILLIS);
     peakCost = cost;
-    promptCount = 0;
+    fastCount = 0;
     slowCount = 0;
     commitBalance = 0;
   }

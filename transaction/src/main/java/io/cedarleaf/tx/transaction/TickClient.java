@@ -21,14 +21,14 @@ final class TickClient {
   private record Caller(BooleanSupplier isActive, LongConsumer callback) {}
 
   /** Another loop, of this node or another, that asks this one for ticks. */
-  private record Asker(int nodeId, int loopIndex) {}
+  private record Requester(int nodeId, int loopIndex) {}
 
   /** One request, and those who waited when it was first sent. */
   private static final class Round {
     final List<Caller> callers = new ArrayList<>();
 
-    /** One reply per asker suffices, because it also ends the asker's earlier rounds. */
-    final Map<Asker, Responder> askers = new LinkedHashMap<>();
+    /** One reply per requester suffices, because it also ends the requester's earlier rounds. */
+    final Map<Requester, Responder> requesters = new LinkedHashMap<>();
 
     final TickQuorum quorum = new TickQuorum();
     long callId;
@@ -83,11 +83,11 @@ final class TickClient {
   /** Answers a relay_tick call. A round that is already sent may bring a tick that is too old. */
   void relayTick(Call call, Responder responder) {
     reportUsedTimestamp(call.getUsedTimestamp());
-    nextRound.askers.put(new Asker(responder.nodeId(), responder.loopIndex()), responder);
+    nextRound.requesters.put(new Requester(responder.nodeId(), responder.loopIndex()), responder);
   }
 
   void finishTurn() {
-    if ((nextRound.callers.isEmpty() && nextRound.askers.isEmpty())
+    if ((nextRound.callers.isEmpty() && nextRound.requesters.isEmpty())
         || sentRounds.size() >= MAX_ROUND_COUNT) {
       return;
     }
@@ -151,7 +151,7 @@ final class TickClient {
     resendNanos = computeResendNanos();
     while (sentRounds.contains(answered)) {
       Round round = sentRounds.remove();
-      for (Responder responder : round.askers.values()) {
+      for (Responder responder : round.requesters.values()) {
         context.countEvent(Event.TICK_RELAYED);
         responder.sendReply(Reply.newBuilder().setRelayedTick(tick));
       }

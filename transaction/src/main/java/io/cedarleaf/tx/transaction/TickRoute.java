@@ -61,22 +61,22 @@ record TickRoute(
     String zone = nodeId < map.getNodesCount() ? map.getNodes(nodeId).getZone() : "";
     boolean hasZoneRelay = relays.stream().anyMatch(relay -> relay.getZone().equals(zone));
     List<Integer> relayIds = listNodeIds(relays, zone, hasZoneRelay);
-    List<Integer> askerIds = listNodeIds(nodes, zone, hasZoneRelay);
+    List<Integer> requesterIds = listNodeIds(nodes, zone, hasZoneRelay);
     int nearCount = relayIds.size();
-    int rank = askerIds.indexOf(nodeId);
-    // The second rotation spreads the askers of a failed relay over the others.
+    int rank = requesterIds.indexOf(nodeId);
+    // The second rotation spreads the requesters of a failed relay over the others.
     Collections.rotate(relayIds, -rank);
     Collections.rotate(relayIds.subList(1, nearCount), -rank / nearCount);
     List<Integer> farIds = listNodeIds(relays, zone, false);
     farIds.removeAll(relayIds);
     Collections.rotate(farIds, -rank);
     relayIds.addAll(farIds);
-    return createPacedRoute(relayIds, Math.ceilDiv(askerIds.size(), nearCount));
+    return createPacedRoute(relayIds, Math.ceilDiv(requesterIds.size(), nearCount));
   }
 
   /**
    * Returns evenly spaced nodes, so each zone has its share. With the square root of the node count
-   * as their number, the oracle and each relay have about equally many askers.
+   * as their number, the oracle and each relay have about equally many requesters.
    */
   private static List<NodeDescriptor> chooseRelays(List<NodeDescriptor> nodes) {
     int relayCount = IntMath.sqrt(nodes.size(), RoundingMode.CEILING);
@@ -98,13 +98,13 @@ record TickRoute(
     return nodeIds;
   }
 
-  private static TickRoute createPacedRoute(List<Integer> relayIds, int askerCount) {
-    long intervalNanos = Math.max(MIN_PACED_INTERVAL_NANOS, getInterval(askerCount));
+  private static TickRoute createPacedRoute(List<Integer> relayIds, int requesterCount) {
+    long intervalNanos = Math.max(MIN_PACED_INTERVAL_NANOS, getInterval(requesterCount));
     return new TickRoute(List.copyOf(relayIds), true, intervalNanos, true);
   }
 
-  /** Returns the interval at which askerCount nodes together send MAX_REQUEST_RATE requests. */
-  private static long getInterval(int askerCount) {
-    return SECONDS.toNanos(askerCount) / MAX_REQUEST_RATE;
+  /** Returns the interval at which requesterCount nodes together send MAX_REQUEST_RATE requests. */
+  private static long getInterval(int requesterCount) {
+    return SECONDS.toNanos(requesterCount) / MAX_REQUEST_RATE;
   }
 }

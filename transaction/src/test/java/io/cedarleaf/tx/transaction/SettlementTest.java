@@ -59,7 +59,7 @@ class SettlementTest extends Scenario {
   }
 
   @Test
-  void deposedHomeDoesNotJudgeAttemptOfLaterTerm() {
+  void deposedHomeDoesNotSettleAttemptOfLaterTerm() {
     home.deposeLeader();
     holdResolutions(PARTICIPANT);
     startCommit(id, add(KEY, 1)).awaitCommit();

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** A gateway with two relays. A read of two shards makes the gateway itself fetch the tick. */
 class TickRelayTest extends Scenario {
   private final List<TestNode> gateways = cluster.addGatewaysWithRelays(3);
-  private final TestNode asker = gateways.get(1);
+  private final TestNode requester = gateways.get(1);
   private final TestNode firstRelay = gateways.get(2);
   private final TestNode secondRelay = gateways.get(0);
 
@@ -26,7 +26,7 @@ class TickRelayTest extends Scenario {
     PendingResponse earlierRead = startSnapshotRead(firstRelay);
     oldTick.remove();
     commit(HOME, add(HOME_KEY, 1));
-    PendingResponse laterRead = startSnapshotRead(asker);
+    PendingResponse laterRead = startSnapshotRead(requester);
     oldTick.release();
 
     assertThat(earlierRead.awaitRecord().getCounter()).isZero();
@@ -35,12 +35,12 @@ class TickRelayTest extends Scenario {
 
   @Test
   void tickOfEarlierRoundDoesNotFinishLaterRound() {
-    Filter oldTick = network.hold(isTickReplyTo(asker));
-    startSnapshotRead(asker);
+    Filter oldTick = network.hold(isTickReplyTo(requester));
+    startSnapshotRead(requester);
     oldTick.remove();
     commit(HOME, add(HOME_KEY, 1));
     Filter laterRequest = network.hold(isCall(RELAY_TICK, ORACLE));
-    PendingResponse laterRead = startSnapshotRead(asker);
+    PendingResponse laterRead = startSnapshotRead(requester);
     cluster.advanceMillis(10);
     assertThat(laterRequest.getMessageCount()).isEqualTo(1);
     oldTick.release();
@@ -51,10 +51,10 @@ class TickRelayTest extends Scenario {
 
   @Test
   void tickOfLaterRoundFinishesEarlierRound() {
-    Filter lostReply = network.hold(isTickReplyTo(asker));
-    PendingResponse earlierRead = startSnapshotRead(asker);
+    Filter lostReply = network.hold(isTickReplyTo(requester));
+    PendingResponse earlierRead = startSnapshotRead(requester);
     lostReply.remove();
-    startSnapshotRead(asker);
+    startSnapshotRead(requester);
     cluster.advanceMillis(10);
 
     assertThat(earlierRead.isDone()).isTrue();
@@ -62,23 +62,23 @@ class TickRelayTest extends Scenario {
   }
 
   @Test
-  void relayTellsOracleOfAskersTimestamp() {
-    long snapshot = startSnapshotRead(asker).awaitRead().getSnapshot();
+  void relayTellsOracleOfRequestersTimestamp() {
+    long snapshot = startSnapshotRead(requester).awaitRead().getSnapshot();
     network.hold(isTo(firstRelay));
     cluster.stepWallClock(Duration.ofHours(-1));
     // No checkpoint was written, so this empties each replica as an old disk would.
     oracle.replicas.forEach(replica -> replica.stateMachine.restore(() -> {}));
     cluster.runUntilIdle();
     oracle.replaceLeader();
-    network.hold(isCall(GET_TICK, ORACLE).and(isFrom(asker)));
+    network.hold(isCall(GET_TICK, ORACLE).and(isFrom(requester)));
 
-    assertThat(startSnapshotRead(asker).awaitRead().getSnapshot()).isGreaterThan(snapshot);
+    assertThat(startSnapshotRead(requester).awaitRead().getSnapshot()).isGreaterThan(snapshot);
   }
 
   @Test
-  void askerUsesSecondRelayUntilFirstAnswersAgain() {
+  void requesterUsesSecondRelayUntilFirstAnswersAgain() {
     Filter outage = network.hold(isTo(firstRelay));
-    Filter directRequests = network.duplicate(isCall(GET_TICK, ORACLE).and(isFrom(asker)));
+    Filter directRequests = network.duplicate(isCall(GET_TICK, ORACLE).and(isFrom(requester)));
     assertReadEndsWithin(20);
     assertReadEndsWithin(10);
     assertThat(outage.getMessageCount()).isEqualTo(1);
@@ -94,7 +94,7 @@ class TickRelayTest extends Scenario {
   }
 
   @Test
-  void askerUsesOracleWhileNoRelayAnswers() {
+  void requesterUsesOracleWhileNoRelayAnswers() {
     network.hold(isTo(firstRelay).or(isTo(secondRelay)));
 
     assertReadEndsWithin(40);
@@ -102,10 +102,10 @@ class TickRelayTest extends Scenario {
   }
 
   @Test
-  void relayKeepsOneCallPerAskerWhileOracleIsUnreachable() {
+  void relayKeepsOneCallPerRequesterWhileOracleIsUnreachable() {
     Filter outage = network.hold(isCall(GET_TICK, ORACLE));
-    network.hold(isTo(secondRelay).or(isCall(GET_TICK, ORACLE).and(isFrom(asker))));
-    startSnapshotRead(asker);
+    network.hold(isTo(secondRelay).or(isCall(GET_TICK, ORACLE).and(isFrom(requester))));
+    startSnapshotRead(requester);
     cluster.advanceMillis(3_000);
     outage.remove();
     cluster.advanceMillis(100);
@@ -115,7 +115,7 @@ class TickRelayTest extends Scenario {
   }
 
   private void assertReadEndsWithin(long millis) {
-    PendingResponse read = startSnapshotRead(asker);
+    PendingResponse read = startSnapshotRead(requester);
     cluster.advanceMillis(millis);
     assertThat(read.isDone()).as("done after %d ms", millis).isTrue();
     read.awaitRead();

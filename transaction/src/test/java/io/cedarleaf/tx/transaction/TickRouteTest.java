@@ -49,7 +49,7 @@ class TickRouteTest {
   }
 
   @Test
-  void spreadsAskersOfFailedRelayOverItsZone() {
+  void spreadsRequestersOfFailedRelayOverItsZone() {
     List<TickRoute> routes = createRoutes(createMap(1_000, 3).build());
     int failedId = routes.get(3).relayIds().getFirst();
 

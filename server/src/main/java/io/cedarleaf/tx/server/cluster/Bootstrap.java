@@ -55,7 +55,7 @@ public final class Bootstrap {
   private final Map<Integer, NodeDescriptor> nodesWithoutMap = new TreeMap<>();
 
   /** On node 0, the nodes that have neither answered nor a pending request. */
-  private final Queue<Integer> unaskedIds = new ArrayDeque<>();
+  private final Queue<Integer> unpolledIds = new ArrayDeque<>();
 
   private boolean parentAnswered = true;
   private int rotationOffset;
@@ -71,7 +71,7 @@ public final class Bootstrap {
     ownDescription = createDescription(config);
     nodesWithoutMap.put(nodeId, ownDescription.getNode());
     if (nodeId == 0) {
-      unaskedIds.addAll(listSilentNodes());
+      unpolledIds.addAll(listSilentNodes());
     }
   }
 
@@ -128,8 +128,8 @@ public final class Bootstrap {
 
   private void askSilentNodes() {
     int count = Math.min(MAX_REQUESTS_PER_ROUND, MAX_PENDING_REQUEST_COUNT - requests.size());
-    for (; count > 0 && !unaskedIds.isEmpty(); count--) {
-      askNode(unaskedIds.remove());
+    for (; count > 0 && !unpolledIds.isEmpty(); count--) {
+      askNode(unpolledIds.remove());
     }
   }
 
@@ -159,7 +159,7 @@ public final class Bootstrap {
       logger.debug("Node {} did not answer", peerId, e);
       lastFailure = config.peers().get(peerId) + ": " + Throwables.getRootCause(e);
       if (nodeId == 0) {
-        unaskedIds.add(peerId);
+        unpolledIds.add(peerId);
       }
       return Optional.empty();
     }

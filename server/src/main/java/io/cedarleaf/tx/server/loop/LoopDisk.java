@@ -1,11 +1,14 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.LogWrite;
+import io.cedarleaf.tx.raft.StoredState;
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.LoopStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.storage.wal.RecoveredLog;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -80,6 +83,25 @@ final class LoopDisk implements AutoCloseable {
   /** Returns the size of the entry data that was appended since the start. */
   long getAppendedBytes() {
     return appendedBytes;
+  }
+
+  /** The log does not know the term before its first entry, which may have to serve as the base. */
+  StoredState recoverGroup(int group, SnapshotMetadata checkpoint) {
+    RecoveredLog recovered = log.recoverGroup(group, checkpoint);
+    List<Entry> entries = recovered.entries();
+    if (entries.isEmpty() || entries.getFirst().getIndex() > checkpoint.getIndex()) {
+      return new StoredState(
+          recovered.hardState(), checkpoint, checkpoint.getIndex(), checkpoint.getTerm(), entries);
+    }
+    Entry first = entries.getFirst();
+    return first.getIndex() == 1
+        ? new StoredState(recovered.hardState(), checkpoint, 0, 0, entries)
+        : new StoredState(
+            recovered.hardState(),
+            checkpoint,
+            first.getIndex(),
+            first.getTerm(),
+            entries.subList(1, entries.size()));
   }
 
   /** Buffers write, and runs callback once the sync of this turn has made it durable. */

@@ -14,28 +14,18 @@ import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.membership.MetadataStateMachine;
 import io.cedarleaf.tx.server.proto.Frame;
-import io.cedarleaf.tx.server.proto.MembershipMessage;
-import io.cedarleaf.tx.server.proto.ReplicaReport;
-import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
-import io.cedarleaf.tx.transaction.Environment;
 import io.cedarleaf.tx.transaction.GroupStateMachine;
 import io.cedarleaf.tx.transaction.ReplicatedLog;
 import io.cedarleaf.tx.transaction.TransactionService;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic core of one event loop. Except for the constructor and close, every method must
@@ -50,17 +40,15 @@ public final class NodeLoop implements AutoCloseable {
   static final long TICK_NANOS = Duration.ofMillis(RaftOptions.TICK_MILLIS).toNanos();
 
   /** How often local messages are delivered within one turn, so that their effects share it. */
-  private static final int MAX_LOCAL_ROUND_COUNT = 4;
+  private static final int MAX_LOCAL_PASS_COUNT = 4;
 
   private final LoopIdentity identity;
-
   private final LoopContext context;
   private final LoopDisk disk;
   private final FrameBudget frameBudget;
   private final Outbox outbox;
-  private final ReplicationPacer pacer;
-  private final SiblingFrames localSiblingFrames;
-  private final SiblingFrames routedSiblingFrames;
+  private final ReplicaScheduler scheduler;
+  private final LoopTransactionEnvironment transactionEnvironment;
   private final TransactionService transactions;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
@@ -69,12 +57,8 @@ public final class NodeLoop implements AutoCloseable {
   private final MapAgent mapAgent;
   private final MoveExecutor moves;
   private final ReplicaSet replicaSet;
+  private final FrameRouter router;
   private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
-  private final ArrayDeque<TransactionMessage> localMessages = new ArrayDeque<>();
-  private final List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
-  private final Set<ReplicaDriver> waitingLeaders = new LinkedHashSet<>();
-  // These have committed entries that wait for the store's backlog to shrink.
-  private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
 
   private boolean started;
   private long tickNumber;
@@ -93,17 +77,14 @@ public final class NodeLoop implements AutoCloseable {
       KeyValueStore store)
       throws IOException {
     this.identity = identity;
-
     context = new LoopContext(identity, map, options, environment, this::endTurn);
     disk = new LoopDisk(context, logDirectory, store);
     frameBudget = new FrameBudget(context);
     outbox = new Outbox(context, environment, frameBudget);
-    pacer = new ReplicationPacer(context, frameBudget);
-    localSiblingFrames = new SiblingFrames(context, environment, identity.loopCount());
-    routedSiblingFrames = new SiblingFrames(context, environment, identity.loopCount());
-    transactions =
-        new TransactionService(
-            new TransactionEnvironment(environment), map, options.transactions());
+    var pacer = new ReplicationPacer(context, frameBudget);
+    scheduler = new ReplicaScheduler(disk, pacer);
+    transactionEnvironment = new LoopTransactionEnvironment(context, environment, outbox, pacer);
+    transactions = new TransactionService(transactionEnvironment, map, options.transactions());
     snapshotSender = new SnapshotSender(context, outbox);
     snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
     compactor = new LogCompactor(context, disk, replicasByGroup.values());
@@ -113,6 +94,15 @@ public final class NodeLoop implements AutoCloseable {
     moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
     replicaSet =
         new ReplicaSet(context, disk, snapshotReceiver, new ReplicaHost(), replicasByGroup);
+    router =
+        new FrameRouter(
+            context,
+            environment,
+            replicasByGroup,
+            transactions,
+            snapshotSender,
+            snapshotReceiver,
+            mapAgent);
   }
 
   /** Loads the checkpoints and starts the timers. Until that is done, input is refused. */
@@ -150,7 +140,11 @@ public final class NodeLoop implements AutoCloseable {
 
   /** Accepts a frame from another node or a sibling loop. */
   public void receive(Frame frame) {
-    context.runTask(() -> routeFrame(frame));
+    context.runTask(
+        () -> {
+          outbox.observeFrame(frame);
+          router.routeFrame(frame, started);
+        });
   }
 
   /** Runs a client request. Calls callback exactly once, by the request's timeout. */
@@ -191,8 +185,8 @@ public final class NodeLoop implements AutoCloseable {
 
   /** Starts a transfer of the leadership of group. Returns false if that is not possible now. */
   public boolean transferLeadership(int group, int nodeId) {
-    ReplicaDriver replica = findReplica(group);
-    if (replica == null || !replica.getRaft().transferLeadership(nodeId)) {
+    ReplicaDriver replica = replicasByGroup.get(group);
+    if (!started || replica == null || !replica.getRaft().transferLeadership(nodeId)) {
       return false;
     }
     replica.markRaftChanged();
@@ -243,123 +237,27 @@ public final class NodeLoop implements AutoCloseable {
 
   private void endTurn() {
     if (started) {
-      if (!blockedReplicas.isEmpty() && !disk.isStoreBacklogFull()) {
-        blockedReplicas.forEach(ReplicaDriver::markDirty);
-        blockedReplicas.clear();
-      }
-      int roundCount = 0;
+      scheduler.unblockReplicas();
+      int passCount = 0;
       do {
-        advanceStateMachines();
-      } while (!localMessages.isEmpty() && ++roundCount < MAX_LOCAL_ROUND_COUNT);
-      startRoundIfDue();
-      List<ReplicaDriver> flushedReplicas = List.copyOf(dirtyReplicas);
-      dirtyReplicas.clear();
-      flushedReplicas.forEach(ReplicaDriver::flush);
+        transactionEnvironment.deliverLocalMessages(transactions);
+        scheduler.advanceReplicas();
+        transactions.finishTurn();
+      } while (transactionEnvironment.hasLocalMessages() && ++passCount < MAX_LOCAL_PASS_COUNT);
+      scheduler.startRoundIfDue();
+      scheduler.flushReplicas();
       disk.syncLog();
       outbox.flush();
-      localSiblingFrames.flush(identity.nodeId());
+      transactionEnvironment.flushSiblingFrames();
     }
     context.finishTurn();
-    if (started && !(dirtyReplicas.isEmpty() && localMessages.isEmpty())) {
+    if (started && (scheduler.hasDirtyReplicas() || transactionEnvironment.hasLocalMessages())) {
       context.requestTurnEnd();
     }
   }
 
-  private void startRoundIfDue() {
-    for (ReplicaDriver replica : dirtyReplicas) {
-      if (replica.needsRound()) {
-        waitingLeaders.add(replica);
-      }
-    }
-    if (!waitingLeaders.isEmpty() && pacer.tryStartRound()) {
-      waitingLeaders.forEach(ReplicaDriver::startRound);
-      waitingLeaders.clear();
-    }
-  }
-
-  private void advanceStateMachines() {
-    for (int count = localMessages.size(); count > 0; count--) {
-      transactions.receive(identity.nodeId(), localMessages.remove());
-    }
-    // The list may grow during the iteration.
-    for (int index = 0; index < dirtyReplicas.size(); index++) {
-      ReplicaDriver replica = dirtyReplicas.get(index);
-      if (!replica.advanceReplica() && !blockedReplicas.contains(replica)) {
-        blockedReplicas.add(replica);
-      }
-    }
-    transactions.finishTurn();
-  }
-
-  private void routeFrame(Frame frame) {
-    outbox.observeFrame(frame);
-    int sourceId = frame.getSourceNodeId();
-    for (RaftMessage message : frame.getRaftMessagesList()) {
-      ReplicaDriver replica = findReplica(message.getGroup());
-      if (replica != null) {
-        replica.getRaft().receive(message);
-        replica.markRaftChanged();
-      } else if (isOnSibling(message.getGroup())) {
-        getRoutedFrame(message.getGroup()).addRaftMessages(message);
-      }
-    }
-    for (TransactionMessage message : frame.getTransactionMessagesList()) {
-      int loopIndex = getTargetLoopIndex(message);
-      if (loopIndex != identity.loopIndex()) {
-        routedSiblingFrames.getFrame(loopIndex).addTransactionMessages(message);
-      } else if (started) {
-        transactions.receive(sourceId, message);
-      }
-    }
-    for (SnapshotMessage message : frame.getSnapshotMessagesList()) {
-      ReplicaDriver replica = findReplica(message.getGroup());
-      if (isOnSibling(message.getGroup())) {
-        getRoutedFrame(message.getGroup()).addSnapshotMessages(message);
-      } else if (message.hasStatus()) {
-        snapshotSender.receiveStatus(message);
-      } else if (replica != null) {
-        snapshotReceiver.receive(replica, sourceId, message);
-      }
-    }
-    for (ReplicaReport report : frame.getReplicaReportsList()) {
-      ReplicaDriver replica = findReplica(report.getGroup());
-      if (replica != null) {
-        replica.receiveReport(sourceId, report);
-      } else if (isOnSibling(report.getGroup())) {
-        getRoutedFrame(report.getGroup()).addReplicaReports(report);
-      }
-    }
-    for (MembershipMessage message : frame.getMembershipMessagesList()) {
-      if (!runsMapAgent()) {
-        getRoutedFrame(Sharding.getMetadataGroup(context.getMap())).addMembershipMessages(message);
-      } else if (started) {
-        mapAgent.receive(sourceId, message);
-      }
-    }
-    routedSiblingFrames.flush(sourceId);
-  }
-
   private boolean runsMapAgent() {
-    return !isOnSibling(Sharding.getMetadataGroup(context.getMap()));
-  }
-
-  private @Nullable ReplicaDriver findReplica(int group) {
-    return started ? replicasByGroup.get(group) : null;
-  }
-
-  private boolean isOnSibling(int group) {
-    return identity.getLoopIndexOf(group) != identity.loopIndex();
-  }
-
-  private Frame.Builder getRoutedFrame(int group) {
-    return routedSiblingFrames.getFrame(identity.getLoopIndexOf(group));
-  }
-
-  private int getTargetLoopIndex(TransactionMessage message) {
-    // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
-    // then discards it, as it knows no such call.
-    return identity.getLoopIndexOf(
-        message.hasReply() ? message.getLoopIndex() : message.getGroup());
+    return identity.ownsGroup(Sharding.getMetadataGroup(context.getMap()));
   }
 
   private final class ReplicaHost implements ReplicaSet.Host {
@@ -387,7 +285,7 @@ public final class NodeLoop implements AutoCloseable {
 
     @Override
     public void markDirty(ReplicaDriver replica) {
-      dirtyReplicas.add(replica);
+      scheduler.addDirtyReplica(replica);
       context.requestTurnEnd();
     }
 
@@ -399,69 +297,6 @@ public final class NodeLoop implements AutoCloseable {
     @Override
     public void sendSnapshot(ReplicaDriver replica, int targetId, long term) {
       snapshotSender.addRequest(replica, targetId, term);
-    }
-  }
-
-  private final class TransactionEnvironment implements Environment {
-    private final LoopEnvironment environment;
-
-    TransactionEnvironment(LoopEnvironment environment) {
-      this.environment = environment;
-    }
-
-    @Override
-    public int getNodeId() {
-      return identity.nodeId();
-    }
-
-    @Override
-    public int getLoopIndex() {
-      return identity.loopIndex();
-    }
-
-    @Override
-    public boolean ownsGroup(int group) {
-      return !isOnSibling(group);
-    }
-
-    @Override
-    public void requestTurn(long delayNanos) {
-      context.schedule(delayNanos, () -> {});
-    }
-
-    @Override
-    public long getIncarnation() {
-      return identity.incarnation();
-    }
-
-    @Override
-    public long getNowNanos() {
-      return environment.getNowNanos();
-    }
-
-    @Override
-    public long getEpochMicros() {
-      return environment.getEpochMicros();
-    }
-
-    @Override
-    public void sendLazily(int nodeId, TransactionMessage message) {
-      if (nodeId != identity.nodeId() && pacer.isBusy()) {
-        outbox.sendLazily(nodeId, message);
-      } else {
-        send(nodeId, message);
-      }
-    }
-
-    @Override
-    public void send(int nodeId, TransactionMessage message) {
-      if (nodeId != identity.nodeId()) {
-        outbox.send(nodeId, message);
-      } else if (getTargetLoopIndex(message) == identity.loopIndex()) {
-        localMessages.add(message);
-      } else {
-        localSiblingFrames.getFrame(getTargetLoopIndex(message)).addTransactionMessages(message);
-      }
     }
   }
 }

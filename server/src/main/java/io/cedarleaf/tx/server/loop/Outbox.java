@@ -144,11 +144,11 @@ final class Outbox {
       context.countEvent(LoopEvent.FRAME_SPLIT);
       sendFrame(link);
     }
-    if (link.frame == null || dueNanos - link.dueNanos < 0) {
-      link.dueNanos = dueNanos;
-    }
     if (link.frame == null) {
       link.frame = Frame.newBuilder();
+      link.dueNanos = dueNanos;
+    } else if (dueNanos - link.dueNanos < 0) {
+      link.dueNanos = dueNanos;
     }
     link.sizeBytes += messageBytes;
     return link.frame;

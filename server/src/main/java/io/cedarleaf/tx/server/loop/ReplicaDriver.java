@@ -14,11 +14,8 @@ import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.storage.ReplicaStore;
-import io.cedarleaf.tx.storage.wal.RecoveredLog;
 import io.cedarleaf.tx.transaction.GroupStateMachine;
 import io.cedarleaf.tx.transaction.ReplicatedLog;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -42,8 +39,6 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     ERASED
   }
 
-  private record Confirmation(long round, Runnable callback) {}
-
   private static final long NOT_LEADING = -1;
 
   private final int group;
@@ -55,8 +50,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private final GroupStateMachine stateMachine;
   private final LogRetention retention;
   private final PeerReports peerReports = new PeerReports();
-  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
-  private final List<Runnable> unsentConfirmations = new ArrayList<>();
+  private final ConfirmationQueue confirmations;
   private Phase phase = Phase.RESTORING;
   private long leadingTerm = NOT_LEADING;
   private long checkpointIndex;
@@ -78,10 +72,11 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     this.disk = disk;
     this.host = host;
     this.store = store;
-    StoredState stored = toStoredState(disk.getLog().recoverGroup(group, checkpoint), checkpoint);
+    StoredState stored = disk.recoverGroup(group, checkpoint);
     raft =
         new RaftReplica(
             group, context.getNodeId(), context.getOptions().raft(), context.getRandom(), stored);
+    confirmations = new ConfirmationQueue(raft);
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     checkpointIndex = checkpoint.getIndex();
     durableIndex = raft.getLastIndex();
@@ -182,7 +177,6 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         && (closed || !raft.isLeader() || raft.getTerm() != leadingTerm)) {
       leadingTerm = NOT_LEADING;
       confirmations.clear();
-      unsentConfirmations.clear();
       stateMachine.stopLeading();
     }
     markDirty();
@@ -198,26 +192,20 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   /** Applies committed entries and completes confirmations. Returns false if the store is full. */
   boolean advanceReplica() {
     boolean completed = applyEntries();
-    // A callback may add a confirmation, which must not complete before the next flush.
-    for (int count = confirmations.size(); count > 0 && hasCompletedConfirmation(); count--) {
-      confirmations.remove().callback().run();
-    }
+    confirmations.runConfirmedCallbacks();
     return completed;
   }
 
   /** Returns whether a proposal or a confirmation waits for {@link #startRound}. */
   boolean needsRound() {
     return leadingTerm != NOT_LEADING
-        && ((proposalRequested && raft.canPropose()) || !unsentConfirmations.isEmpty());
+        && ((proposalRequested && raft.canPropose()) || confirmations.needsRound());
   }
 
   /** Passes the waiting proposals and confirmations to Raft. */
   void startRound() {
     markDirty();
-    for (Runnable callback : unsentConfirmations) {
-      confirmations.add(new Confirmation(raft.requestConfirmation(), callback));
-    }
-    unsentConfirmations.clear();
+    confirmations.startRound();
     while (proposalRequested && leadingTerm != NOT_LEADING && raft.canPropose()) {
       proposalRequested = false;
       ByteString data = stateMachine.takeProposal();
@@ -236,7 +224,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     }
     raft.flush(this);
     dirty = false;
-    if (hasCompletedConfirmation()) {
+    if (confirmations.hasConfirmedCallback()) {
       markDirty();
     }
   }
@@ -296,7 +284,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   @Override
   public void confirmLeadership(Runnable callback) {
     if (leadingTerm != NOT_LEADING) {
-      unsentConfirmations.add(callback);
+      confirmations.addCallback(callback);
       markDirty();
     }
   }
@@ -309,8 +297,9 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   @Override
   public void sendMessage(RaftMessage message) {
-    boolean isSpareAppend = message.hasAppendRequest() && raft.isSpare(message.getTargetId());
-    host.sendMessage(message, /* isUrgent= */ !isSpareAppend);
+    boolean canWait =
+        message.hasAppendRequest() && raft.isOutsideFastestQuorum(message.getTargetId());
+    host.sendMessage(message, /* isUrgent= */ !canWait);
   }
 
   @Override
@@ -367,28 +356,5 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
       }
     }
     return true;
-  }
-
-  private boolean hasCompletedConfirmation() {
-    Confirmation oldest = confirmations.peek();
-    return oldest != null && oldest.round() <= raft.getConfirmedRound();
-  }
-
-  /** The log does not know the term before its first entry, which may have to serve as the base. */
-  private static StoredState toStoredState(RecoveredLog log, SnapshotMetadata checkpoint) {
-    List<Entry> entries = log.entries();
-    if (entries.isEmpty() || entries.getFirst().getIndex() > checkpoint.getIndex()) {
-      return new StoredState(
-          log.hardState(), checkpoint, checkpoint.getIndex(), checkpoint.getTerm(), entries);
-    }
-    Entry first = entries.getFirst();
-    return first.getIndex() == 1
-        ? new StoredState(log.hardState(), checkpoint, 0, 0, entries)
-        : new StoredState(
-            log.hardState(),
-            checkpoint,
-            first.getIndex(),
-            first.getTerm(),
-            entries.subList(1, entries.size()));
   }
 }

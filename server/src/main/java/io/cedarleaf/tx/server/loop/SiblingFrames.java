@@ -9,10 +9,10 @@ final class SiblingFrames {
   private final LoopEnvironment environment;
   private final Frame.@Nullable Builder[] frames;
 
-  SiblingFrames(LoopContext context, LoopEnvironment environment, int loopCount) {
+  SiblingFrames(LoopContext context, LoopEnvironment environment) {
     this.context = context;
     this.environment = environment;
-    this.frames = new Frame.Builder[loopCount];
+    this.frames = new Frame.Builder[context.getIdentity().loopCount()];
   }
 
   Frame.Builder getFrame(int loopIndex) {

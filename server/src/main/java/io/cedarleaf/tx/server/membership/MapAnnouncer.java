@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * Limits the rate of the messages that the metadata group's leader sends unasked. Connecting to
- * every node of a large cluster at once would stall the oracle, and could cost it its leadership.
- * Changes that accumulate for one node travel in one message.
+ * Limits the rate of the unsolicited messages of the metadata group's leader. Connecting to every
+ * node of a large cluster at once would stall the oracle, and could cost it its leadership. Changes
+ * that accumulate for one node travel in one message.
  */
 final class MapAnnouncer {
   /** The base version of an announcement that only names the leader and its version. */

@@ -369,7 +369,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void judgesOverflowAbortByTheSumOfTheAdds() {
+  void checksOverflowAbortAgainstTheSumOfTheAdds() {
     Response overflow = createAborted(AbortReason.ABORT_REASON_COUNTER_OVERFLOW);
     recordCommit(1, 10, add(X, -5));
     recordCall(createCommit(2, add(X, Long.MAX_VALUE), add(X, 1)), overflow);

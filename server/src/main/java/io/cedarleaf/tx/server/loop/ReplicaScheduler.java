@@ -1,0 +1,67 @@
+package io.cedarleaf.tx.server.loop;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Tracks which replicas of a loop have work, so that the end of a turn visits only those. */
+final class ReplicaScheduler {
+  private final LoopDisk disk;
+  private final ReplicationPacer pacer;
+  private final List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
+
+  /** These have proposals or confirmations for the next replication round. */
+  private final Set<ReplicaDriver> waitingLeaders = new LinkedHashSet<>();
+
+  /** These have committed entries that wait for the store's backlog to shrink. */
+  private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
+
+  ReplicaScheduler(LoopDisk disk, ReplicationPacer pacer) {
+    this.disk = disk;
+    this.pacer = pacer;
+  }
+
+  void addDirtyReplica(ReplicaDriver replica) {
+    dirtyReplicas.add(replica);
+  }
+
+  boolean hasDirtyReplicas() {
+    return !dirtyReplicas.isEmpty();
+  }
+
+  void unblockReplicas() {
+    if (!blockedReplicas.isEmpty() && !disk.isStoreBacklogFull()) {
+      blockedReplicas.forEach(ReplicaDriver::markDirty);
+      blockedReplicas.clear();
+    }
+  }
+
+  void advanceReplicas() {
+    // The list may grow during the iteration.
+    for (int index = 0; index < dirtyReplicas.size(); index++) {
+      ReplicaDriver replica = dirtyReplicas.get(index);
+      if (!replica.advanceReplica() && !blockedReplicas.contains(replica)) {
+        blockedReplicas.add(replica);
+      }
+    }
+  }
+
+  void startRoundIfDue() {
+    for (ReplicaDriver replica : dirtyReplicas) {
+      if (replica.needsRound()) {
+        waitingLeaders.add(replica);
+      }
+    }
+    if (!waitingLeaders.isEmpty() && pacer.tryStartRound()) {
+      waitingLeaders.forEach(ReplicaDriver::startRound);
+      waitingLeaders.clear();
+    }
+  }
+
+  void flushReplicas() {
+    List<ReplicaDriver> flushedReplicas = List.copyOf(dirtyReplicas);
+    dirtyReplicas.clear();
+    flushedReplicas.forEach(ReplicaDriver::flush);
+  }
+}

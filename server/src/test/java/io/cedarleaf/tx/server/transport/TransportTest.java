@@ -17,6 +17,7 @@ import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.netty.channel.EventLoop;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -235,6 +236,57 @@ class TransportTest {
       assertThat(exchangeHello(socket, HELLO).getRefusal()).isEmpty();
       new DataOutputStream(socket.getOutputStream()).writeInt(1_000);
       assertThat(readMessage(socket)).isEmpty();
+    }
+  }
+
+  @Test
+  void acknowledgesCompleteFrames() throws IOException {
+    try (var socket = new Socket(LOOPBACK, port)) {
+      exchangeHello(socket, HELLO);
+      Frame frame = createFrame(1);
+      // One write, because a partial message would be acknowledged too.
+      var output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      for (int count = 0; count < FrameChannel.FRAMES_PER_ANSWER; count++) {
+        output.writeInt(frame.getSerializedSize());
+        frame.writeTo(output);
+      }
+      output.flush();
+      assertThat(readMessage(socket)).isEmpty();
+    }
+  }
+
+  @Test
+  void replacesSilentAcceptedConnection() throws Exception {
+    try (var listener = new ServerSocket(0, 8, LOOPBACK);
+        var silent = new Socket(LOOPBACK, port)) {
+      exchangeHello(silent, HELLO.toBuilder().setSourceLoopIndex(1).build());
+      Receiver receiver = receivers.get(1);
+      FrameChannel channel = receiver.channels.take();
+      var link =
+          new PeerLink(
+              receiver.eventLoop,
+              "127.0.0.1:" + listener.getLocalPort(),
+              PeerSecurity.NONE,
+              HELLO,
+              () -> timeouts,
+              (_, _) -> {});
+      Frame frame = createFrame(1);
+      receiver.eventLoop.execute(
+          () -> {
+            link.adoptChannel(channel);
+            for (int count = 0; count < FrameChannel.FRAMES_PER_ANSWER; count++) {
+              link.sendFrame(frame);
+            }
+          });
+      for (int count = 0; count < FrameChannel.FRAMES_PER_ANSWER; count++) {
+        assertThat(Frame.parseFrom(readMessage(silent))).isEqualTo(frame);
+      }
+
+      assertThat(silent.getInputStream().read()).isEqualTo(-1);
+      receiver.eventLoop.execute(() -> link.sendFrame(frame));
+      try (Socket replacement = listener.accept()) {
+        assertThat(Hello.parseFrom(readMessage(replacement))).isEqualTo(HELLO);
+      }
     }
   }
 

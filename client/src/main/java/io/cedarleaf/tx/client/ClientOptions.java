@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The settings of a client. Start from {@link #create}.
@@ -66,74 +67,54 @@ public record ClientOptions(
   }
 
   public ClientOptions withTimeout(Duration value) {
-    return new ClientOptions(
-        endpoints,
-        value,
-        runTimeout,
-        maxOutstandingRequests,
-        maxOutstandingBytes,
-        interceptor,
-        credentials,
-        batchDelay);
+    return copyWith(copy -> copy.timeout = value);
   }
 
   public ClientOptions withRunTimeout(Duration value) {
-    return new ClientOptions(
-        endpoints,
-        timeout,
-        value,
-        maxOutstandingRequests,
-        maxOutstandingBytes,
-        interceptor,
-        credentials,
-        batchDelay);
+    return copyWith(copy -> copy.runTimeout = value);
   }
 
   public ClientOptions withMaxOutstanding(int requestCount, long sizeBytes) {
-    return new ClientOptions(
-        endpoints,
-        timeout,
-        runTimeout,
-        requestCount,
-        sizeBytes,
-        interceptor,
-        credentials,
-        batchDelay);
+    return copyWith(
+        copy -> {
+          copy.maxOutstandingRequests = requestCount;
+          copy.maxOutstandingBytes = sizeBytes;
+        });
   }
 
   public ClientOptions withInterceptor(RequestInterceptor value) {
-    return new ClientOptions(
-        endpoints,
-        timeout,
-        runTimeout,
-        maxOutstandingRequests,
-        maxOutstandingBytes,
-        value,
-        credentials,
-        batchDelay);
+    return copyWith(copy -> copy.interceptor = value);
   }
 
   public ClientOptions withCredentials(Credentials value) {
-    return new ClientOptions(
-        endpoints,
-        timeout,
-        runTimeout,
-        maxOutstandingRequests,
-        maxOutstandingBytes,
-        interceptor,
-        value,
-        batchDelay);
+    return copyWith(copy -> copy.credentials = value);
   }
 
   public ClientOptions withBatchDelay(Duration value) {
+    return copyWith(copy -> copy.batchDelay = value);
+  }
+
+  private ClientOptions copyWith(Consumer<MutableCopy> change) {
+    var copy = new MutableCopy();
+    change.accept(copy);
     return new ClientOptions(
         endpoints,
-        timeout,
-        runTimeout,
-        maxOutstandingRequests,
-        maxOutstandingBytes,
-        interceptor,
-        credentials,
-        value);
+        copy.timeout,
+        copy.runTimeout,
+        copy.maxOutstandingRequests,
+        copy.maxOutstandingBytes,
+        copy.interceptor,
+        copy.credentials,
+        copy.batchDelay);
+  }
+
+  private final class MutableCopy {
+    Duration timeout = timeout();
+    Duration runTimeout = runTimeout();
+    int maxOutstandingRequests = maxOutstandingRequests();
+    long maxOutstandingBytes = maxOutstandingBytes();
+    RequestInterceptor interceptor = interceptor();
+    Credentials credentials = credentials();
+    Duration batchDelay = batchDelay();
   }
 }

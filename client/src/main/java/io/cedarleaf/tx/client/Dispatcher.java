@@ -3,7 +3,6 @@ package io.cedarleaf.tx.client;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
-import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -22,21 +21,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Sends calls and resends them until they have an answer or reach their deadline.
  *
- * <p>Failure is detected per node, not per call. A node that has an outstanding request and sends
- * nothing gets a probe, which it answers without consulting any other node. Only if the probe also
- * goes unanswered do its calls move, so a slow cluster receives no duplicates. {@link Route} covers
- * a node that answers probes only. One periodic tick, which stops when idle, serves all timeouts.
- * Everything but submit and close runs on the scheduler.
+ * <p>A call moves when the {@link FailureDetector} finds its node unavailable, or its {@link Route}
+ * finds that another node serves the shard. One periodic tick, which stops when idle, serves all
+ * timeouts. Everything but submit and close runs on the scheduler.
  */
 final class Dispatcher implements Transport.Listener {
   private static final long TICK_NANOS = 25_000_000;
-  private static final long PROBE_INTERVAL_NANOS = 200_000_000;
-  private static final long PROBE_TIMEOUT_NANOS = 600_000_000;
-
-  /** Spaces the attempts to connect to a large cluster that is down: at most 1,000 a second. */
-  private static final long CONNECT_NANOS_PER_MEMBER = 1_000_000;
-
-  private static final long RECONNECT_TIMEOUT_NANOS = 5_000_000_000L;
   private static final long MAX_REPLY_MARGIN_NANOS = 250_000_000;
   private static final long INITIAL_BACKOFF_NANOS = 25_000_000;
 
@@ -44,14 +34,6 @@ final class Dispatcher implements Transport.Listener {
    * With this many calls outstanding, a new one waits the batch delay for others to share a write.
    */
   private static final int MIN_BATCHING_CALL_COUNT = 16;
-
-  /**
-   * Limits probes of unavailable nodes to 100 a second. Connecting to 1,000 nodes at once delays
-   * all answers, which makes more nodes look unavailable.
-   */
-  private static final long SEARCH_PROBE_NANOS = 10_000_000;
-
-  private static final int MAX_SEARCH_PROBE_BURST = 100;
 
   private static final int MAX_OVERLOAD_RETRY_COUNT = 2;
   private static final int MAX_CALLS_PER_TASK = 1_024;
@@ -67,19 +49,15 @@ final class Dispatcher implements Transport.Listener {
   private final Queue<Call> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private final List<Node> nodesToFlush = new ArrayList<>();
+  private final Outbox outbox;
+  private final FailureDetector detector;
   private final Set<Node> disconnectedNodes = new HashSet<>();
   private volatile long batchDelayNanos;
   private long lastSequenceNumber;
   private long nowNanos;
   private long lastTickNanos;
-
-  /** When the probes sent to unavailable nodes would have ended at SEARCH_PROBE_NANOS each. */
-  private long searchProbesEndNanos;
-
   private boolean tickScheduled;
   private boolean closed;
-  private String lastFailure = "no response";
 
   Dispatcher(ClientOptions options, ClientEnvironment environment) {
     this.options = options;
@@ -87,6 +65,8 @@ final class Dispatcher implements Transport.Listener {
     startNanos = environment.clock().getNanoTime();
     router = new Router(options.endpoints(), this::sendProbe);
     limiter = new LoadLimiter(options);
+    outbox = new Outbox(environment.transport());
+    detector = new FailureDetector(router, outbox, environment.transport());
   }
 
   CompletableFuture<Response> submit(Request request) {
@@ -136,18 +116,7 @@ final class Dispatcher implements Transport.Listener {
     nowNanos = readClock();
     Node node = router.getNode(endpoint);
     boolean wasAvailable = node.available;
-    for (Response response : responses) {
-      if (response.hasClusterMap()) {
-        node.verified = router.updateMap(response.getClusterMap());
-        if (!node.verified) {
-          lastFailure = endpoint + " belongs to another cluster";
-        }
-      }
-    }
-    node.available = node.verified;
-    node.accessDenied = false;
-    node.silent = false;
-    node.lastResponseNanos = nowNanos;
+    detector.recordResponses(node, responses, nowNanos);
     boolean wasSearching = node.available && !wasAvailable && router.resetSearch();
     for (Response response : responses) {
       if (response.hasLeaderHint() && !router.applyHint(response.getLeaderHint())) {
@@ -163,21 +132,14 @@ final class Dispatcher implements Transport.Listener {
     if (wasSearching) {
       checkCalls();
     }
-    flushOutboxes();
+    outbox.flush();
   }
 
   @Override
   public void onDisconnected(String endpoint, String cause) {
     nowNanos = readClock();
     Node node = router.getNode(endpoint);
-    lastFailure = endpoint + ": " + cause;
-    node.accessDenied = false;
-    node.available = false;
-    node.verified = false;
-    node.silent = false;
-    node.nextProbeNanos =
-        Math.max(
-            node.nextProbeNanos, nowNanos + router.getMemberCount() * CONNECT_NANOS_PER_MEMBER);
+    detector.recordDisconnect(node, cause, nowNanos);
     if (node.hasCalls) {
       node.hasCalls = false;
       if (disconnectedNodes.isEmpty()) {
@@ -197,7 +159,7 @@ final class Dispatcher implements Transport.Listener {
     }
     disconnectedNodes.clear();
     checkCalls();
-    flushOutboxes();
+    outbox.flush();
   }
 
   /** A new token reaches the nodes one at a time, so calls fail early only if all nodes refuse. */
@@ -206,7 +168,8 @@ final class Dispatcher implements Transport.Listener {
     onDisconnected(endpoint, cause);
     router.getNode(endpoint).accessDenied = true;
     if (router.isAccessDeniedEverywhere()) {
-      Response refusal = Responses.createRefusal(RefusalCode.UNAUTHENTICATED, lastFailure);
+      Response refusal =
+          Responses.createRefusal(RefusalCode.UNAUTHENTICATED, detector.getLastFailure());
       for (Call call : List.copyOf(calls.values())) {
         call.abandonSend();
         completeCall(call, refusal);
@@ -249,7 +212,7 @@ final class Dispatcher implements Transport.Listener {
     if (!submissions.isEmpty()) {
       scheduleDrain();
     }
-    flushOutboxes();
+    outbox.flush();
     scheduleTick();
   }
 
@@ -265,29 +228,18 @@ final class Dispatcher implements Transport.Listener {
     tickScheduled = false;
     nowNanos = readClock();
     // After a pause of this process, responses may be waiting unread: silence then proves nothing.
-    boolean punctual = nowNanos - lastTickNanos < PROBE_INTERVAL_NANOS;
+    boolean tickOnTime = nowNanos - lastTickNanos < FailureDetector.PROBE_INTERVAL_NANOS;
     for (Call call : calls.values()) {
-      if (punctual && call.inFlight && call.node != null) {
-        checkLiveness(call, call.node);
+      if (tickOnTime && call.inFlight && call.node != null) {
+        detector.checkLiveness(call.node, call.sentNanos, nowNanos);
         checkProgress(call);
       }
     }
     limiter.growWindow();
     router.resetSearch();
     checkCalls();
-    flushOutboxes();
+    outbox.flush();
     scheduleTick();
-  }
-
-  private void checkLiveness(Call call, Node node) {
-    if (nowNanos - Math.max(call.sentNanos, node.lastResponseNanos) < PROBE_INTERVAL_NANOS) {
-      return;
-    }
-    if (node.available && node.silent && nowNanos - node.silentSinceNanos >= PROBE_TIMEOUT_NANOS) {
-      node.available = false;
-      lastFailure = node.endpoint + " stopped responding";
-    }
-    sendProbe(node);
   }
 
   private void checkProgress(Call call) {
@@ -296,7 +248,7 @@ final class Dispatcher implements Transport.Listener {
       Request query = route.startLeaderQuery(nowNanos);
       Node node = router.chooseNode(call, call.node);
       if (node != null) {
-        enqueueRequest(node, query);
+        outbox.addRequest(node, query);
       }
     }
   }
@@ -322,7 +274,7 @@ final class Dispatcher implements Transport.Listener {
                   "no answer within "
                       + call.timeoutNanos / 1_000_000
                       + " ms; last connection failure: "
-                      + lastFailure));
+                      + detector.getLastFailure()));
     }
   }
 
@@ -336,7 +288,7 @@ final class Dispatcher implements Transport.Listener {
       return true;
     }
     // A node that serves other calls may still have lost this one.
-    return waitedNanos >= Math.max(call.timeoutNanos / 3, PROBE_TIMEOUT_NANOS)
+    return waitedNanos >= Math.max(call.timeoutNanos / 3, FailureDetector.PROBE_TIMEOUT_NANOS)
         && limiter.tryAcquireResend();
   }
 
@@ -367,7 +319,7 @@ final class Dispatcher implements Transport.Listener {
             | (call.sendCount++ & ((1 << SEND_COUNT_BITS) - 1));
     long timeoutMillis =
         (remainingNanos - Math.min(MAX_REPLY_MARGIN_NANOS, remainingNanos / 5)) / 1_000_000;
-    enqueueRequest(
+    outbox.addRequest(
         node,
         call.request.toBuilder()
             .setRequestId(call.requestId)
@@ -413,6 +365,10 @@ final class Dispatcher implements Transport.Listener {
     }
   }
 
+  private void sendProbe(Node node) {
+    detector.sendProbe(node, nowNanos);
+  }
+
   private void failClosed(Call call) {
     call.abandonSend();
     completeCall(call, Responses.createRefusal(RefusalCode.UNAVAILABLE, "the client is closed"));
@@ -423,50 +379,5 @@ final class Dispatcher implements Transport.Listener {
     limiter.release(call.request);
     call.future.complete(
         call.hasUnknownOutcome() ? Responses.convertToUnknownOutcome(response) : response);
-  }
-
-  private void sendProbe(Node node) {
-    if (nowNanos < node.nextProbeNanos || (!node.available && !tryAcquireSearchProbe())) {
-      return;
-    }
-    node.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-    if (node.silent
-        && !node.available
-        && nowNanos - node.silentSinceNanos >= RECONNECT_TIMEOUT_NANOS) {
-      // The peer of a half-open connection never answers, even after it has restarted.
-      environment.transport().disconnect(node.endpoint);
-      node.verified = false;
-      node.silent = false;
-    }
-    if (!node.silent) {
-      node.silent = true;
-      node.silentSinceNanos = nowNanos;
-    }
-    // The request_id of 0 belongs to no call.
-    var mapRequest = ClusterMapRequest.newBuilder().setKnownVersion(router.getMapVersion());
-    enqueueRequest(node, Request.newBuilder().setGetClusterMap(mapRequest).build());
-  }
-
-  private boolean tryAcquireSearchProbe() {
-    if (searchProbesEndNanos - nowNanos >= MAX_SEARCH_PROBE_BURST * SEARCH_PROBE_NANOS) {
-      return false;
-    }
-    searchProbesEndNanos = Math.max(searchProbesEndNanos, nowNanos) + SEARCH_PROBE_NANOS;
-    return true;
-  }
-
-  private void enqueueRequest(Node node, Request request) {
-    if (node.outbox.isEmpty()) {
-      nodesToFlush.add(node);
-    }
-    node.outbox.add(request);
-  }
-
-  private void flushOutboxes() {
-    for (Node node : nodesToFlush) {
-      environment.transport().send(node.endpoint, List.copyOf(node.outbox));
-      node.outbox.clear();
-    }
-    nodesToFlush.clear();
   }
 }

@@ -9,7 +9,7 @@ final class Node {
   final String endpoint;
 
   /** Requests to send at the end of the current scheduler task. */
-  final List<Request> outbox = new ArrayList<>();
+  final List<Request> unsentRequests = new ArrayList<>();
 
   /** Whether the node has shown that it belongs to the cluster. */
   boolean verified;

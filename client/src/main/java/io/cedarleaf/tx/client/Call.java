@@ -27,6 +27,9 @@ final class Call {
   /** The target of the latest send. */
   @Nullable Node node;
 
+  /** The target of the first send, whose window the call counts against. */
+  @Nullable Node firstNode;
+
   /** Whether the latest send is unanswered. Otherwise the call waits until retryNanos. */
   boolean inFlight;
 

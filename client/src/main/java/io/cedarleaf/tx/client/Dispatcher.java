@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
@@ -10,6 +12,7 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends calls and resends them until they have an answer or reach their deadline.
@@ -46,6 +50,7 @@ final class Dispatcher implements Transport.Listener {
   private final long startNanos;
   private final Router router;
   private final LoadLimiter limiter;
+  private final Set<Node> limitedNodes = new LinkedHashSet<>();
   private final Queue<Call> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -194,15 +199,8 @@ final class Dispatcher implements Transport.Listener {
       Call call = submissions.remove();
       if (closed) {
         failClosed(call);
-      } else if (limiter.shouldShed(calls.size(), nowNanos)) {
-        completeCall(
-            call,
-            Responses.createRefusal(
-                RefusalCode.OVERLOADED, "the client sheds load because nodes answered OVERLOADED"));
       } else {
-        call.sequenceNumber = ++lastSequenceNumber;
-        calls.put(call.sequenceNumber, call);
-        sendCall(call);
+        startCall(call);
       }
     }
     batchDelayNanos =
@@ -214,6 +212,21 @@ final class Dispatcher implements Transport.Listener {
     }
     outbox.flush();
     scheduleTick();
+  }
+
+  private void startCall(Call call) {
+    Node node = router.chooseNode(call, null);
+    if (node != null && node.window.shouldShed(node.callCount, nowNanos)) {
+      completeCall(
+          call,
+          Responses.createRefusal(
+              RefusalCode.OVERLOADED,
+              "the client sheds load because " + node.endpoint + " answered OVERLOADED"));
+      return;
+    }
+    call.sequenceNumber = ++lastSequenceNumber;
+    calls.put(call.sequenceNumber, call);
+    sendCall(call, node);
   }
 
   private void scheduleTick() {
@@ -235,7 +248,8 @@ final class Dispatcher implements Transport.Listener {
         checkProgress(call);
       }
     }
-    limiter.growWindow();
+    limitedNodes.removeIf(node -> !node.window.isLimiting(nowNanos));
+    limitedNodes.forEach(node -> node.window.growWindow(options.maxOutstandingRequests()));
     router.resetSearch();
     checkCalls();
     outbox.flush();
@@ -294,10 +308,6 @@ final class Dispatcher implements Transport.Listener {
 
   /** Sends call if a node is available, preferably not to the node that failed to serve it. */
   private void sendCall(Call call) {
-    long remainingNanos = call.deadlineNanos - nowNanos;
-    if (remainingNanos <= 0) {
-      return;
-    }
     // Another node would only forward the request to the overloaded leader.
     boolean overloaded =
         call.lastRefusal != null
@@ -306,8 +316,17 @@ final class Dispatcher implements Transport.Listener {
     if (node == null && call.node != null && call.node.available) {
       node = call.node;
     }
-    if (node == null) {
+    sendCall(call, node);
+  }
+
+  private void sendCall(Call call, @Nullable Node node) {
+    long remainingNanos = call.deadlineNanos - nowNanos;
+    if (node == null || remainingNanos <= 0) {
       return;
+    }
+    if (call.firstNode == null) {
+      call.firstNode = node;
+      node.callCount++;
     }
     call.abandonSend();
     node.hasCalls = true;
@@ -348,7 +367,9 @@ final class Dispatcher implements Transport.Listener {
     RefusalCode code = call.lastRefusal.getRefusal().getCode();
     boolean retryable = code == RefusalCode.UNAVAILABLE;
     if (code == RefusalCode.OVERLOADED) {
-      limiter.recordOverload(calls.size(), call.sentNanos, nowNanos);
+      Node firstNode = requireNonNull(call.firstNode);
+      firstNode.window.recordOverload(firstNode.callCount, call.sentNanos, nowNanos);
+      limitedNodes.add(firstNode);
       // Without the budget, a node that refuses its backlog would receive it twice more.
       retryable =
           call.hasUnknownOutcome()
@@ -376,6 +397,9 @@ final class Dispatcher implements Transport.Listener {
 
   private void completeCall(Call call, Response response) {
     calls.remove(call.sequenceNumber);
+    if (call.firstNode != null) {
+      call.firstNode.callCount--;
+    }
     limiter.release(call.request);
     call.future.complete(
         call.hasUnknownOutcome() ? Responses.convertToUnknownOutcome(response) : response);

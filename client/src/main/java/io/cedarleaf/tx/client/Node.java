@@ -26,6 +26,11 @@ final class Node {
   /** Whether a call has been sent to the node since its last connection broke. */
   boolean hasCalls;
 
+  final OverloadWindow window = new OverloadWindow();
+
+  /** The outstanding calls whose first send went to this node. */
+  int callCount;
+
   long silentSinceNanos;
   long nextProbeNanos;
   long lastResponseNanos;

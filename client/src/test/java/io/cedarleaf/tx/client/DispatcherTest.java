@@ -162,6 +162,22 @@ class DispatcherTest {
   }
 
   @Test
+  void shedsNoCallToAnotherNodeThanTheOverloadedOne() {
+    var client = cluster.createConnectedClient();
+    LeaderHint hint = LeaderHint.newBuilder().setNodeId(2).build();
+    cluster.handler =
+        request ->
+            cluster.sends.size() == 1
+                ? OVERLOADED.toBuilder().setLeaderHint(hint).build()
+                : COMMITTED;
+    var retried = client.commit(ID, STEPS);
+    cluster.advanceMillis(200);
+    assertThat(retried).isCompleted();
+    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:0", "n:2");
+    assertThat(countFailures(client, 100)).isZero();
+  }
+
+  @Test
   void boundsOutstandingRequestsAndBytes() {
     cluster.handler = request -> COMMITTED;
     var options = ClientOptions.create(List.of("seed:1"));

@@ -145,12 +145,13 @@ public final class PeerServer implements AutoCloseable {
   private CompletableFuture<PeerDescription> requestDescription(
       String address, Hello.Builder hello) {
     var result = new CompletableFuture<PeerDescription>();
+    LinkTimeouts timeouts = computeTimeouts();
     Sockets.connect(
         acceptor.next(),
         address,
         security,
-        computeTimeouts(),
-        new DescriptionRequest(hello, result),
+        timeouts,
+        new DescriptionRequest(hello, timeouts, result),
         result::completeExceptionally);
     return result;
   }
@@ -289,47 +290,6 @@ public final class PeerServer implements AutoCloseable {
       if (peer.loopIndex() < receivers.size()) {
         target.adoptChannel(peer.nodeId(), this);
       }
-    }
-  }
-
-  private final class DescriptionRequest extends MessageChannel {
-    private final CompletableFuture<PeerDescription> result;
-
-    private final Hello hello;
-
-    DescriptionRequest(Hello.Builder hello, CompletableFuture<PeerDescription> result) {
-      this.hello = hello.setWireVersion(WIRE_VERSION).build();
-      this.result = result;
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      writeMessage(hello);
-      Runnable timeOut = () -> closeChannel(new IOException("the handshake timed out"));
-      var _ =
-          context
-              .executor()
-              .schedule(timeOut, computeTimeouts().getHandshakeMillis(), MILLISECONDS);
-    }
-
-    @Override
-    int getMaxMessageBytes() {
-      return MAX_FRAME_BYTES;
-    }
-
-    @Override
-    void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
-      HelloReply reply = HelloReply.parseFrom(message);
-      if (!reply.hasDescription()) {
-        throw new IOException(reply.getRefusal());
-      }
-      result.complete(reply.getDescription());
-      var _ = getChannel().close();
-    }
-
-    @Override
-    void onClosed(Throwable cause) {
-      result.completeExceptionally(cause);
     }
   }
 }

@@ -126,7 +126,9 @@ public final class SimulatedCluster {
 
   public CedartxClient createClient(UnaryOperator<ClientOptions> customizer) {
     Preconditions.checkState(
-        getHostCount() - nodes.size() < SimulatedNetwork.MAX_CLIENT_COUNT, "too many clients");
+        getHostCount() - nodes.size() < SimulatedNetwork.MAX_CLIENT_COUNT,
+        "the cluster has its limit of %s clients",
+        SimulatedNetwork.MAX_CLIENT_COUNT);
     var transport = new SimulatedTransport(this, getHostCount());
     transports.add(transport);
     return new CedartxClient(

@@ -112,7 +112,12 @@ public record StrandedTransactions(
     List<Step> steps = getSteps(index);
     for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
       long remainingMillis = Duration.between(Instant.now(), deadline).toMillis();
-      checkState(remainingMillis > 0, "the lifetime ended before all steps were staged");
+      checkState(
+          remainingMillis > 0,
+          "the lifetime ended at %s, while transaction %s of %s was being staged",
+          deadline,
+          index,
+          getTransactionCount());
       var stage =
           StageRequest.newBuilder()
               .setId(getId(index))

@@ -203,12 +203,22 @@ public final class WorkloadOptions {
   /** Throws IllegalArgumentException if the options do not fit together. */
   public void validateOptions() {
     int rate = getMaxRate();
-    checkArgument((rate > 0) != (concurrency > 0), "set exactly one of rate and concurrency");
-    checkArgument(rates.size() == 1 || timelineFile != null, "several rates need a timeline file");
+    checkArgument(
+        (rate > 0) != (concurrency > 0),
+        "rate is %s and concurrency is %s; set exactly one of rate and concurrency",
+        rate,
+        concurrency);
+    checkArgument(
+        rates.size() == 1 || timelineFile != null,
+        "rates are %s; several rates need a timeline file",
+        rates);
     checkRange("duration of all rates", getMeasuredDuration(), Duration.ZERO, MAX_DURATION);
     checkArgument(
         viralRate == 0 || (rate > 0 && profile.getHotFraction() > 0),
-        "a viral rate needs a rate, and profile cedarleaf, viral or hot-counter");
+        "viral rate is %s, rate is %s and profile is %s; a viral rate needs a rate, and profile cedarleaf, viral or hot-counter",
+        viralRate,
+        rate,
+        profile);
     checkRange(
         "hot counter count for the viral rate", getCounterSetCount(), 1, MAX_COUNTER_SET_COUNT);
     checkArgument(stopFile == null || !Files.exists(stopFile), "stop file %s exists", stopFile);

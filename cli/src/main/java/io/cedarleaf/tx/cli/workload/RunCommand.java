@@ -213,7 +213,8 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private WorkloadOptions createOptions() {
-    checkArgument(!onAllShards, "only profile random takes --all-shards");
+    checkArgument(
+        !onAllShards, "the profile is %s; only profile random takes --all-shards", profile);
     WorkloadOptions options =
         new WorkloadOptions(Profile.parseProfile(profile))
             .setDuration(duration)

@@ -79,7 +79,9 @@ final class StrandCommand implements Callable<Integer> {
         new ProcessBuilder(arguments).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     try {
       if (child.inputReader().lines().noneMatch(READY_LINE::equals)) {
-        throw new CommandException("the child process failed before it had staged the intents");
+        throw new CommandException(
+            "the child process exited with code %d before it had staged %d intents"
+                .formatted(child.waitFor(), intentCount));
       }
     } finally {
       child.destroyForcibly().waitFor();

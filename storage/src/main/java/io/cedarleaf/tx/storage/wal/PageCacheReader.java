@@ -69,7 +69,8 @@ final class PageCacheReader {
       try {
         var _ = (int) requireNonNull(CLOSE).invokeExact(openDescriptor);
       } catch (Throwable error) {
-        throw new IllegalStateException("cannot call close", error);
+        throw new IllegalStateException(
+            "cannot call close for descriptor=" + openDescriptor, error);
       }
     }
   }

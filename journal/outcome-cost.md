@@ -24,3 +24,6 @@ Three nodes on an idle 32-vCPU AMD EPYC virtual machine, alternately, in run ord
 | µs of CPU per save | 237; 180; 190 | 185; 175; 195 | 3.0% more with |
 
 **These runs do not settle the target.** The pairs differ by 17.7%, 0.4% and -2.7%, and runs of one build by up to 26%.
+
+A second attempt ran the storage benchmark with and without the writes, concurrently on two cores each. It is void: the
+cores of the run without were 15 to 39% slower even for identical code. Nothing was changed to reduce the cost.

@@ -116,6 +116,28 @@ Values moved to [blob files](blob-files.md) of the store's own, and the head cac
 now loads heads only at a user's first save, and also reads 0.3 log tails per save, so its figures are not
 comparable with those above.
 
+### Result
+
+One commit without and with all changes of this round, alternately, three runs each on an idle machine. The rows ran
+concurrently on separate cores, the clusters on one disk. The first old run waited 43 s for its host. The clusters
+ran `cedarleaf` with preloaded users, one loop per node, 30 s of warm-up and 45 s of measurement, and verified.
+
+| | Old | New |
+|---|---|---|
+| Storage benchmark, `uniform`, 240 s, two cores, files in memory: total | 152, 106, 112 | 99, 98, 100 |
+| Of that, flush and compaction | 62, 41, 43 | 23, 23, 24 |
+| Of that, the store's threads | 64, 41, 44 | 50, 50, 51 |
+| Three nodes, 5,000 saves/s, 50,000 users: µs per save | 1,133, 1,044, 1,064 | 975, 945, 964 |
+| Their commit p99, ms | 83, 21, 47 | 47, 82, 45 |
+| One node on two cores, 2,000 saves/s, 20,000 users: µs per save | 664, 610, 610 | 564, 575, 566 |
+| Its commit p99, ms | 216, 12, 13 | 15, 11, 14 |
+
+The gain is about a tenth, and none is visible in latency. The cause of the three nodes' p99 was not looked for.
+
+Two ways to favor the loop ran beside those and were dropped. Compactions at nice 19 left the benchmark's load p99 at
+0.1 ms, and its maximum at 37-40 ms against 37-47. A yield after each batch of a drain gave the two-core node a p99 of
+40, 10 and 14 ms. That node's runs were too short for a compaction of the data table.
+
 ### Settings, each alone
 
 240 s, three runs each, on an idle machine with the files in memory. Variants in one table ran concurrently,

@@ -110,8 +110,10 @@ count in parentheses was chosen from the earlier runs above. Neighbouring counts
 | PostgreSQL, 2PC | 256: 7,998; 768: 7,884; (**512**) | 32: 5,157; **48**: 5,998; 96: 5,175 | 16: 2,692; 24: 3,678; 48: 3,614; (**32**) |
 | etcd | 128: 2,692; 512: 2,724; (**256**) | **16**: 1,981; 64: 1,294 | 8: 925; 32: 752; (**16**) |
 | Ignite | 128: 2,380; **256**: 2,846; 512: 2,787 | **64**: 1,058; 128: 1,092 | **32**: 882; 96: 842 |
+| cedartx, 2 loops | 2,048: 44,565; 1,024: 45,896; 4,096: 42,210 | | |
+| cedartx, **3 loops** | **2,048**: 65,622; 1,024: 48,875; 4,096: 46,803 | | |
 
-etcd stays at Debian's 3.4.23: conda-forge offered 3.4.16.
+cedartx's runs took 5 s, in the order shown, so the first count may have gained from its position. etcd stays at Debian's 3.4.23: conda-forge offered 3.4.16.
 
 ## A steady state in 25 minutes
 

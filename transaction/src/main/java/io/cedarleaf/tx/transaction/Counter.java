@@ -3,19 +3,27 @@ package io.cedarleaf.tx.transaction;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The committed adds of one counter: a folded base, and the later deltas in timestamp order. */
+/**
+ * The committed adds of one counter: a folded base, and the later deltas in timestamp order. A read
+ * is a binary search, since a backlog brings many deltas and many reads at old snapshots together.
+ */
 final class Counter {
   static final int MAX_DELTA_COUNT = 1 << 16;
 
-  private final List<Delta> deltas;
+  private long[] timestamps = new long[2];
+
+  /** For each delta, the total up to and including it. */
+  private long[] totals = new long[2];
+
+  private int deltaCount;
   private long foldTimestamp;
   private long baseTimestamp;
-  private long total;
+  private long baseTotal;
 
   /** The earliest tick at which to try the next fold. */
   long nextFoldTick;
@@ -23,51 +31,43 @@ final class Counter {
   Counter(long baseTimestamp, long baseTotal, List<Delta> deltas) {
     this.baseTimestamp = baseTimestamp;
     this.foldTimestamp = baseTimestamp;
-    this.deltas = new ArrayList<>(deltas);
-    this.total = baseTotal;
-    deltas.forEach(delta -> total += delta.amount());
+    this.baseTotal = baseTotal;
+    deltas.forEach(delta -> insertDelta(deltaCount, delta.timestamp(), delta.amount()));
   }
 
   long getTotal() {
-    return total;
+    return getTotalOfFirst(deltaCount);
   }
 
   int getDeltaCount() {
-    return deltas.size();
+    return deltaCount;
   }
 
   void addDelta(long timestamp, long amount) {
     verify(timestamp > foldTimestamp, "add at timestamp=%s is inside a fold", timestamp);
-    total += amount;
     if (timestamp > baseTimestamp) {
-      deltas.add(countDeltasUpTo(timestamp), new Delta(timestamp, amount));
+      insertDelta(countDeltasUpTo(timestamp), timestamp, amount);
+    } else {
+      baseTotal += amount;
+      addToTotals(0, amount);
     }
-    if (deltas.size() > MAX_DELTA_COUNT) {
+    if (deltaCount > MAX_DELTA_COUNT) {
       // An intent that cannot be settled prevents folds. The store still has every delta.
-      advanceBase(countDeltasUpTo(deltas.get(MAX_DELTA_COUNT / 2).timestamp()));
+      advanceBase(countDeltasUpTo(timestamps[MAX_DELTA_COUNT / 2]));
     }
-  }
-
-  private void advanceBase(int deltaCount) {
-    baseTimestamp = deltas.get(deltaCount - 1).timestamp();
-    deltas.subList(0, deltaCount).clear();
   }
 
   /** Returns the version and total at snapshot, or null if they are not in memory. */
   @Nullable Delta getTotalAt(long snapshot) {
-    int count = countDeltasUpTo(snapshot);
     if (snapshot < baseTimestamp) {
       return null;
     }
-    long sum = total;
-    for (Delta later : deltas.subList(count, deltas.size())) {
-      sum -= later.amount();
-    }
-    if (count == 0 && sum == 0) {
+    int count = countDeltasUpTo(snapshot);
+    if (count == 0 && baseTotal == 0) {
       // The base may be no add at all, but the key's initial absence or a deletion.
       return null;
     }
-    return new Delta(count == 0 ? baseTimestamp : deltas.get(count - 1).timestamp(), sum);
+    return new Delta(count == 0 ? baseTimestamp : timestamps[count - 1], getTotalOfFirst(count));
   }
 
   /**
@@ -85,12 +85,47 @@ final class Counter {
     return base;
   }
 
-  /** Searches from the end, since callers ask about recent timestamps. */
-  private int countDeltasUpTo(long timestamp) {
-    int count = deltas.size();
-    while (count > 0 && deltas.get(count - 1).timestamp() > timestamp) {
-      count--;
+  private long getTotalOfFirst(int count) {
+    return count == 0 ? baseTotal : totals[count - 1];
+  }
+
+  private void insertDelta(int index, long timestamp, long amount) {
+    timestamps = Longs.ensureCapacity(timestamps, deltaCount + 1, deltaCount);
+    totals = Longs.ensureCapacity(totals, deltaCount + 1, deltaCount);
+    System.arraycopy(timestamps, index, timestamps, index + 1, deltaCount - index);
+    System.arraycopy(totals, index, totals, index + 1, deltaCount - index);
+    deltaCount++;
+    timestamps[index] = timestamp;
+    totals[index] = getTotalOfFirst(index);
+    addToTotals(index, amount);
+  }
+
+  private void addToTotals(int firstIndex, long amount) {
+    for (int index = firstIndex; index < deltaCount; index++) {
+      totals[index] += amount;
     }
-    return count;
+  }
+
+  private void advanceBase(int count) {
+    baseTimestamp = timestamps[count - 1];
+    baseTotal = totals[count - 1];
+    deltaCount -= count;
+    System.arraycopy(timestamps, count, timestamps, 0, deltaCount);
+    System.arraycopy(totals, count, totals, 0, deltaCount);
+  }
+
+  /** Arrays.binarySearch would not find the last of equal timestamps. */
+  private int countDeltasUpTo(long timestamp) {
+    int low = 0;
+    int high = deltaCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (timestamps[middle] <= timestamp) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -117,13 +118,18 @@ final class Gateway {
       return;
     }
     earliestDeadlineNanos = context.getDeadlineNanos(Limits.MAX_TIMEOUT_MILLIS);
-    for (ClientRequest client : List.copyOf(requests)) {
-      if (context.hasPassed(client.deadlineNanos)) {
-        context.countEvent(Event.REQUEST_TIMED_OUT);
-        finishRequest(client, createTimeout(client));
+    long nowNanos = context.getNowNanos();
+    List<ClientRequest> expired = new ArrayList<>();
+    for (ClientRequest client : requests) {
+      if (nowNanos - client.deadlineNanos >= 0) {
+        expired.add(client);
       } else if (client.deadlineNanos - earliestDeadlineNanos < 0) {
         earliestDeadlineNanos = client.deadlineNanos;
       }
+    }
+    for (ClientRequest client : expired) {
+      context.countEvent(Event.REQUEST_TIMED_OUT);
+      finishRequest(client, createTimeout(client));
     }
   }
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * after a stall a hot counter has thousands of both, so work or memory per pair is not affordable.
  */
 final class ReadQueue implements Waiter {
+  private static final int MAX_SCANNED_USE_COUNT = 8;
+
   private final KeyState key;
   private final Settler settler;
   private final PriorityQueue<SnapshotRead> reads =
@@ -28,7 +30,11 @@ final class ReadQueue implements Waiter {
     this.settler = settler;
   }
 
-  static boolean isBlocked(KeyState key, long snapshot) {
+  /** May return true for a read that is not blocked; a queue then releases it in the same turn. */
+  static boolean mayBeBlocked(KeyState key, long snapshot) {
+    if (key.getUses().size() > MAX_SCANNED_USE_COUNT) {
+      return true;
+    }
     for (KeyUse use : key.getUses()) {
       if (findBlockingIntent(use, snapshot) != null) {
         return true;

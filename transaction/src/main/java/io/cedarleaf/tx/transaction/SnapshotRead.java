@@ -127,7 +127,7 @@ final class SnapshotRead {
   }
 
   private void waitIfBlocked(KeyState key) {
-    if (ReadQueue.isBlocked(key, snapshot)) {
+    if (ReadQueue.mayBeBlocked(key, snapshot)) {
       ReadQueue queue = reader.getQueue(key);
       if (blockers.add(queue)) {
         queue.addRead(this);

@@ -64,6 +64,7 @@ final class Router {
   private static final class Route {
     final int shard;
     final Map<Long, PendingCall> calls = new LinkedHashMap<>();
+    final CallBacklog backlog;
     int leaderId;
 
     /** The term in which leaderId leads, or 0 if leaderId is a guess. */
@@ -77,7 +78,9 @@ final class Router {
     /** When the leader last answered a call. */
     long replyNanos;
 
-    Route(int shard, int leaderId, long nowNanos) {
+    Route(int shard, int leaderId, LoopContext context) {
+      long nowNanos = context.getNowNanos();
+      this.backlog = new CallBacklog(context);
       this.shard = shard;
       this.leaderId = leaderId;
       this.nextProbeNanos = nowNanos;
@@ -99,7 +102,7 @@ final class Router {
     this.probeCallId = context.allocateCallId();
     for (int shard = 0; shard < context.map.getShardsCount(); shard++) {
       int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
-      routes.add(new Route(shard, preferredLeaderId, context.getNowNanos()));
+      routes.add(new Route(shard, preferredLeaderId, context));
     }
   }
 
@@ -116,10 +119,16 @@ final class Router {
     pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos() + lazyDelayNanos;
     Route route = routes.get(shard);
     long callId = context.allocateCallId();
+    if (route.calls.isEmpty()) {
+      route.backlog.reset();
+    }
     route.calls.put(callId, pending);
     activeShards.set(shard);
-    if (route.serving) {
+    if (route.serving && !route.backlog.isCongested()) {
       sendCall(route, callId, pending);
+    } else {
+      route.backlog.addCall(callId);
+      sendBacklog(route);
     }
   }
 
@@ -152,7 +161,14 @@ final class Router {
         || (callId == probeCallId && (reply.getTerm() == route.term || !route.serving))) {
       setLeader(route, sourceNodeId, reply.getTerm());
     }
-    if (pending != null && pending.isActive.getAsBoolean()) {
+    if (pending == null) {
+      return;
+    }
+
+    // The reply to a repeated call may be that of any of its sends, which only overrates a leader.
+    route.backlog.recordReply(pending.sentNanos);
+    sendBacklog(route);
+    if (pending.isActive.getAsBoolean()) {
       pending.callback.accept(reply, pending.inDoubt);
     }
   }
@@ -168,13 +184,14 @@ final class Router {
     } else if (pending != null && refused) {
       if (sourceNodeId == route.leaderId) {
         route.serving = false;
-      } else if (route.serving) {
-        sendCall(route, callId, pending);
+      } else {
+        route.backlog.addCall(callId);
+        sendBacklog(route);
       }
     }
   }
 
-  /** Sends the calls that no leader has, and after a change of leader all others too. */
+  /** Queues the calls that no leader has, and after a change of leader all others too. */
   private void setLeader(Route route, int leaderId, long term) {
     boolean changed = leaderId != route.leaderId || (term != route.term && route.term != 0);
     route.leaderId = leaderId;
@@ -185,9 +202,25 @@ final class Router {
           if ((changed || pending.targetNodeId == NOT_SENT) && pending.isActive.getAsBoolean()) {
             // The backoff was for the previous leader.
             pending.timeoutCount = 0;
-            sendCall(route, callId, pending);
+            route.backlog.addCall(callId);
           }
         });
+    sendBacklog(route);
+  }
+
+  private void sendBacklog(Route route) {
+    if (route.serving) {
+      route.backlog.sendCalls(callId -> sendIfActive(route, callId));
+    }
+  }
+
+  private boolean sendIfActive(Route route, long callId) {
+    PendingCall pending = route.calls.get(callId);
+    if (pending == null || !pending.isActive.getAsBoolean()) {
+      return false;
+    }
+    sendCall(route, callId, pending);
+    return true;
   }
 
   private void sendCall(Route route, long callId, PendingCall pending) {
@@ -220,6 +253,8 @@ final class Router {
         continue;
       }
       long overdueNanos = context.hasPassed(route.nextProbeNanos) ? checkCalls(route) : -1;
+      route.backlog.refillCredit();
+      sendBacklog(route);
       // The first probe corrects a stale route. Until an election can have happened, more would
       // only add to the load that makes a leader slow.
       long silenceNanos =
@@ -237,13 +272,14 @@ final class Router {
   }
 
   /**
-   * Drops inactive calls, and resends those that timed out. Returns the longest time by which a
-   * call is overdue, or -1.
+   * Drops inactive calls, and queues those that timed out. Returns the longest time by which a call
+   * is overdue, or -1.
    */
   private long checkCalls(Route route) {
     long nowNanos = context.getNowNanos();
     route.nextProbeNanos = nowNanos + getProbeIntervalNanos();
     route.calls.values().removeIf(pending -> !pending.isActive.getAsBoolean());
+    route.backlog.retainCalls(route.calls.keySet());
     long overdueNanos = -1;
     for (Map.Entry<Long, PendingCall> entry : route.calls.entrySet()) {
       PendingCall pending = entry.getValue();
@@ -252,11 +288,11 @@ final class Router {
       long timeoutNanos =
           RESEND_TIMEOUT_NANOS << Math.min(pending.timeoutCount, MAX_RESEND_DOUBLINGS);
       if (route.serving
+          && pending.targetNodeId != NOT_SENT
           && waitNanos >= timeoutNanos
           && waitNanos - timeoutNanos
               >= pending.call.get().getSerializedSize() * RESEND_NANOS_PER_BYTE) {
-        pending.timeoutCount++;
-        sendCall(route, entry.getKey(), pending);
+        pending.timeoutCount += route.backlog.addCall(entry.getKey()) ? 1 : 0;
       }
     }
     return overdueNanos;

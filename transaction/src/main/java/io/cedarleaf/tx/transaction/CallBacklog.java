@@ -63,10 +63,13 @@ final class CallBacklog {
     credit = Math.ceilDiv(CLUSTER_CALLS_PER_TICK, Math.max(1, context.map.getNodesCount()));
   }
 
-  /** Passes the oldest calls to sender, which returns whether it has sent the call. */
+  /**
+   * Passes calls to sender, which returns whether it has sent one. The newest go first: in arrival
+   * order, a long backlog would deliver only calls that are about to time out.
+   */
   void sendCalls(LongPredicate sender) {
     while (credit > 0 && !callIds.isEmpty()) {
-      if (sender.test(callIds.removeFirst())) {
+      if (sender.test(callIds.removeLast())) {
         credit--;
       }
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Indexes a leader's claims by key and range, and keeps the cached keys in step with commits. */
 final class ClaimTable {
-  /** Recent deltas stay unfolded, so that reads in progress find them in memory. */
+  /** The time between the folds of a counter, and the age of the deltas that one takes. */
   private static final long FOLD_DELAY = Timestamps.toInterval(Duration.ofMillis(100));
 
   private final Leadership leadership;
@@ -123,7 +123,7 @@ final class ClaimTable {
     int minDeltaCount = leadership.context.options.foldDeltaCount();
     long newestTick = leadership.ticks.getNewestTick();
     if (counter == null
-        || counter.getDeltaCount() < minDeltaCount
+        || counter.getUnfoldedCount() < minDeltaCount
         || newestTick < counter.nextFoldTick
         || !key.hasOnlyAdds()) {
       return;
@@ -137,7 +137,7 @@ final class ClaimTable {
     }
     Delta base = counter.foldDeltas(closedTimestamp, minDeltaCount);
     if (base != null) {
-      keys.proposeFold(key, base, counter.getDeltaCount());
+      keys.proposeFold(key, base, counter.getUnfoldedCount());
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * is a binary search, since a backlog brings many deltas and many reads at old snapshots together.
  */
 final class Counter {
-  static final int MAX_DELTA_COUNT = 1 << 16;
+  static final int MAX_DELTA_COUNT = 1 << 18;
+
+  /** Folded deltas stay this long. Delayed reads would otherwise all go to the store. */
+  private static final long HISTORY_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(15));
 
   private long[] timestamps = new long[2];
 
@@ -35,12 +39,17 @@ final class Counter {
     deltas.forEach(delta -> insertDelta(deltaCount, delta.timestamp(), delta.amount()));
   }
 
+  /** Returns whether the counter has had enough adds for a fold within the last seconds. */
+  boolean isHot(long newestTick) {
+    return nextFoldTick != 0 && newestTick < nextFoldTick + HISTORY_INTERVAL;
+  }
+
   long getTotal() {
     return getTotalOfFirst(deltaCount);
   }
 
-  int getDeltaCount() {
-    return deltaCount;
+  int getUnfoldedCount() {
+    return deltaCount - countDeltasUpTo(foldTimestamp);
   }
 
   void addDelta(long timestamp, long amount) {
@@ -76,12 +85,15 @@ final class Counter {
    */
   @Nullable Delta foldDeltas(long closedTimestamp, int minDeltaCount) {
     int count = countDeltasUpTo(closedTimestamp);
-    if (count < minDeltaCount) {
+    if (count - countDeltasUpTo(foldTimestamp) < minDeltaCount) {
       return null;
     }
     Delta base = requireNonNull(getTotalAt(closedTimestamp));
-    advanceBase(count);
-    foldTimestamp = baseTimestamp;
+    foldTimestamp = base.timestamp();
+    int expiredCount = countDeltasUpTo(foldTimestamp - HISTORY_INTERVAL);
+    if (expiredCount > 0) {
+      advanceBase(expiredCount);
+    }
     return base;
   }
 

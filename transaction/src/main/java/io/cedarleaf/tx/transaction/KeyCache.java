@@ -60,7 +60,9 @@ final class KeyCache {
   }
 
   private boolean deactivateIfIdle(KeyState state) {
-    if (!state.isEvictable()) {
+    // An idle key keeps only its newest total.
+    if (!state.isEvictable()
+        || (state.counter != null && state.counter.isHot(leadership.ticks.getNewestTick()))) {
       return false;
     }
     if (state.loaded) {

@@ -13,7 +13,9 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.transaction.proto.Reply;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -169,16 +171,41 @@ final class SnapshotRead {
           leadership.guardCallback(this::sendResult));
       return;
     }
-    Response cached = readCachedCounters();
-    if (cached != null) {
-      sendResult(cached);
+    readKeys();
+  }
+
+  /** Takes counters from memory: in the store, a hot one may have many deltas to add up. */
+  private void readKeys() {
+    Map<Integer, KeyRecord> countersByIndex = new LinkedHashMap<>();
+    ReadRequest.Builder storeRead = request.getRead().toBuilder().setSnapshot(snapshot).clearKeys();
+    for (int index = 0; index < request.getRead().getKeysCount(); index++) {
+      Key key = request.getRead().getKeys(index);
+      KeyRecord counter = findCachedCounter(key);
+      if (counter == null) {
+        storeRead.addKeys(key);
+      } else {
+        countersByIndex.put(index, counter);
+      }
+    }
+    if (countersByIndex.isEmpty()) {
+      readStore(storeRead.build(), this::sendResult);
+    } else if (storeRead.getKeysCount() == 0) {
+      sendMergedResult(ReadResult.newBuilder().setSnapshot(snapshot), countersByIndex);
     } else {
-      readStore(request.getRead().toBuilder().setSnapshot(snapshot).build());
+      readStore(
+          storeRead.build(),
+          response -> {
+            if (response.hasReadResult()) {
+              sendMergedResult(response.getReadResult().toBuilder(), countersByIndex);
+            } else {
+              sendResult(response);
+            }
+          });
     }
   }
 
-  private void readStore(ReadRequest read) {
-    Consumer<Response> callback = leadership.guardCallback(this::sendResult);
+  private void readStore(ReadRequest read, Consumer<Response> receiver) {
+    Consumer<Response> callback = leadership.guardCallback(receiver);
     if (read.getKeysCount() == 1 && read.getCursor().isEmpty()) {
       KeyState head = reader.validator.keys.getKey(read.getKeys(0));
       if (head.loaded && head.kind == RecordKind.VALUE && head.version <= snapshot) {
@@ -186,31 +213,31 @@ final class SnapshotRead {
             .store
             .findCachedValue(read, head.version)
             .ifPresentOrElse(
-                this::sendResult, () -> leadership.store.readValue(read, head.version, callback));
+                receiver, () -> leadership.store.readValue(read, head.version, callback));
         return;
       }
     }
     leadership.store.readRecords(read, callback);
   }
 
-  /** Returns the result if every key is a counter whose recent deltas are in memory. */
-  private @Nullable Response readCachedCounters() {
-    var result = ReadResult.newBuilder().setSnapshot(snapshot);
-    for (Key key : request.getRead().getKeysList()) {
-      KeyState state = reader.validator.keys.findKey(key);
-      Delta total =
-          state == null || state.counter == null ? null : state.counter.getTotalAt(snapshot);
-      if (total == null) {
-        return null;
-      }
-      result.addRecords(
-          KeyRecord.newBuilder()
-              .setKey(key)
-              .setKind(RecordKind.COUNTER)
-              .setVersion(Versions.ofTimestamp(total.timestamp()))
-              .setCounter(total.amount()));
-    }
-    return Response.newBuilder().setReadResult(result).build();
+  private @Nullable KeyRecord findCachedCounter(Key key) {
+    KeyState state = reader.validator.keys.findKey(key);
+    Delta total =
+        state == null || state.counter == null ? null : state.counter.getTotalAt(snapshot);
+    return total == null
+        ? null
+        : KeyRecord.newBuilder()
+            .setKey(key)
+            .setKind(RecordKind.COUNTER)
+            .setVersion(Versions.ofTimestamp(total.timestamp()))
+            .setCounter(total.amount())
+            .build();
+  }
+
+  private void sendMergedResult(
+      ReadResult.Builder result, Map<Integer, KeyRecord> countersByIndex) {
+    countersByIndex.forEach(result::addRecords);
+    sendResult(Response.newBuilder().setReadResult(result).build());
   }
 
   /** Checks the horizon last, since garbage collection may have overtaken the read. */

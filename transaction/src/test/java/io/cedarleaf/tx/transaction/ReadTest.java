@@ -36,6 +36,18 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  void mergesCountersInMemoryWithStoredRecordsInRequestOrder() {
+    Key before = createKey(PARTICIPANT, "before");
+    Key after = createKey(PARTICIPANT, "after");
+    commit(PARTICIPANT, put(before, OLD, ABSENT), put(after, NEW, ABSENT), add(KEY, 7));
+
+    var records = submit(createRead(0, before, KEY, after, KEY)).awaitRead().getRecordsList();
+    assertThat(records).extracting(KeyRecord::getKey).containsExactly(before, KEY, after, KEY);
+    assertThat(records).extracting(KeyRecord::getCounter).containsExactly(0L, 7L, 0L, 7L);
+    assertThat(records.get(2).getValue()).isEqualTo(NEW);
+  }
+
+  @Test
   void scanSettlesIntentsAndKeepsItsSnapshotAcrossPages() {
     Key secondKey = createKey(PARTICIPANT, "key2");
     holdResolutions(PARTICIPANT);

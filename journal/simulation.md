@@ -51,6 +51,20 @@ The first two ran on a shared 32-core AMD EPYC machine. The rarest events of the
 overflowed (91), an aborted snapshot install (1,766) and a stale read (2,142). `step_missing` never occurred:
 the workload refers only to digests that a reply has returned.
 
+## Two liveness failures in 100,005 seeds at `2fd7ed1`
+
+**Seed 72276: a client lost the cluster.** Its three endpoints were destroyed within 5.4 s, while new nodes took
+their replicas. It still had map version 1 of 14, because only a probe fetched the map, and a node that answers gets none.
+A client now asks an answering node for a newer map once a second. An idle client, or one whose known nodes all end within
+that second, still depends on its configured endpoints. Test: `DispatcherTest.learnsOfNewMemberWhileAllCallsSucceed`.
+
+**Seed 89593: applied entries starved a snapshot install.** Both wait for room in the store's backlog, but entries
+took it in the turn in which it appeared, and an install tried only at a tick or a message. One group of the node stayed
+empty for 80 s under load, and then had about 35,000 entries to apply. An install now goes first once per tick, which
+leaves the other turns to the entries. With only this change, the seed's node is ready after 8 s instead of 82 s.
+Test: `NodeLoopTest.installsSnapshotWhileAnotherGroupFillsTheStoreBacklog`. Groups still share the backlog unequally: in
+the failed run, one applied 300 entries a second and another 25.
+
 ## Does it detect bugs?
 
 Eleven of the patches in `tools/mutations` were applied one at a time, and seeds run from 1 until one failed.

@@ -130,6 +130,7 @@ final class Dispatcher implements Transport.Listener {
       Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
       if (call != null) {
         handleResponse(call, response, node);
+        detector.refreshMap(node, nowNanos);
       } else if (response.getRequestId() >>> SEND_COUNT_BITS == 0) {
         router.recordLeaderQuery(response, node, nowNanos);
       }

@@ -28,6 +28,7 @@ final class FailureDetector {
   private static final long SEARCH_PROBE_NANOS = 10_000_000;
 
   private static final int MAX_SEARCH_PROBE_BURST = 100;
+  private static final long MAP_REFRESH_INTERVAL_NANOS = 1_000_000_000;
 
   private final Router router;
   private final Outbox outbox;
@@ -36,6 +37,8 @@ final class FailureDetector {
 
   /** When the probes sent to unavailable nodes would have ended at SEARCH_PROBE_NANOS each. */
   private long searchProbesEndNanos;
+
+  private long mapRequestNanos;
 
   FailureDetector(Router router, Outbox outbox, Transport transport) {
     this.router = router;
@@ -104,6 +107,22 @@ final class FailureDetector {
       node.silent = true;
       node.silentSinceNanos = nowNanos;
     }
+    requestMap(node);
+  }
+
+  /**
+   * Asks node, which has just answered a call, for its map if a refresh is due. A client whose
+   * calls all succeed would otherwise learn of no new member, and be cut off once the old ones are
+   * gone.
+   */
+  void refreshMap(Node node, long nowNanos) {
+    if (nowNanos - mapRequestNanos >= MAP_REFRESH_INTERVAL_NANOS) {
+      mapRequestNanos = nowNanos;
+      requestMap(node);
+    }
+  }
+
+  private void requestMap(Node node) {
     // The request_id of 0 belongs to no call.
     var mapRequest = ClusterMapRequest.newBuilder().setKnownVersion(router.getMapVersion());
     outbox.addRequest(node, Request.newBuilder().setGetClusterMap(mapRequest).build());

@@ -99,6 +99,26 @@ class DispatcherTest {
   }
 
   @Test
+  void learnsOfNewMemberWhileAllCallsSucceed() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> COMMITTED;
+    Response.Builder newMap = FakeCluster.createMapResponse().toBuilder();
+    newMap
+        .getClusterMapBuilder()
+        .setVersion(2)
+        .addNodesBuilder()
+        .setNodeId(3)
+        .setClientAddress("n:3");
+    cluster.mapResponse = newMap.build();
+    cluster.advanceMillis(1_000);
+    cluster.getResult(client.commit(ID, STEPS));
+
+    cluster.silentEndpoints.addAll(List.of("seed:1", "n:0", "n:1", "n:2"));
+    cluster.getResult(client.commit(ID, STEPS));
+    assertThat(cluster.sends).extracting(Send::endpoint).endsWith("n:3");
+  }
+
+  @Test
   void boundsResendsToSlowCluster() {
     var client = cluster.createConnectedClient();
     var commits = new ArrayList<CompletableFuture<Outcome>>();

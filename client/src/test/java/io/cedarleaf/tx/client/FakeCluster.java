@@ -45,6 +45,7 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
 
   final Set<String> silentEndpoints = new HashSet<>();
   Listener listener;
+  Response mapResponse = createMapResponse();
 
   /** Whether a node that gets a leader query answers it as the leader. */
   boolean answersLeaderQueries;
@@ -125,8 +126,7 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
         sends.add(send);
       }
       if (!silentEndpoints.contains(endpoint)) {
-        Response response =
-            request.hasGetClusterMap() ? createMapResponse() : handler.apply(request);
+        Response response = request.hasGetClusterMap() ? mapResponse : handler.apply(request);
         if (response != null) {
           schedule(1_000_000, () -> respond(send, response));
         }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
@@ -115,6 +116,34 @@ class NodeLoopTest {
   }
 
   @Test
+  void installsSnapshotWhileAnotherGroupFillsTheStoreBacklog() {
+    startCluster(LoopOptions.DEFAULT.retention().maxLogBytes(), 500);
+    writeFor(SECOND, Duration.ofMillis(20));
+    cluster.runFor(SECOND.multipliedBy(3));
+    SimulatedNode node = cluster.getNode(2);
+    node.kill();
+    node.wipeDisk();
+    MessageRule rule =
+        cluster
+            .getNetwork()
+            .dropMessages(Envelope.matching(SnapshotMessage.class, m -> m.getGroup() == 0));
+    node.start();
+    cluster.runFor(SECOND.multipliedBy(5));
+    node.setDiskStalled(true);
+    IntStream.range(0, 10_000).forEach(_ -> writeValue(1));
+    long installCount = getCount("snapshot_installed");
+    node.setDiskStalled(false);
+    cluster.runFor(SECOND.dividedBy(2));
+    rule.stop();
+    cluster.waitUntil("group 0 is installed", () -> getCount("snapshot_installed") > installCount);
+
+    ReplicaStatus status = node.getReplicaStatuses().get(1);
+    assertThat(status.getCommitIndex() - status.getAppliedIndex())
+        .as("unapplied entries of group 1")
+        .isGreaterThan(1_000);
+  }
+
+  @Test
   void rebuildsReplicasWithCorruptLog() {
     startCluster(LoopOptions.DEFAULT.retention().maxLogBytes());
     writeFor(SECOND, Duration.ofMillis(10));
@@ -166,6 +195,10 @@ class NodeLoopTest {
   }
 
   private void startCluster(long maxLogBytes) {
+    startCluster(maxLogBytes, LoopOptions.DEFAULT.maxStoreBacklogBytes());
+  }
+
+  private void startCluster(long maxLogBytes, long maxStoreBacklogBytes) {
     LoopOptions defaults = LoopOptions.DEFAULT;
     var options =
         new LoopOptions(
@@ -173,7 +206,7 @@ class NodeLoopTest {
             defaults.raft(),
             new WriteAheadLog.Options(SEGMENT_BYTES, 0),
             new Retention(SECOND, 1 << 20, defaults.retention().maxAge(), maxLogBytes),
-            defaults.maxStoreBacklogBytes(),
+            maxStoreBacklogBytes,
             1 << 10,
             defaults.batching());
     cluster = new SimulatedCluster(ClusterConfig.create(3, SHARD_COUNT).withOptions(options), 1);

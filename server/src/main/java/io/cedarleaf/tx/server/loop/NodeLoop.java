@@ -237,6 +237,7 @@ public final class NodeLoop implements AutoCloseable {
 
   private void endTurn() {
     if (started) {
+      snapshotReceiver.resumeInstalls();
       scheduler.unblockReplicas();
       int passCount = 0;
       do {

@@ -60,6 +60,16 @@ final class SnapshotReceiver {
     List.copyOf(installsByGroup.values()).forEach(Install::tick);
   }
 
+  /**
+   * Must be called in each turn before entries are applied. Replicas with unapplied entries refill
+   * the store's backlog in the turn in which it shrinks, so an install goes first once per tick.
+   */
+  void resumeInstalls() {
+    if (!installsByGroup.isEmpty()) {
+      List.copyOf(installsByGroup.values()).forEach(Install::resumeInstall);
+    }
+  }
+
   private boolean acceptOffer(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
     if (replica.isRestoring() || installsByGroup.size() >= MAX_INSTALL_COUNT) {
       return false;
@@ -92,6 +102,7 @@ final class SnapshotReceiver {
     private long nextSequence = 1;
     private long lastMessageNanos;
     private boolean finishing;
+    private boolean hasPriority;
 
     Install(ReplicaDriver replica, int sourceId, long transferId, SnapshotMetadata metadata) {
       this.replica = replica;
@@ -110,7 +121,15 @@ final class SnapshotReceiver {
       reportStatus(SnapshotStatus.RECEIVING);
     }
 
+    void resumeInstall() {
+      if (hasPriority && installChunks()) {
+        hasPriority = false;
+        reportStatus(SnapshotStatus.RECEIVING);
+      }
+    }
+
     void tick() {
+      hasPriority = true;
       if (installChunks()) {
         reportStatus(SnapshotStatus.RECEIVING);
       } else if (!finishing

@@ -102,3 +102,28 @@ alternating runs:
 
 It saves 1.2 to 1.5 s of a start, and does not shorten the warm-up: the cache holds no compiled code. Training takes 41 s
 and 70 MB for each build, so `bin/cedartx` does not do it.
+
+## Every run, before and after
+
+`0275f92` and `aa41022` alternately, with the command on the performance page. The difference includes the blob files, G1 and
+the batching of frames. In the first old run the virtual CPUs waited 378 s for the host.
+
+| Path | Old per second | New | Old p99 ms | New | Old CPU µs | New |
+|---|---|---|---|---|---|---|
+| Save, for reference | 1815, 33986, 39700 | 42073, 48128, 50232 | 595.82, 43.74, 27.51 | 27.17, 24.74, 23.68 | 777, 251, 211 | 174, 151, 147 |
+| Save under an application's ID | 24095, 31219, 32629 | 36491, 35715, 33001 | 51.57, 39.89, 38.19 | 40.55, 34.24, 34.55 | 361, 280, 276 | 240, 259, 280 |
+| Save over HTTP | 8556, 9701, 8851 | 13603, 17273, 11362 | 117.43, 153.71, 118.22 | 86.86, 63.37, 86.38 | 1081, 1049, 1252 | 718, 600, 923 |
+| Fully staged save | 7761, 8930, 12346 | 15761, 16469, 15696 | 132.89, 195.21, 146.76 | 55.85, 50.45, 49.4 | 1073, 1175, 779 | 465, 467, 477 |
+| Save of a 1 MiB value | 190, 236, 180 | 303, 315, 259 | 306.33, 87.89, 168.83 | 73.65, 40.91, 53.38 | 45507, 42136, 49682 | 17480, 12361, 15304 |
+| 1,000-step transaction | 275, 341, 351 | 439, 441, 332 | 54.39, 34.93, 36.7 | 33.87, 45.32, 49.47 | 28478, 22559, 20894 | 17166, 16147, 25046 |
+| Scan of 1,000 items | 224, 1365, 1238 | 1002, 732, 839 | 63.3, 15.52, 18.85 | 20.82, 22.9, 20.63 | 3304, 1656, 2231 | 2025, 2315, 2088 |
+| Last 10 entries of a million-entry log | 12608, 25026, 24427 | 37133, 37311, 29040 | 11.68, 5.4, 4.93 | 3.36, 2.72, 5.11 | 66, 24, 26 | 15, 16, 23 |
+| Small saves alone | 5000, 5000, 5000 | 5000, 5000, 5000 | 497.33, 10.12, 5.1 | 9.57, 15.23, 9.8 | 707, 1173, 1123 | 967, 1135, 993 |
+| Small saves beside 20 saves of 1 MiB a second | 5000, 5000, 5000 | 5000, 5000, 5000 | 82.07, 8.51, 34.96 | 18.24, 10.58, 13.11 | 1296, 1118, 1203 | 997, 996, 1043 |
+| Small saves beside 20 1,000-step transactions a second | 5000, 5000, 5000 | 5000, 5000, 5000 | 354.72, 7.2, 5.83 | 7.15, 11.71, 8.83 | 1800, 1194, 1160 | 991, 1043, 1046 |
+| Unloaded save | 53, 467, 449 | 435, 506, 516 | 44.45, 5.14, 5 | 5.06, 4.05, 4.01 | 19770, 3548, 3591 | 3628, 2948, 2928 |
+| Unloaded read | 198, 1685, 1156 | 986, 992, 971 | 18.84, 1.44, 3.47 | 2.95, 3.01, 3.96 | 4722, 526, 833 | 690, 643, 696 |
+
+Worse than in the two undisturbed old runs, with no cause found: the rate of scans, the p50 of an unloaded read (0.99 ms against
+0.55 and 0.78), and the p50 of small saves at 5,000/s (4.4 to 4.7 ms against 3.3 and 3.9). During scans one thread, apparently
+the generator's, used a whole core, and no node thread more than half.

@@ -82,9 +82,9 @@ one it gained nothing. On `viral`, two-phase commit did 4,215 saves/s with 32 cl
 The other client counts were chosen from runs on the overloaded machine. Ignite's are the least certain: it was not run
 validly above 256 clients, and there it did more on `viral` with 64 clients than with 16 (372 and 274 saves/s).
 
-## Side by side
+## Side by side, in runs of 6 s
 
-[docs/performance.md](../docs/performance.md#side-by-side) has the medians and the single runs. The alternating rounds, each
+The alternating rounds, each
 on new data and in this order: saves/s, p99 in ms, and µs of CPU per save.
 
 | Round | PostgreSQL `uniform` | cedartx `uniform` | cedartx `viral` | cedartx `zipf` |
@@ -115,7 +115,7 @@ count in parentheses was chosen from the earlier runs above. Neighbouring counts
 
 cedartx's runs took 5 s, in the order shown, so the first count may have gained from its position. etcd stays at Debian's 3.4.23: conda-forge offered 3.4.16.
 
-## A steady state in 25 minutes
+## A steady state within half an hour
 
 The runs above end before cedartx collects garbage and before PostgreSQL's first checkpoint, and `uniform` is always first.
 
@@ -125,3 +125,21 @@ The runs above end before cedartx collects garbage and before PostgreSQL's first
 | A shorter snapshot lifetime, so that collection starts early | Old versions would die in the write buffer, which flatters cedartx |
 | Generators scheduled back to back, so that the load never pauses | One run's verification would fall into the next one's measurement |
 | One warm-up per system, with the order of systems and of profiles rotated over three rounds | **Chosen** |
+
+Rounds 1, 2 and 3 at `aa41022`, each started with `ROUNDS=N tools/benchmark/compare`. They took about 7.5 minutes each, and round 4 took 5.
+
+| System | Profile | Saves/s | p99 ms | CPU per save, µs |
+| --- | --- | --- | --- | --- |
+| cedartx | `uniform` | 53548, 45090, 45101 | 116.7, 118.4, 115.3 | 187, 215, 242 |
+| cedartx | `zipf` | 41157, 29000, 38548 | 184.2, 586.8, 167.2 | 234, 322, 288 |
+| cedartx | `viral` | 31340, 42022, 54981 | 230.1, 122.9, 96.4 | 361, 224, 195 |
+| PostgreSQL, unsharded | `uniform` | 24990, 21084, 22636 | 23.18, 22.43, 26.68 | 315, 382, 349 |
+| PostgreSQL, unsharded | `zipf` | 8490, 8118, 8286 | 156.75, 165.85, 162.58 | 651, 686, 692 |
+| PostgreSQL, unsharded | `viral` | 5945, 5358, 5565 | 23.3, 26.5, 26.11 | 579, 654, 628 |
+| PostgreSQL, 3 shards, 2PC | `uniform` | 10593, 9777, 9493 | 111.32, 120.97, 124.25 | 1030, 1131, 1150 |
+| PostgreSQL, 3 shards, 2PC | `zipf` | 5748, 5910, 5682 | 66.04, 53.5, 56.08 | 1437, 1335, 1495 |
+| PostgreSQL, 3 shards, 2PC | `viral` | 4297, 4041, 3985 | 44.5, 48.18, 47.76 | 1597, 1650, 1730 |
+
+By position on its cluster, cedartx's median was 53,548 saves/s first, 42,022 second and 38,548 third, so its cost may still rise
+after 150 s. PostgreSQL's checkpoints cost it nothing visible: 22,636 saves/s, against 22,330 in the short runs without any.
+etcd did about a third less than in runs of 4 s; it does not compact its history in this setup.

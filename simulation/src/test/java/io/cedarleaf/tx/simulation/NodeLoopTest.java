@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
@@ -118,7 +120,7 @@ class NodeLoopTest {
   @Test
   void installsSnapshotWhileAnotherGroupFillsTheStoreBacklog() {
     startCluster(LoopOptions.DEFAULT.retention().maxLogBytes(), 500);
-    writeFor(SECOND, Duration.ofMillis(20));
+    writeFor(SECOND.multipliedBy(5), Duration.ofMillis(20));
     cluster.runFor(SECOND.multipliedBy(3));
     SimulatedNode node = cluster.getNode(2);
     node.kill();
@@ -129,14 +131,20 @@ class NodeLoopTest {
             .dropMessages(Envelope.matching(SnapshotMessage.class, m -> m.getGroup() == 0));
     node.start();
     cluster.runFor(SECOND.multipliedBy(5));
-    node.setDiskStalled(true);
-    IntStream.range(0, 10_000).forEach(_ -> writeValue(1));
+    node.kill();
+    IntStream.range(0, 2_000).forEach(_ -> writeValue(1));
     long installCount = getCount("snapshot_installed");
-    node.setDiskStalled(false);
+    node.start();
     cluster.runFor(SECOND.dividedBy(2));
     rule.stop();
-    cluster.waitUntil("group 0 is installed", () -> getCount("snapshot_installed") > installCount);
+    // Each request starts a turn between the ticks, in which entries can be applied.
+    var request = Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance());
+    for (int count = 0; count < 50_000; count++) {
+      var _ = cluster.sendRequest(2, request.build());
+      cluster.runFor(Duration.ofNanos(200_000));
+    }
 
+    assertThat(getCount("snapshot_installed")).isEqualTo(installCount + 1);
     ReplicaStatus status = node.getReplicaStatuses().get(1);
     assertThat(status.getCommitIndex() - status.getAppliedIndex())
         .as("unapplied entries of group 1")

@@ -2,14 +2,18 @@
 
 import copy
 
-from checker import Checker, get_outcome, is_fresh_read
+from checker import Checker, get_outcome, is_fresh_read, is_read
+from concurrency import start_tasks
+from workload import HOT_COUNTER, abbreviate_value, expand_value
 
 
 def generate_corruptions(history):
     """Yields the name of a corruption, the promise that it breaks, and the corrupted history."""
     checker = Checker(history)
     events = checker.history
-    commit = next(c for c in checker.commits.values() if c.steps[0]["op"] == "add")
+    commit = next(
+        c for c in checker.commits.values() if c.steps[0]["partition"].startswith("citation/")
+    )
     acknowledgment = next(e for e in checker.requests[commit.id] if get_outcome(e))
     edit = next(c for c in checker.commits.values() if c.steps[0]["partition"].startswith("note/"))
     last_timestamp = max(c.timestamp for c in checker.commits.values())
@@ -33,12 +37,46 @@ def generate_corruptions(history):
     final_read = copy.deepcopy(next(filter(is_fresh_read, reversed(events))))
     next(r for r in final_read["reply"]["records"] if r["kind"] == "log")["entries"].pop()
     yield "partial save", "exact snapshot", [*events, final_read]
+
+    def change_record(predicate, change_value):
+        """Returns events and a wrong copy of a read at an old snapshot."""
+        for event in events:
+            if is_read(event) and "snapshot" in event["body"]:
+                for record in filter(predicate, event["reply"]["records"]):
+                    wrong_record = record | {"value": change_value(record["value"])}
+                    records = [
+                        wrong_record if r is record else r for r in event["reply"]["records"]
+                    ]
+                    return [*events, event | {"reply": event["reply"] | {"records": records}}]
+        raise RuntimeError("the history has no read at an old snapshot to corrupt")
+
+    yield (
+        "hot counter off by one",
+        "exact snapshot",
+        change_record(
+            lambda record: record["item"] == HOT_COUNTER["item"] and "value" in record,
+            lambda total: str(int(total) + 1),
+        ),
+    )
+    yield (
+        "changed byte in a blob",
+        "exact snapshot",
+        change_record(
+            lambda record: record.get("value", "").endswith("*2000"),
+            lambda token: abbreviate_value(expand_value(token)[:-1] + "x"),
+        ),
+    )
     interval = {"kind": "no_majority", "start": 0, "end": acknowledgment["end"] + 1}
     yield "minority commit", "no service without majority", [*events, interval]
 
 
 def check_corruptions(history):
-    for name, promise, corrupted in generate_corruptions(history):
-        if promise not in Checker(corrupted).violations:
+    corruptions = list(generate_corruptions(history))
+    results = []
+    for index in range(0, len(corruptions), 4):
+        batch = corruptions[index : index + 4]
+        results += start_tasks(lambda c: c[1] in Checker(c[2]).violations, batch)()
+    for (name, _, _), is_detected in zip(corruptions, results, strict=True):
+        if not is_detected:
             raise RuntimeError(f"the checker missed corruption={name}")
         print(f"Detected corruption: {name}")

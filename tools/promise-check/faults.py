@@ -29,18 +29,38 @@ def pause_node(cluster, _workload, node):
 
 def wake_isolated_leader(cluster, workload, node):
     """The node resumes as a deposed leader, with queued requests and no word of its successor."""
-    workload.stale_leader = node
+    cluster.preferred_node.value = node
     cluster.isolate_nodes(node)
     pause_node(cluster, workload, node)
     time.sleep(1.5)
-    workload.stale_leader = None
+    cluster.preferred_node.value = -1
 
 
 def change_partitions(cluster, _workload, _node):
     links = [(a, b) for a in cluster.members for b in cluster.members if a != b]
     for _ in range(6):
-        cluster.blocked_links = set(random.sample(links, random.randint(1, 3)))
+        cluster.proxies.block_links(random.sample(links, random.randint(1, len(links) // 2)))
         time.sleep(random.uniform(0.4, 1.5))
+
+
+def split_cluster(cluster, _workload, node):
+    """Separates node and up to half of the cluster from the rest. Clients reach both sides."""
+    side = {node, *random.sample(cluster.members, len(cluster.members) // 2 - 1)}
+    members = cluster.members
+    cluster.proxies.block_links(
+        (a, b) for a in members for b in members if (a in side) != (b in side)
+    )
+    time.sleep(4)
+
+
+def pause_and_kill_nodes(cluster, _workload, _node):
+    """Pauses a third of the nodes and kills another third, which in a large cluster hits relays."""
+    nodes = random.sample(cluster.members, len(cluster.members) // 3 * 2)
+    cluster.signal_nodes(signal.SIGSTOP, *nodes[::2])
+    cluster.kill_nodes(*nodes[1::2])
+    time.sleep(2)
+    cluster.start_nodes(*nodes[1::2])
+    cluster.signal_nodes(signal.SIGCONT, *nodes[::2])
 
 
 def isolate_all_nodes(cluster, workload, _node):
@@ -60,9 +80,9 @@ def wipe_disk(cluster, _workload, node):
     cluster.start_nodes(node)
 
 
-def roll_back_disk(cluster, workload, node):
-    """Leaves only a rolled-back node and a lagging one, which must wait for the current disk."""
-    lagging, current = random.sample([other for other in cluster.members if other != node], 2)
+def roll_back_disk(cluster, workload, _node):
+    """Leaves the oracle a rolled-back replica and a lagging one, which must wait for the third."""
+    node, lagging, current = random.sample(cluster.get_oracle_nodes(), 3)
     copy = cluster.directory / "old-disk"
     cluster.kill_nodes(node)
     shutil.copytree(cluster.get_data_directory(node), copy)
@@ -73,7 +93,7 @@ def roll_back_disk(cluster, workload, node):
     cluster.kill_nodes(node, current)
     cluster.replace_disk(node, copy)
     with record_interval(workload, "no_majority"):
-        cluster.blocked_links = set()
+        cluster.proxies.block_links([])
         cluster.start_nodes(node)
         cluster.wait_until_ready([node], "/livez")
         time.sleep(4)
@@ -90,14 +110,15 @@ def take_backup(cluster, workload, node):
 
 
 def replace_node(cluster, workload, node):
-    cluster.start_nodes(3)
-    cluster.members = [*cluster.members, 3]
+    new_node = len(cluster.founders)
+    cluster.start_nodes(new_node)
+    cluster.member_flags[new_node] = 1
     cluster.wait_until_ready()
     cluster.run_command("node", "decommission", "--node", node, "--timeout", "0s")
     change_partitions(cluster, workload, node)
-    cluster.blocked_links = set()
+    cluster.proxies.block_links([])
     cluster.processes[node].wait(timeout=180)
-    cluster.members = [member for member in cluster.members if member != node]
+    cluster.member_flags[node] = 0
 
 
 REPEATED_FAULTS = [
@@ -105,6 +126,8 @@ REPEATED_FAULTS = [
     pause_node,
     wake_isolated_leader,
     change_partitions,
+    split_cluster,
+    pause_and_kill_nodes,
     isolate_all_nodes,
     restart_all_nodes,
     wipe_disk,
@@ -117,10 +140,11 @@ def inject_faults(cluster, workload, round_count):
     random.shuffle(faults)
     for fault in faults:
         time.sleep(2)
-        node = random.choice(cluster.members)
-        print(f"{fault.__name__} node={node} event_count={len(workload.history)}", flush=True)
+        cluster.sample_event_counts()
+        node = random.choice(random.choice([cluster.members, cluster.get_oracle_nodes()]))
+        print(f"{fault.__name__} node={node} time={time.strftime('%T')}", flush=True)
         with record_interval(workload, fault.__name__):
             fault(cluster, workload, node)
-            cluster.blocked_links = set()
+            cluster.proxies.block_links([])
             cluster.wait_until_ready()
     time.sleep(2)

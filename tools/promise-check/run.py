@@ -2,7 +2,9 @@
 """Records a history on a local cluster while nodes fail, and checks it against the promises."""
 
 import argparse
+import gc
 import json
+import random
 import subprocess
 import sys
 import tempfile
@@ -12,10 +14,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checker import Checker, get_outcome
-from cluster import CEDARTX, PORT_COUNT, Cluster
+from cluster import CEDARTX, MAX_NODE_COUNT, PORT_COUNT, Cluster
+from concurrency import start_tasks
 from corruptions import check_corruptions
 from faults import inject_faults
 from workload import ALL_KEYS, Workload
+
+PROCESS_COUNT = 4
 
 
 def retry_request(request, expected_codes=(200,), timeout_seconds=60):
@@ -29,6 +34,36 @@ def retry_request(request, expected_codes=(200,), timeout_seconds=60):
 def read_all_keys(workload, **fields):
     body = {"keys": ALL_KEYS, "entry_limit": 10_000}
     retry_request(lambda: workload.record_request("read", "POST", "/v1/read", body, **fields))
+
+
+def start_recording(workload, function, inputs):
+    """Calls function for each of inputs, on the threads of several processes.
+
+    Returns a function that waits for them, and adds their events to the history of workload.
+    """
+    seed = random.random()
+
+    def record_events(index):
+        random.seed(seed + index)
+        workload.history = []
+        with ThreadPoolExecutor(min(len(inputs), 64)) as executor:
+            list(executor.map(function, inputs[index::PROCESS_COUNT]))
+        return workload.history
+
+    get_results = start_tasks(record_events, range(PROCESS_COUNT))
+    return lambda: workload.history.extend(event for events in get_results() for event in events)
+
+
+def report_coverage(cluster):
+    """Prints lower bounds of the events of all nodes, and fails if a mechanism was not in use."""
+    counts = Counter()
+    for (_, name), count in cluster.event_counts.items():
+        counts[name] += count
+    counts["blob_files"] = len(list(cluster.directory.rglob("*.values*")))
+    print(json.dumps({"server_events": +counts}, sort_keys=True), flush=True)
+    for name in ("counter_folded", "blob_files"):
+        if not counts[name]:
+            raise RuntimeError(f"the run did not cover event={name}")
 
 
 def settle_transactions(workload):
@@ -48,27 +83,31 @@ def settle_transactions(workload):
                 expected_codes=(200, 409, 422),
             )
 
-    with ThreadPoolExecutor(32) as executor:
-        list(executor.map(settle_transaction, bodies))
+    start_recording(workload, settle_transaction, list(bodies))()
     return list(bodies)
 
 
 def record_history(directory, arguments, history):
-    with Cluster(directory / "source", arguments.base_port, arguments.shards) as cluster:
+    options = {"shards": arguments.shards}
+    if arguments.max_frame_rate:
+        options["max-frame-rate"] = arguments.max_frame_rate
+    with Cluster(directory / "source", arguments.base_port, arguments.nodes, options) as cluster:
         cluster.start_nodes(*cluster.members)
         cluster.wait_until_ready()
         workload = Workload(cluster, history)
-        with ThreadPoolExecutor(arguments.clients) as executor:
-            clients = [executor.submit(workload.run_client) for _ in range(arguments.clients)]
-            try:
-                inject_faults(cluster, workload, arguments.rounds)
-            finally:
-                workload.stopped.set()
-        for client in clients:
-            client.result()
+        clients = [workload.run_client] * arguments.clients
+        clients += [workload.run_hot_client] * arguments.hot_clients
+        wait_for_clients = start_recording(workload, lambda run_client: run_client(), clients)
+        try:
+            inject_faults(cluster, workload, arguments.rounds)
+        finally:
+            workload.stopped.set()
+            wait_for_clients()
         transaction_ids = settle_transactions(workload)
         read_all_keys(workload)
-    with Cluster(directory / "restored", arguments.base_port + PORT_COUNT, 7) as restored:
+    report_coverage(cluster)
+    restored_port = arguments.base_port + PORT_COUNT
+    with Cluster(directory / "restored", restored_port, 3, {"shards": 7}) as restored:
         restored.start_nodes(*restored.members)
         restored.wait_until_ready()
         restored.run_command("restore", cluster.directory / "backup")
@@ -78,8 +117,7 @@ def record_history(directory, arguments, history):
         def inspect_transaction(transaction_id):
             retry_request(lambda: workload.query_outcome(transaction_id, "inspect", restored=True))
 
-        with ThreadPoolExecutor(32) as executor:
-            list(executor.map(inspect_transaction, transaction_ids))
+        start_recording(workload, inspect_transaction, transaction_ids)()
 
 
 def report_history(history):
@@ -102,17 +140,24 @@ def report_history(history):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--base-port", type=int, default=7600, help="the first of 24 ports")
+    parser.add_argument("--base-port", type=int, default=7800, help="the first of 192 ports")
+    parser.add_argument(
+        "--nodes", type=int, default=3, choices=range(3, MAX_NODE_COUNT), metavar="N"
+    )
+    parser.add_argument("--max-frame-rate", type=int, help="the option of node start")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the order of the faults")
+    parser.add_argument("--hot-clients", type=int, default=32, help="clients of one hot counter")
     parser.add_argument("--shards", type=int, default=60)
     parser.add_argument("--clients", type=int, default=32)
     parser.add_argument("--rounds", type=int, default=1, help="repetitions of each node fault")
     parser.add_argument("--history", type=Path, help="only check this recorded history.jsonl")
     arguments = parser.parse_args()
+    gc.disable()  # The history is large and acyclic; collections would pause the clients.
     if arguments.history:
         with arguments.history.open() as lines:
             return report_history([json.loads(line) for line in lines])
     subprocess.run([CEDARTX, "--help"], stdout=subprocess.DEVNULL, check=True)  # Builds.
-    sys.setswitchinterval(0.001)  # The proxies share the interpreter with the clients.
+    random.seed(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
     print(f"History and node logs: {directory}", flush=True)
     history = []

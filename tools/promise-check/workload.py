@@ -1,11 +1,12 @@
 """HTTP clients that record every request and reply in a history."""
 
+import hashlib
 import random
-import threading
 import time
 import uuid
 
-from cluster import send_request, start_thread
+from cluster import send_request
+from concurrency import FORK, start_thread
 
 
 def create_keys(prefix, count):
@@ -18,22 +19,55 @@ LOGS = create_keys("progress", 24)
 SKEW_KEYS = create_keys("skew", 4)
 MIXED_KEYS = create_keys("mixed", 4)
 RANGE_KEYS = [{"partition": f"range/{p}", "item": f"i{i}"} for p in range(2) for i in range(4)]
-ALL_KEYS = NOTES + COUNTERS + LOGS + SKEW_KEYS + MIXED_KEYS + RANGE_KEYS
+# One partition, and so one shard. The second counter is also deleted and overwritten.
+HOT_KEYS = [{"partition": "hot", "item": item} for item in ("total", "reset", "v0", "v1", "v2")]
+HOT_COUNTER, RESET_COUNTER, *HOT_VALUES = HOT_KEYS
+ALL_KEYS = NOTES + COUNTERS + LOGS + SKEW_KEYS + MIXED_KEYS + RANGE_KEYS + HOT_KEYS
+# Blob files hold values from 256 bytes, and an event loop reads up to 64 KiB itself.
+VALUE_SIZES = [50, 255, 256, 257, 2000, 2000, 9000, 70_000]
 
 
 def create_id():
     return str(uuid.uuid4())
 
 
+def create_value(sizes=VALUE_SIZES):
+    """Returns a token, which stands in the history for the value that expand_value derives."""
+    return f"{create_id()}*{random.choice(sizes)}"
+
+
+def expand_value(token):
+    size = int(token.partition("*")[2])
+    return f"{token} {hashlib.shake_128(token.encode()).hexdigest(size // 2)}"[:size]
+
+
+def abbreviate_value(value):
+    """Returns the token of value if every byte matches it. Counters and wrong values stay."""
+    token = value.partition(" ")[0]
+    return token if token.partition("*")[2].isdigit() and expand_value(token) == value else value
+
+
+def map_values(document, function):
+    """Returns a copy of a JSON document, with function applied to each field named value."""
+    if isinstance(document, list):
+        return [map_values(element, function) for element in document]
+    if isinstance(document, dict):
+        return {
+            name: function(field) if name == "value" else map_values(field, function)
+            for name, field in document.items()
+        }
+    return document
+
+
 def create_put(key, expected_version):
-    return key | {"op": "put", "value": create_id(), "expected_version": expected_version}
+    return key | {"op": "put", "value": create_value(), "expected_version": expected_version}
 
 
 def create_commuting_steps():
     """Returns steps without a condition, in which no version check can hide a duplicate."""
     return [
         random.choice(COUNTERS) | {"op": "add", "delta": random.randint(1, 10**9)},
-        random.choice(LOGS) | {"op": "append", "value": create_id()[:13]},
+        random.choice(LOGS) | {"op": "append", "value": create_value([50, 50, 50, 300])},
     ]
 
 
@@ -46,23 +80,24 @@ class Workload:
     def __init__(self, cluster, history):
         self.cluster = cluster
         self.history = history
-        self.stopped = threading.Event()
+        self.stopped = FORK.Event()
         self.snapshots = []
         self.delayed_commits = []
-        self.stale_leader = None  # A node that gets half of all requests.
 
     def record_request(self, kind, method, path, body=None, **fields):
         node = random.choice(self.cluster.members)
-        if self.stale_leader is not None and random.random() < 0.5:
-            node = self.stale_leader
+        if (preferred_node := self.cluster.preferred_node.value) >= 0 and random.random() < 0.5:
+            node = preferred_node
         timeout_millis = fields.pop("timeout_millis", random.choice([20, 1000, 1000, 2000, 2000]))
         # A short socket timeout abandons a request that is still running.
         timeout_seconds = 0.01 if random.random() < 0.03 else timeout_millis / 1000 + 0.5
         path += f"{'&' if '?' in path else '?'}timeout_millis={timeout_millis}"
         event = {"kind": kind, "node": node, "body": body, "start": time.monotonic(), **fields}
         port = self.cluster.base_port + node
-        code, reply = send_request(port, method, path, body, timeout_seconds)
-        self.history.append(event | {"end": time.monotonic(), "code": code, "reply": reply})
+        wire_body = map_values(body, expand_value)
+        code, reply = send_request(port, method, path, wire_body, timeout_seconds)
+        event |= {"end": time.monotonic(), "code": code}
+        self.history.append(event | {"reply": map_values(reply, abbreviate_value)})
         if code in (0, 429, 503):
             time.sleep(0.05)
         return code, reply
@@ -103,7 +138,7 @@ class Workload:
 
     def race_two_edits(self):
         first = self.create_save()
-        second = [first[0] | {"value": create_id()}, *create_commuting_steps()]
+        second = [first[0] | {"value": create_value()}, *create_commuting_steps()]
         run_concurrently(*(lambda s=s: self.commit_with_retry(s) for s in (first, second)))
 
     def send_duplicates(self):
@@ -170,7 +205,7 @@ class Workload:
                 create_put(key, random.choice(["any", "absent"])),
                 key | {"op": "delete", "expected_version": "any"},
                 key | {"op": "add", "delta": random.randint(-99, 99)},
-                key | {"op": "append", "value": create_id()},
+                key | {"op": "append", "value": create_value([50, 300])},
             ]
             steps.append(random.choice(operations))
         self.commit_with_retry(steps)
@@ -180,6 +215,40 @@ class Workload:
         if options is None:
             options = {"snapshot": random.choice(self.snapshots)} if self.snapshots else {}
         self.read_keys(random.sample(ALL_KEYS, random.choice([1, 1, 6, 30])), **options)
+
+    def add_to_hot_counters(self):
+        steps = [HOT_COUNTER | {"op": "add", "delta": random.randint(1, 10**9)}]
+        if random.random() < 0.7:  # This total often returns to 0.
+            steps.append(RESET_COUNTER | {"op": "add", "delta": random.choice([-1, 1])})
+        if random.random() < 0.1:
+            steps.append(create_put(random.choice(HOT_VALUES), "any"))
+        code, reply = self.send_commit(create_id(), steps)
+        if code == 200:
+            self.snapshots.append(str(int(reply["commit_timestamp"]) - random.randint(0, 1)))
+
+    def reset_hot_counter(self):
+        delete = RESET_COUNTER | {"op": "delete", "expected_version": "any"}
+        if random.random() < 0.3:
+            self.commit_with_retry([delete, create_put(RESET_COUNTER, "any")])
+        self.commit_with_retry([delete])
+
+    def read_hot_keys(self):
+        """Old snapshots lie within and beyond the history that a leader keeps in memory."""
+        options = {}
+        if self.snapshots and random.random() < 0.6:
+            max_age = min(len(self.snapshots), random.choice([10, 300, 3000, 30_000]))
+            options["snapshot"] = self.snapshots[-random.randint(1, max_age)]
+        if random.random() < 0.1:  # A scan takes the counters from the store.
+            body = {"partition": HOT_COUNTER["partition"], "prefix": ""} | options
+            self.record_request("scan", "POST", "/v1/scan", body)
+        else:
+            keys = [HOT_COUNTER, *random.sample(HOT_KEYS[1:], random.choice([0, 0, 1, 1, 4]))]
+            self.read_keys(random.sample(keys, len(keys)), **options)
+
+    def run_hot_client(self):
+        operations = [self.add_to_hot_counters, self.read_hot_keys, self.reset_hot_counter]
+        while not self.stopped.is_set():
+            random.choices(operations, weights=[600, 400, 1])[0]()
 
     def run_client(self):
         operations = [

@@ -73,3 +73,37 @@ any violating commit sent before its reply; for the condition `absent`, that com
 
 `run.py` and `curl-check` were run again from a fresh clone at `ae9b0c6`, which has the last change to the server. The fault
 run had 5,260 commits, 5,520 aborts and no violation, and all 75 curl requests passed.
+
+## Repeat after relays, pacing, blob files and counter history
+
+The tool could not reach these mechanisms: it had three nodes, 36-byte values and a few hundred requests a second. It now has:
+
+- Any node count up to 31, `--max-frame-rate` and `--seed`. Proxies and clients run in processes of their own.
+- Values of 50 to 70,000 bytes, among them 255, 256 and 257, which are compared byte for byte.
+- Two hot counters, one of which is also deleted and overwritten. They are read alone, with values of their shard and by
+  scans, at fresh snapshots, at old ones, and at or just below commit timestamps.
+- Two more faults, a split of the cluster and a pause of a third of the nodes while another third is killed. The rolled-back
+  disk is now one of the oracle's, so that no commit or fresh read may succeed at any cluster size.
+- Two more corruptions: a hot counter that is off by one, and one changed byte in a blob.
+
+All runs at `2fd7ed1` are listed. Each had 12 faults. Seeds 2 and 3 shared 16 cores, at load averages above 60.
+
+| Seed | Nodes | Shards | `--max-frame-rate` | Reads checked | Committed | Aborted | Violations |
+|---|---|---|---|---|---|---|---|
+| 1 | 3 | 60 | default | 40,507 | 52,678 | 17,446 | 0 |
+| 2 | 15 | 20 | default | 21,386 | 26,794 | 16,074 | 0 |
+| 3 | 3 | 12 | 500 | 12,373 | 16,012 | 14,538 | 0 |
+
+Each run detected all 11 corruptions.
+
+`curl-check`, `cedartx faults`, the six scenarios and the four drills each passed their first run. Three results were worse
+than before:
+
+| Run | Result | Diagnosis |
+|---|---|---|
+| `overload` | Capacity 5,817/s, from 21,100 to 23,900/s; goodput 10,408/s | The closed loop resends a refused save at once, and had up to 445,000 failures a second. The open loop then reached 12,088/s, so the run offered about 1.4 times the capacity instead of 3. Why the cluster is slower was not isolated |
+| `contention` | One client 79/s, from 207 to 263/s | On a busy machine, `0275f92` gave 163/s and `2fd7ed1` then 37/s, one run each under unequal load. This suggests a higher latency of consecutive writes to one key; the cause was not isolated |
+| `drill rebuild` | Worst second 41% of the offered load, from 77% | No client error. It overlapped with other load |
+
+Large values are now covered. Still unchecked by this tool: whether `WRONG_KIND` and `SNAPSHOT_EXPIRED` have a cause, and the
+Java client's failover, which only `cedartx faults` exercises.

@@ -72,3 +72,13 @@ machine it gave 1.01, 0.93 and 0.91. The margin is thin, and the second second o
 
 In both failover runs, single clients saw gaps of 2.6 to 3.8 s on the three home shards that shared a loop
 with the viral counter, although other clients committed there. [client-failover.md](client-failover.md) has the cause.
+
+## One slow node is not an overloaded cluster
+
+On 60 machines, one slow home delayed every read of the viral counter past 100 ms. Its leader lowered its limit and refused
+them, and each client then shed requests to all nodes: 44,849 saves failed in 106 s. Now the limit falls only if commits are
+not mostly prompt, and a client keeps one window per node. The first change was already in that run. With the second, the next
+run on the same machines had no failure in 66 s.
+
+The cost is not settled: the `overload` scenario's closed-loop phase has since spun on refusals and underestimated the
+capacity. See [docs/fault-testing.md](../docs/fault-testing.md).

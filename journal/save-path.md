@@ -46,7 +46,7 @@ the CPU below saturation, and nothing at saturation, where turns are long anyway
 waits for a turn, so the median doubled on loopback. Spare CPU below saturation is worth less than that.
 
 **The collector.** G1 won clearly once and lost once, and its pauses count against a p99 of 25 ms on
-each of the three leaders that a save needs. ZGC stays the default.
+each of the three leaders that a save needs. ZGC stayed the default until [small machines](collector.md) decided.
 
 ## On real machines
 
@@ -61,6 +61,10 @@ latency target. Each node sent 8,000 to 15,000 frames a second.
 | The same with two loops | 10,000/s at p50 32 ms; 15,600/s instead of 10,900/s with 1,000 clients |
 | Nine of 8 cores, three loops | 40,000/s; see the performance page |
 
+A later profile of `viral` at saturation was as flat: the loop had 54% of the samples, applying entries
+16%, parsing 6%, and no method more than 2.2%. New encodings were estimated at an eighth of the total
+and not built. The work went into [packets](packets.md) instead, which cost more on real machines.
+
 ## What is left
 
 - **Encodings.** Followers parse every command into protocol buffers and look up each intent in two
@@ -70,5 +74,5 @@ latency target. Each node sent 8,000 to 15,000 frames a second.
   With 3,600 pairs of shards, batches by pair hold one transaction; they would have to be by node.
 - **Hot shards.** One loop validates, resolves and reads a hot counter. Beyond that loop's capacity,
   the counter would have to be split over shards.
-- **Warm-up.** A new JVM needs 20 to 30 s of load to reach its speed. JDK 25's ahead-of-time cache with
-  method profiles was not tried.
+- **Warm-up.** A new JVM needs 20 to 30 s of load to reach its speed. JDK 25's ahead-of-time cache
+  [did not shorten that](other-paths.md).

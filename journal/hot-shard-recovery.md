@@ -6,7 +6,7 @@ Sixty machines held 40,000 saves/s, and survived the kill of the viral counter's
 returned to its cold JVM, and a fifth of all saves failed **until the load stopped**, five minutes later. Nothing was lost. The
 simulation could not show this: it has no CPU cost, and each cause below is a cost that grows with the backlog.
 
-## Five runs, five causes
+## Five runs
 
 Each fix was followed by a cold start of the viral shard's nodes under the full load, on the same machines. One run each.
 

@@ -75,10 +75,12 @@ with the viral counter, although other clients committed there. [client-failover
 
 ## One slow node is not an overloaded cluster
 
-On 60 machines, one slow home delayed every read of the viral counter past 100 ms. Its leader lowered its limit and refused
-them, and each client then shed requests to all nodes: 44,849 saves failed in 106 s. Now the limit falls only if commits are
+On 60 machines, reads of the viral counter took over 100 ms at times, probably whenever its leader or any home was on a slow
+host. The leader refused them, and each client then shed requests to all nodes: 44,849 saves failed in 106 s. Now the limit falls only if commits are
 not mostly prompt, and a client keeps one window per node. The first change was already in that run. With the second, the next
 run on the same machines had no failure in 66 s.
 
 The cost is not settled: the `overload` scenario's closed-loop phase has since spun on refusals and underestimated the
-capacity. See [docs/fault-testing.md](../docs/fault-testing.md).
+capacity in a run on a busy machine. On six idle 8-core machines, one run each, goodput was 10,188, 15,300 and 16,757/s now,
+and 12,345, 12,676 and 16,618/s before these changes. The ratios were 1.21 to 1.49 now, and 1.42, 1.07 and **0.86, a failure,** before.
+Ratios far above 1 mean that the capacity phase runs on cold JVMs, so the scenario is weaker than it should be on slow machines.

@@ -37,3 +37,6 @@ The count is fixed in the data directory, because group g lives in the files of 
 **Consequence for placement.** Assigning leaders round-robin by shard number would put all of a
 node's leaders on one loop whenever the loop count divides the node count. Placement therefore gives
 consecutive numbers to the shards with the same replicas and leader.
+
+**Cost.** On loopback, where no tunnel takes a core, a 4-core node with one loop leaves over half of its cores idle. Three such
+nodes did 32,623 `uniform` saves/s at 162 µs, against 45,101 at 215 µs with three loops each and more clients.

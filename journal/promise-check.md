@@ -105,5 +105,9 @@ than before:
 | `contention` | One client 79/s, from 207 to 263/s | On a busy machine, `0275f92` gave 163/s and `2fd7ed1` then 37/s, one run each under unequal load. This suggests a higher latency of consecutive writes to one key; the cause was not isolated |
 | `drill rebuild` | Worst second 41% of the offered load, from 77% | No client error. It overlapped with other load |
 
+After two later liveness fixes, seed 4 on three nodes at `e44edf2` also had no violation, and detected all 11 corruptions. On a quiet
+machine, one contending client reached 150/s at that commit and 139/s at `0275f92`, and 500 clients 138/s and 127/s, one run each.
+[overload.md](overload.md) has the repeat of that scenario.
+
 Large values are now covered. Still unchecked by this tool: whether `WRONG_KIND` and `SNAPSHOT_EXPIRED` have a cause, and the
 Java client's failover, which only `cedartx faults` exercises.

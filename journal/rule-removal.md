@@ -36,7 +36,7 @@ These three are arguments from the code, not measurements. The two rules about t
 
 ## Results
 
-`tools/mutations/run --jobs 8` caught all 80 patches at `c5a1b03`. Each test also passed without its patch. The fsync patches run against the in-memory directory that models power loss, so they do not cover the `force` calls of the real one.
+`tools/mutations/run --jobs 8` caught all 88 patches at `e44edf2`; the table lists the first 80. Each test also passed without its patch. The fsync patches run against the in-memory directory that models power loss, so they do not cover the `force` calls of the real one.
 
 | Patch | Rule | Test | Result |
 |---|---|---|---|

@@ -14,6 +14,7 @@ final class Election {
   private final VoteRequest request;
   private final Map<Integer, Long> grantNonces = new TreeMap<>();
   private final Set<Integer> recoveredVoterIds = new TreeSet<>();
+  private final Set<Integer> lostVoterIds = new TreeSet<>();
 
   Election(ReplicaState state, boolean preVote, boolean transfer) {
     this.state = state;
@@ -49,6 +50,9 @@ final class Election {
     }
     if (grant.getPreVote() == isPreVote()) {
       grantNonces.put(message.getSourceId(), message.getNonce());
+      if (message.getLost()) {
+        lostVoterIds.add(message.getSourceId());
+      }
       if (!message.getRecovering()) {
         recoveredVoterIds.add(message.getSourceId());
       }
@@ -65,7 +69,9 @@ final class Election {
     return isUnanimous() ? grantNonces : Map.of();
   }
 
+  /** If the lost voters could have been a commit quorum, even the newest log may lack a commit. */
   private boolean isUnanimous() {
-    return grantNonces.keySet().containsAll(request.getVoterIdsList());
+    return grantNonces.keySet().containsAll(request.getVoterIdsList())
+        && !state.hasMajority(id -> id == state.nodeId ? state.lost : lostVoterIds.contains(id));
   }
 }

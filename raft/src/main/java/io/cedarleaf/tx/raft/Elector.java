@@ -106,6 +106,11 @@ final class Elector {
     if (election == null || !election.isWon()) {
       return null;
     }
+    if (!state.hasCommittedEntry()) {
+      // The entry was reported after the election began.
+      election = null;
+      return null;
+    }
     if (election.isPreVote()) {
       startVote(false);
       return null;
@@ -195,7 +200,7 @@ final class Elector {
   private boolean canCampaign() {
     return !state.applier.isStoreErased()
         && !state.isDiskStalled()
-        && !state.lacksCommittedEntry(state.log.getPosition(state.log.getLastIndex()))
+        && state.hasCommittedEntry()
         && (!state.recovering || termDiscovery.hasAnswersFrom(state.getVoterIds()));
   }
 

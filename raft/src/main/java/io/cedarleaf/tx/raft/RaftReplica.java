@@ -13,6 +13,8 @@ import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class RaftReplica {
   private final Applier applier;
   private final TermDiscovery termDiscovery;
   private final Elector elector;
+  private final Set<Integer> lostPeerIds = new TreeSet<>();
   private @Nullable Leader leader;
   private @Nullable Follower follower;
 
@@ -56,6 +59,11 @@ public final class RaftReplica {
   }
 
   public void receive(RaftMessage message) {
+    if (message.getLost()) {
+      lostPeerIds.add(message.getSourceId());
+    } else {
+      lostPeerIds.remove(message.getSourceId());
+    }
     boolean stale = message.getTerm() < getTerm();
     if (!stale && message.hasVoteRequest() && elector.isDisruptive(message)) {
       return;
@@ -188,13 +196,45 @@ public final class RaftReplica {
     observeTerm(term);
   }
 
-  /** Declares this replica's disk current, which ends its recovering state. */
-  public void trustDisk() {
-    if (state.recovering) {
-      finishRecovery();
-      elector.shortenElectionTimeout();
-      advanceRole();
+  /**
+   * Reports, before any other input, that this replica has discarded entries or votes. The caller
+   * repeats this at every start until {@link #isLost} has returned false.
+   */
+  public void reportLostData() {
+    checkState(state.recovering, "nodeId=%s has already recovered", state.nodeId);
+    state.lost = true;
+  }
+
+  /** Returns whether this replica was reported lost, and has not recovered since. */
+  public boolean isLost() {
+    return state.lost;
+  }
+
+  /** Returns the voters that are lost according to their last message, this replica included. */
+  public List<Integer> getLostVoterIds() {
+    return state.getVoterIds().stream().filter(this::isLostNode).toList();
+  }
+
+  /** Returns whether no leader can be elected because a majority of the voters is lost. */
+  public boolean isBlockedByDataLoss() {
+    return getLeaderId() == NO_NODE && state.hasMajority(this::isLostNode);
+  }
+
+  /**
+   * Declares this replica's disk current, which ends its recovering state. Returns false, and
+   * changes nothing, if the replica is lost or its store is erased, unless acceptDataLoss is set.
+   */
+  public boolean trustDisk(boolean acceptDataLoss) {
+    if (!state.recovering) {
+      return true;
     }
+    if ((state.lost || applier.isStoreErased()) && !acceptDataLoss) {
+      return false;
+    }
+    finishRecovery();
+    elector.shortenElectionTimeout();
+    advanceRole();
+    return true;
   }
 
   /** Forgets the entries up to index, which a durable checkpoint must cover. */
@@ -401,9 +441,14 @@ public final class RaftReplica {
 
   private void finishRecovery() {
     state.recovering = false;
+    state.lost = false;
     if (follower != null) {
       follower.requestResponse();
     }
+  }
+
+  private boolean isLostNode(int nodeId) {
+    return nodeId == state.nodeId ? state.lost : lostPeerIds.contains(nodeId);
   }
 
   private @Nullable Replicator getReplicator(int nodeId) {

@@ -24,6 +24,9 @@ final class ReplicaState {
   /** Set from the start until this replica provably holds all that it ever acknowledged. */
   boolean recovering = true;
 
+  /** Set from {@link RaftReplica#reportLostData} until this replica has recovered. */
+  boolean lost;
+
   /** An entry that is known to be committed, even if this replica's log lacks it. */
   LogPosition committedPosition = LogPosition.getDefaultInstance();
 
@@ -83,6 +86,10 @@ final class ReplicaState {
         : lastPosition.getTerm() < committedPosition.getTerm();
   }
 
+  boolean hasCommittedEntry() {
+    return !lacksCommittedEntry(log.getPosition(log.getLastIndex()));
+  }
+
   /** Returns whether a majority of the voters satisfies predicate. */
   boolean hasMajority(IntPredicate predicate) {
     Membership membership = log.getMembership();
@@ -100,7 +107,8 @@ final class ReplicaState {
         .setTargetId(targetId)
         .setTerm(getTerm())
         .setNonce(nonce)
-        .setRecovering(recovering);
+        .setRecovering(recovering)
+        .setLost(lost);
   }
 
   /** Sends message once the hard state is durable. Drops it if the queue is full. */

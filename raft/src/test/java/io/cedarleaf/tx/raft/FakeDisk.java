@@ -13,6 +13,7 @@ final class FakeDisk {
   record Checkpoint(SnapshotMetadata metadata, long stateHash) {}
 
   Checkpoint checkpoint;
+  boolean markedLost;
   private final Checkpoint emptyCheckpoint;
   private final List<Entry> entries = new ArrayList<>();
   private HardState hardState;
@@ -30,9 +31,17 @@ final class FakeDisk {
     return new FakeDisk(emptyCheckpoint.metadata().getMembership());
   }
 
+  /** Returns an empty disk that is marked lost. */
+  FakeDisk createLost() {
+    FakeDisk lostDisk = createEmpty();
+    lostDisk.markedLost = true;
+    return lostDisk;
+  }
+
   FakeDisk createCopy() {
     FakeDisk copy = createEmpty();
     copy.checkpoint = checkpoint;
+    copy.markedLost = markedLost;
     copy.entries.addAll(entries);
     copy.hardState = hardState;
     copy.baseIndex = baseIndex;

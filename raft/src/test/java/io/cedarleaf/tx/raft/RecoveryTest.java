@@ -75,7 +75,7 @@ final class RecoveryTest {
     cluster.runTicks(300);
     assertThat(cluster.getLeader()).isNull();
 
-    nodeB.runTurn(RaftReplica::trustDisk);
+    nodeB.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
     assertThat(cluster.commitValue()).isGreaterThan(index);
   }
 

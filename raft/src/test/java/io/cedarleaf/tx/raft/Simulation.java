@@ -219,7 +219,7 @@ final class Simulation {
       }
       case 9 -> {
         if (!lostDiskIds.contains(node.id)) {
-          node.runTurn(RaftReplica::trustDisk);
+          node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
         }
       }
       default -> repairAll();

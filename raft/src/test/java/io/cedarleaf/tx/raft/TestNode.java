@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.raft;
 
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.ArrayDeque;
@@ -22,6 +23,9 @@ final class TestNode implements RaftEffects {
   FakeDisk.Checkpoint pendingSnapshot;
 
   long stateHash;
+
+  /** Reported at each start, like the position in the cluster map. */
+  LogPosition committedPosition = LogPosition.getDefaultInstance();
 
   private final TestCluster cluster;
   private final SafetyChecker checker;
@@ -48,6 +52,10 @@ final class TestNode implements RaftEffects {
     replica =
         new RaftReplica(0, id, cluster.options, cluster.random.split(), disk.getStoredState());
     stateHash = disk.checkpoint.stateHash();
+    if (disk.markedLost) {
+      replica.reportLostData();
+    }
+    replica.reportCommittedEntry(committedPosition.getIndex(), committedPosition.getTerm());
     finishTurn();
   }
 
@@ -190,6 +198,7 @@ final class TestNode implements RaftEffects {
         && confirmations.getFirst().round() <= replica.getConfirmedRound()) {
       checker.checkConfirmation(replica.getTerm(), confirmations.removeFirst().newestLeaderTerm());
     }
+    disk.markedLost = replica.isLost();
     replica.flush(this);
   }
 }

@@ -124,7 +124,7 @@ final class ReplicaSet {
           // The operator accepts that the entry at the map's committed position may be lost.
           replica.getRaft().reportCommittedEntry(0, 0);
         }
-        replica.getRaft().trustDisk();
+        replica.getRaft().trustDisk(/* acceptDataLoss= */ true);
         replica.markRaftChanged();
       }
     }

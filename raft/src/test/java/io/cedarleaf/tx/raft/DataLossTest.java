@@ -1,0 +1,87 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.raft.proto.LogPosition;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replicas that are known to lack entries, by a lost mark or by a reported committed entry. */
+final class DataLossTest {
+  @ParameterizedTest(name = "{1} of {0}")
+  @CsvSource({"1, 1", "2, 2", "3, 2", "3, 3", "5, 3"})
+  void electsNoLeaderIfTheLostVotersCouldHaveBeenAQuorum(int voterCount, int lostCount) {
+    TestCluster cluster = TestCluster.startCluster(voterCount);
+    cluster.blockedMessages = message -> message.getTargetId() >= lostCount;
+    cluster.commitValue();
+    List<Integer> lostIds = restartAsLost(cluster, lostCount);
+    cluster.healNetwork();
+    cluster.runTicks(500);
+
+    assertThat(cluster.getLeader()).isNull();
+    for (TestNode node : cluster.nodes) {
+      assertThat(node.replica.isBlockedByDataLoss()).isTrue();
+      assertThat(node.replica.getLostVoterIds()).isEqualTo(lostIds);
+    }
+  }
+
+  @ParameterizedTest(name = "{1} of {0}")
+  @CsvSource({"2, 1", "3, 1", "5, 2"})
+  void readmitsFewerLostVotersAfterAPowerCut(int voterCount, int lostCount) {
+    TestCluster cluster = TestCluster.startCluster(voterCount);
+    long index = cluster.commitValue();
+    cluster.nodes.forEach(node -> node.restartWith(node.disk));
+    restartAsLost(cluster, lostCount);
+
+    cluster.awaitConvergence(index);
+    assertThat(cluster.nodes).noneMatch(node -> node.replica.isLost());
+  }
+
+  @Test
+  void trustsALostDiskOnlyIfDataLossIsAccepted() {
+    TestCluster cluster = TestCluster.startCluster(1);
+    TestNode node = cluster.getNode(0);
+    node.disk.markedLost = true;
+    node.restartWith(node.disk);
+    node.runTurn(raft -> assertThat(raft.trustDisk(/* acceptDataLoss= */ false)).isFalse());
+    cluster.runTicks(200);
+    assertThat(node.isLeader()).isFalse();
+
+    node.runTurn(raft -> assertThat(raft.trustDisk(/* acceptDataLoss= */ true)).isTrue());
+    cluster.commitValue();
+    assertThat(node.replica.isLost()).isFalse();
+  }
+
+  @Test
+  void refusesToTrustAnErasedStore() {
+    TestCluster cluster = TestCluster.startCluster(1);
+    TestNode node = cluster.getNode(0);
+    node.writeCheckpoint(0);
+    node.disk.eraseStore();
+    node.restartWith(node.disk);
+    assertThat(node.replica.trustDisk(/* acceptDataLoss= */ false)).isFalse();
+    assertThat(node.replica.isRecovering()).isTrue();
+  }
+
+  /** The disk predates the group's growth, and the later entries of that term are lost. */
+  @Test
+  void formerSoleVoterWithoutCommittedEntryDoesNotLead() {
+    TestCluster cluster = TestCluster.startCluster(1);
+    TestNode node = cluster.getNode(0);
+    FakeDisk oldDisk = node.disk.createCopy();
+    long index = cluster.commitValue();
+    node.committedPosition =
+        LogPosition.newBuilder().setIndex(index).setTerm(node.replica.getTerm()).build();
+    node.restartWith(oldDisk);
+    cluster.runTicks(200);
+    assertThat(node.isLeader()).isFalse();
+  }
+
+  private static List<Integer> restartAsLost(TestCluster cluster, int lostCount) {
+    List<TestNode> lostNodes = cluster.nodes.subList(0, lostCount);
+    lostNodes.forEach(node -> node.restartWith(node.disk.createLost()));
+    return lostNodes.stream().map(node -> node.id).toList();
+  }
+}

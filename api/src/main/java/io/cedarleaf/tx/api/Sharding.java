@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -93,5 +94,23 @@ public final class Sharding {
     var checksum = new CRC32C();
     checksum.update(bytes);
     return (int) checksum.getValue();
+  }
+
+  /** Returns the group to whose loop a request is best submitted. Any loop can serve it. */
+  public static int getPreferredGroup(Request request, int shardCount) {
+    return switch (request.getBodyCase()) {
+      case COMMIT -> getHomeShard(request.getCommit().getId(), shardCount);
+      case STAGE -> getHomeShard(request.getStage().getId(), shardCount);
+      case GET_STATUS -> getHomeShard(request.getGetStatus(), shardCount);
+      case ABORT -> getHomeShard(request.getAbort(), shardCount);
+      case INSPECT -> getHomeShard(request.getInspect().getId(), shardCount);
+      case READ ->
+          request.getRead().getKeysCount() == 0
+              ? 0
+              : getShard(request.getRead().getKeys(0).getPartition(), shardCount);
+      case SCAN -> getShard(request.getScan().getPartition(), shardCount);
+      case MAINTENANCE -> Math.floorMod(request.getMaintenance().getShard(), shardCount);
+      case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
+    };
   }
 }

@@ -1,12 +1,12 @@
 package io.cedarleaf.tx.server;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
-import io.cedarleaf.tx.transaction.TransactionService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -62,7 +62,7 @@ final class RequestDispatcher implements RequestExecutor {
       batches.add(new ArrayList<>());
     }
     for (Request request : requests) {
-      int group = TransactionService.getPreferredGroup(request, current.shardCount());
+      int group = Sharding.getPreferredGroup(request, current.shardCount());
       batches.get(group % loopCount).add(request);
     }
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
@@ -11,7 +12,6 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.Frame;
-import io.cedarleaf.tx.transaction.TransactionService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -280,8 +280,7 @@ public final class SimulatedNode {
               random.nextInt(4) == 0
                   ? chooseLoop(current)
                   : current.getLoopOf(
-                      TransactionService.getPreferredGroup(
-                          request, cluster.getConfig().shardCount()));
+                      Sharding.getPreferredGroup(request, cluster.getConfig().shardCount()));
           loop.submit(request, callback);
         });
   }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -64,7 +65,7 @@ final class ClientRequest {
     }
     List<Step> steps = request.getCommit().getStepsList();
     int[] shards = new int[1 + steps.size()];
-    shards[0] = TransactionService.getPreferredGroup(request, context.map.getShardsCount());
+    shards[0] = Sharding.getPreferredGroup(request, context.map.getShardsCount());
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
       shards[1 + index] =

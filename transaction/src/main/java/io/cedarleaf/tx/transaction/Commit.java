@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Sets;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
@@ -78,13 +77,6 @@ final class Commit implements Validation.Listener {
     this.participantSteps = stepsByShard;
     this.responder = responder;
     this.deadlineNanos = leadership.context.getDeadlineNanos(request.getTimeoutMillis());
-  }
-
-  static Response createStepMissing(int stepIndex) {
-    return Messages.createRefusal(
-        RefusalCode.STEP_MISSING,
-        "steps[%d] refers to a step that is not staged with that digest; stage it again or send it inline"
-            .formatted(stepIndex));
   }
 
   Set<Integer> getParticipantShards() {
@@ -227,7 +219,7 @@ final class Commit implements Validation.Listener {
 
   @Override
   public void onStepMissing(int stepIndex) {
-    confirmRefusal(createStepMissing(stepIndex));
+    confirmRefusal(Messages.createStepMissing(stepIndex));
   }
 
   /** Staged intents are also missing once a later leader has finished the transaction. */

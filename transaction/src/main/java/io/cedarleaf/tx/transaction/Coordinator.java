@@ -175,7 +175,8 @@ final class Coordinator {
       if (key == null) {
         if (step.getOperation() == Operation.STAGED) {
           throw new InvalidRequestException(
-              RefusalCode.STEP_MISSING, Commit.createStepMissing(index).getRefusal().getMessage());
+              RefusalCode.STEP_MISSING,
+              Messages.createStepMissing(index).getRefusal().getMessage());
         }
         key = step.getKey();
         sizeBytes += Steps.getSizeBytes(step);

@@ -1,10 +1,8 @@
 package io.cedarleaf.tx.transaction;
 
 import com.google.common.math.LongMath;
-import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -27,15 +25,6 @@ final class KeySteps {
 
   KeySteps(KeyState key) {
     this.key = key;
-  }
-
-  static Conflict createConflict(Key key, Version expected, RecordKind kind, long version) {
-    return Conflict.newBuilder()
-        .setKey(key)
-        .setExpectedVersion(expected)
-        .setCurrentVersion(
-            kind == RecordKind.ABSENT ? Versions.ABSENT : Versions.ofTimestamp(version))
-        .build();
   }
 
   void addStep(IndexedStep step) {
@@ -75,7 +64,7 @@ final class KeySteps {
             case ANY, KIND_NOT_SET -> false;
           };
       if (fails) {
-        return createConflict(key.key, expected, key.kind, key.version);
+        return Messages.createConflict(key.key, expected, key.kind, key.version);
       }
     }
     return null;

@@ -111,4 +111,9 @@ final class Leadership {
                   callback.accept(Stream.concat(stored.stream(), buffered.stream()).toList())));
     }
   }
+
+  String describeExpiry(long snapshot) {
+    return "snapshot %d has expired; snapshots stay readable for %d s"
+        .formatted(snapshot, context.options.snapshotLifetime().toSeconds());
+  }
 }

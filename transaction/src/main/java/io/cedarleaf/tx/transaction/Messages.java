@@ -1,14 +1,18 @@
 package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.transaction.proto.Attempt;
 import java.util.Comparator;
@@ -61,5 +65,21 @@ final class Messages {
 
   static String formatKey(Key key) {
     return "partition=\"%s\" item=\"%s\"".formatted(key.getPartition(), key.getItem());
+  }
+
+  static Response createStepMissing(int stepIndex) {
+    return Messages.createRefusal(
+        RefusalCode.STEP_MISSING,
+        "steps[%d] refers to a step that is not staged with that digest; stage it again or send it inline"
+            .formatted(stepIndex));
+  }
+
+  static Conflict createConflict(Key key, Version expected, RecordKind kind, long version) {
+    return Conflict.newBuilder()
+        .setKey(key)
+        .setExpectedVersion(expected)
+        .setCurrentVersion(
+            kind == RecordKind.ABSENT ? Versions.ABSENT : Versions.ofTimestamp(version))
+        .build();
   }
 }

@@ -66,7 +66,7 @@ final class Participant {
 
     @Override
     public void onStepMissing(int stepIndex) {
-      sendFailure(Reply.newBuilder().setResponse(Commit.createStepMissing(stepIndex)));
+      sendFailure(Reply.newBuilder().setResponse(Messages.createStepMissing(stepIndex)));
     }
 
     /** A deposed leader may know neither the expected version nor the staged step. */

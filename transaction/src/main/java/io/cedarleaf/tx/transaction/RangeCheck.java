@@ -30,6 +30,6 @@ final class RangeCheck {
   }
 
   void setConflict(Key key, RecordKind kind, long version) {
-    conflict = KeySteps.createConflict(key, Versions.ofAbsentSince(snapshot), kind, version);
+    conflict = Messages.createConflict(key, Versions.ofAbsentSince(snapshot), kind, version);
   }
 }

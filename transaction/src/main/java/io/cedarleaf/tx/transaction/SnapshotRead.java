@@ -45,11 +45,6 @@ final class SnapshotRead {
     this.staleDeadlineNanos = leadership.context.getDeadlineNanos(STALE_DELAY_MILLIS);
   }
 
-  static String describeExpiry(long snapshot, Leadership leadership) {
-    return "snapshot %d has expired; snapshots stay readable for %d s"
-        .formatted(snapshot, leadership.context.options.snapshotLifetime().toSeconds());
-  }
-
   long getSnapshot() {
     return snapshot;
   }
@@ -245,7 +240,7 @@ final class SnapshotRead {
     if (snapshot < leadership.state.getHorizon()) {
       leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
       leadership.sendRefusal(
-          responder, RefusalCode.SNAPSHOT_EXPIRED, describeExpiry(snapshot, leadership));
+          responder, RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(snapshot));
     } else {
       responder.sendResponse(response);
     }

@@ -48,24 +48,6 @@ public final class TransactionService {
     ticks.updateRoute();
   }
 
-  /** Returns the group to whose loop a request is best submitted. Any loop can serve it. */
-  public static int getPreferredGroup(Request request, int shardCount) {
-    return switch (request.getBodyCase()) {
-      case COMMIT -> Sharding.getHomeShard(request.getCommit().getId(), shardCount);
-      case STAGE -> Sharding.getHomeShard(request.getStage().getId(), shardCount);
-      case GET_STATUS -> Sharding.getHomeShard(request.getGetStatus(), shardCount);
-      case ABORT -> Sharding.getHomeShard(request.getAbort(), shardCount);
-      case INSPECT -> Sharding.getHomeShard(request.getInspect().getId(), shardCount);
-      case READ ->
-          request.getRead().getKeysCount() == 0
-              ? 0
-              : Sharding.getShard(request.getRead().getKeys(0).getPartition(), shardCount);
-      case SCAN -> Sharding.getShard(request.getScan().getPartition(), shardCount);
-      case MAINTENANCE -> Math.floorMod(request.getMaintenance().getShard(), shardCount);
-      case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
-    };
-  }
-
   /** Validates and runs a client request. Calls callback exactly once, by the request's timeout. */
   public void submit(Request request, Consumer<Response> callback) {
     gateway.submit(request, callback);

@@ -304,7 +304,7 @@ final class Validation implements Waiter {
     finishValidation();
     listener.onFailed(
         Messages.createAbort(AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED)
-            .setMessage(SnapshotRead.describeExpiry(oldest, leadership))
+            .setMessage(leadership.describeExpiry(oldest))
             .build());
     return true;
   }

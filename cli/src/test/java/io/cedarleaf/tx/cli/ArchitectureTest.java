@@ -44,6 +44,21 @@ class ArchitectureTest {
           "raft",
           "api");
 
+  /** A package of the transaction module may depend only on the packages after it. */
+  private static final List<String> TRANSACTION_LAYERS =
+      List.of(
+          "",
+          ".gateway",
+          ".coordinator",
+          ".read",
+          ".maintenance",
+          ".participant",
+          ".intent",
+          ".state",
+          ".timestamp",
+          ".rpc",
+          ".runtime");
+
   private static final Set<String> NONDETERMINISTIC_CALLS =
       Set.of(
           "java.lang.System.nanoTime()",
@@ -61,6 +76,21 @@ class ArchitectureTest {
   void dependenciesFollowModuleOrder() {
     for (int index = 1; index < MODULES.size(); index++) {
       checkDependencies(MODULES.get(index), MODULES.subList(index + 1, MODULES.size()));
+    }
+  }
+
+  @Test
+  void transactionPackagesFollowLayerOrder() {
+    List<String> packages =
+        TRANSACTION_LAYERS.stream().map(layer -> ROOT + "transaction" + layer).toList();
+    for (int index = 1; index < packages.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages.get(index))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages.subList(0, index).toArray(String[]::new))
+          .check(CLASSES);
     }
   }
 

@@ -8,7 +8,7 @@ import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
-import io.cedarleaf.tx.transaction.TransactionOptions;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

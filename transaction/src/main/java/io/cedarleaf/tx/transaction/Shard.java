@@ -6,6 +6,15 @@ import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.CommandBatch;
+import io.cedarleaf.tx.transaction.rpc.GroupReplica;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.Protos;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.ShardState;
+import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -6,8 +6,24 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.transaction.coordinator.Coordinator;
+import io.cedarleaf.tx.transaction.coordinator.SettleAnswer;
+import io.cedarleaf.tx.transaction.coordinator.Stager;
+import io.cedarleaf.tx.transaction.coordinator.StatusTable;
+import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.maintenance.Maintainer;
+import io.cedarleaf.tx.transaction.maintenance.OutcomePurger;
+import io.cedarleaf.tx.transaction.participant.Participant;
+import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.StoredIntent;
+import io.cedarleaf.tx.transaction.read.Reader;
+import io.cedarleaf.tx.transaction.read.SnapshotRead;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.ProposalQueue;
 import org.jspecify.annotations.Nullable;
 
 /** A shard replica during one term of leadership. Dispatches calls to its roles. */

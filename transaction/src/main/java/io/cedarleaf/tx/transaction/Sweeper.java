@@ -5,9 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.transaction.coordinator.Coordinator;
+import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.participant.Participant;
+import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.state.CheckpointTable;
+import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.List;
 
 /** A leader's background work: intents that nobody reads, expired transactions, and the horizon. */

@@ -23,6 +23,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

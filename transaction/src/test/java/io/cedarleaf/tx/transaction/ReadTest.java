@@ -19,6 +19,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -25,6 +25,8 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.StepDigester;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;

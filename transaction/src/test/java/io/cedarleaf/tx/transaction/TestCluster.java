@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +22,7 @@ import java.util.stream.Stream;
  * Three shards and the oracle on one thread. Each replica has a node to itself, so no two share a
  * tick or a route, and clients use further nodes. Time passes only in {@link #advanceMillis}.
  */
-final class TestCluster {
+public final class TestCluster {
   static final int SHARD_COUNT = 3;
 
   private static final int REPLICA_COUNT = 3;
@@ -35,7 +37,7 @@ final class TestCluster {
   private long nowNanos;
   private long startEpochMicros = 1_800_000_000_000_000L;
 
-  TestCluster(TransactionOptions options) {
+  public TestCluster(TransactionOptions options) {
     for (int group = 0; group <= SHARD_COUNT; group++) {
       List<TestReplica> replicas = new ArrayList<>();
       for (int count = 0; count < REPLICA_COUNT; count++) {
@@ -57,7 +59,7 @@ final class TestCluster {
   }
 
   /** Adds a node without replicas, which first calls each shard's current leader. */
-  TestNode addGateway(TransactionOptions options) {
+  public TestNode addGateway(TransactionOptions options) {
     ClusterMap.Builder currentMap = map.toBuilder();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       List<Integer> nodeIds = new ArrayList<>(map.getShards(shard).getNodeIdsList());
@@ -82,7 +84,7 @@ final class TestCluster {
     return Stream.generate(() -> addNode(relayMap.build(), options)).limit(count).toList();
   }
 
-  long getNowNanos() {
+  public long getNowNanos() {
     return nowNanos;
   }
 
@@ -100,7 +102,7 @@ final class TestCluster {
     return counts.get(event.name().toLowerCase(Locale.ROOT));
   }
 
-  void advanceMillis(long millis) {
+  public void advanceMillis(long millis) {
     long endNanos = nowNanos + MILLISECONDS.toNanos(millis);
     runUntilIdle();
     while (nowNanos < endNanos) {

@@ -3,6 +3,8 @@ package io.cedarleaf.tx.transaction;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.Environment;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayDeque;
 
 /** One event loop. Storage timers fire at the next tick, and background tasks run on the loop. */

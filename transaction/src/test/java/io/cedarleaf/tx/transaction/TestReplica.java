@@ -7,6 +7,8 @@ import io.cedarleaf.tx.storage.LoopStore;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

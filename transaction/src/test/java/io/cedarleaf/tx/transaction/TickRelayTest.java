@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;

@@ -2,7 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
-import io.cedarleaf.tx.transaction.TransactionOptions;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
 
 /**

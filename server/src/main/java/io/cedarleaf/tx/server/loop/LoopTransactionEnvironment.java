@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.transaction.Environment;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.Environment;
 import java.util.ArrayDeque;
 
 /** Gives the transaction protocol the clock and network of one loop. */

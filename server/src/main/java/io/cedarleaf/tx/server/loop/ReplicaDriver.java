@@ -14,8 +14,8 @@ import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.storage.ReplicaStore;
-import io.cedarleaf.tx.transaction.GroupStateMachine;
-import io.cedarleaf.tx.transaction.ReplicatedLog;
+import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.List;
 import java.util.function.Function;
 

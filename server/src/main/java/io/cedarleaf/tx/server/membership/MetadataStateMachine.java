@@ -11,8 +11,8 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.server.proto.MetadataEntry;
 import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.transaction.GroupStateMachine;
-import io.cedarleaf.tx.transaction.ReplicatedLog;
+import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of the metadata group: the cluster map, beside the timestamp oracle. */

@@ -1,0 +1,196 @@
+package io.cedarleaf.tx.transaction.coordinator;
+
+import static com.google.common.base.Verify.verify;
+
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.Finish;
+import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.proto.Participants;
+import io.cedarleaf.tx.transaction.proto.Resolution;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serializes all work on each status record of a home leader. The leader knows every earlier entry,
+ * so a final record proposed here is the first in the log, and no replica needs to check that.
+ */
+public final class StatusTable {
+  private final Leadership leadership;
+  private final Map<UUID, StatusRecord> records = new LinkedHashMap<>();
+
+  public StatusTable(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  @Nullable StatusRecord findRecord(UUID id) {
+    return records.get(id);
+  }
+
+  /** Runs action once the record is loaded, unless deadlineNanos passes first. */
+  void loadRecord(TransactionId id, long deadlineNanos, Consumer<StatusRecord> action) {
+    UUID uuid = Messages.toUuid(id);
+    StatusRecord existing = records.get(uuid);
+    if (existing != null) {
+      if (existing.loaded) {
+        action.accept(existing);
+        removeIfIdle(existing);
+      } else {
+        waitForChange(existing, deadlineNanos, action);
+      }
+      return;
+    }
+    var created = new StatusRecord(id, uuid);
+    records.put(uuid, created);
+    waitForChange(created, deadlineNanos, action);
+    if (leadership.state.openRecords.get(uuid) != null) {
+      finishLoad(created, Optional.empty());
+    } else {
+      leadership.store.loadFinalRecord(
+          id, leadership.guardCallback(stored -> finishLoad(created, stored)));
+    }
+  }
+
+  private void finishLoad(StatusRecord status, Optional<FinalRecord> stored) {
+    status.loaded = true;
+    status.finalRecord = stored.orElse(null);
+    resumeRequests(status);
+  }
+
+  /** Runs action, which must start over, at the record's next change. */
+  void waitForChange(StatusRecord status, long deadlineNanos, Consumer<StatusRecord> action) {
+    status.pendingRequests.add(new StatusRecord.Pending(deadlineNanos, action));
+  }
+
+  /** Must be called after each change of the record. */
+  void resumeRequests(StatusRecord status) {
+    List<StatusRecord.Pending> requests = List.copyOf(status.pendingRequests);
+    status.pendingRequests.clear();
+    for (StatusRecord.Pending request : requests) {
+      if (!leadership.context.hasPassed(request.deadlineNanos())) {
+        request.action().accept(status);
+      }
+    }
+    removeIfIdle(status);
+  }
+
+  private void removeIfIdle(StatusRecord status) {
+    if (!status.isBusy() && status.proposedSteps.isEmpty() && status.pendingRequests.isEmpty()) {
+      records.remove(status.uuid, status);
+    }
+  }
+
+  /** Proposes the final record, and ends the running commit's part in deciding it. */
+  void proposeFinish(
+      StatusRecord status, Finish.Builder builder, Runnable onApplied, Runnable onExpired) {
+    verify(
+        status.loaded && status.finalRecord == null && status.proposedFinish == null,
+        "transaction %s already has a final record",
+        status.uuid);
+    Finish finish = builder.setId(status.id).build();
+    status.commit = null;
+    status.proposedFinish = finish;
+    leadership.proposals.proposeRecord(
+        Command.newBuilder().setFinish(finish),
+        _ -> {
+          status.proposedFinish = null;
+          status.finalRecord = finish.getFinalRecord();
+          onApplied.run();
+          resumeRequests(status);
+        },
+        () -> {
+          status.proposedFinish = null;
+          onExpired.run();
+          resumeRequests(status);
+        });
+  }
+
+  /** Ends any running commit, proposes ABORTED, and then tells the shards that may hold intents. */
+  void proposeAbort(StatusRecord status, long fingerprint, Outcome abort) {
+    Set<Integer> shards = new TreeSet<>();
+    if (status.commit != null) {
+      shards.addAll(status.commit.getParticipantShards());
+      status.commit.cancel();
+    }
+    OpenRecord open = leadership.state.openRecords.get(status.uuid);
+    if (open != null) {
+      open.getStepsList()
+          .forEach(step -> shards.add(leadership.context.getShard(step.getKey().getPartition())));
+    }
+    shards.remove(leadership.shard);
+    FinalRecord.Builder finalRecord =
+        FinalRecord.newBuilder().setFingerprint(fingerprint).setAbort(abort);
+    proposeFinish(
+        status,
+        Finish.newBuilder().setFinalRecord(finalRecord),
+        () -> {
+          leadership.context.countEvent(Event.ofAbort(abort.getReason()));
+          Call call =
+              Call.newBuilder()
+                  .setResolve(Resolution.newBuilder().setId(status.id).setIsFinal(true))
+                  .build();
+          // The sweeper of a shard that misses this call finds the intents by itself.
+          long deadlineNanos = leadership.context.getDeadlineNanos(1_000);
+          for (int shard : shards) {
+            leadership.router.call(
+                shard, call, () -> leadership.isActiveBefore(deadlineNanos), _ -> {});
+          }
+        },
+        () -> {});
+  }
+
+  /**
+   * Tells the participants of a commit, and drops their list once all have resolved their intents.
+   * Only a shard whose intent is contended is told at once.
+   */
+  public void resolveParticipants(
+      TransactionId id, Participants participants, IntPredicate isContended) {
+    int[] remainingCount = {participants.getShardsCount()};
+    for (int index = 0; index < participants.getShardsCount(); index++) {
+      Resolution.Builder resolution =
+          Resolution.newBuilder()
+              .setId(id)
+              .setAttempt(participants.getAttempt())
+              .setLogIndex(participants.getLogIndexes(index))
+              .setCommitTimestamp(participants.getCommitTimestamp())
+              .setIsFinal(true);
+      int shard = participants.getShards(index);
+      leadership.router.callInBackground(
+          shard,
+          Call.newBuilder().setResolve(resolution).build(),
+          /* isLazy= */ !isContended.test(shard),
+          leadership::isActive,
+          () -> {
+            if (--remainingCount[0] == 0) {
+              leadership.proposals.proposeLazily(
+                  Command.newBuilder().setDropParticipants(id), _ -> {});
+            }
+          });
+    }
+  }
+
+  /** Aborts the commits whose deadline has passed, and forgets the requests whose deadline has. */
+  public void checkDeadlines() {
+    for (StatusRecord status : records.values()) {
+      status.pendingRequests.removeIf(
+          request -> leadership.context.hasPassed(request.deadlineNanos()));
+      if (status.commit != null) {
+        status.commit.checkDeadline();
+      }
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.cedarleaf.tx.transaction.gateway;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.LeaderHint;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Accepts client requests, forwards them to shard leaders, and answers each by its deadline. */
+public final class Gateway {
+  private final LoopContext context;
+  private final Router router;
+  private final TickClient ticks;
+  private final ReadSender readSender;
+  private final Admission admission;
+  private final Set<ClientRequest> requests = new LinkedHashSet<>();
+
+  /** No started request times out before this. */
+  private long earliestDeadlineNanos;
+
+  public Gateway(LoopContext context, Router router, TickClient ticks) {
+    this.context = context;
+    this.router = router;
+    this.ticks = ticks;
+    this.readSender = new ReadSender(context, router, ticks);
+    this.admission = new Admission(context, this::startRequest);
+    this.earliestDeadlineNanos = context.getNowNanos();
+  }
+
+  public void submit(Request request, Consumer<Response> callback) {
+    var immediate = Response.newBuilder().setRequestId(request.getRequestId());
+    try {
+      RequestValidator.validateRequest(request);
+      Limits.checkLimit(
+          "shard", request.getMaintenance().getShard(), context.map.getShardsCount() - 1);
+    } catch (InvalidRequestException exception) {
+      callback.accept(immediate.setRefusal(exception.toRefusal()).build());
+      return;
+    }
+    if (request.hasGetClusterMap()) {
+      ClusterMap map = context.map;
+      if (map.getVersion() <= request.getGetClusterMap().getKnownVersion()) {
+        map =
+            ClusterMap.newBuilder()
+                .setClusterId(map.getClusterId())
+                .setVersion(map.getVersion())
+                .build();
+      }
+      callback.accept(immediate.setClusterMap(map).build());
+      return;
+    }
+    admission.addRequest(new ClientRequest(context, request, callback));
+  }
+
+  private void startRequest(ClientRequest client) {
+    Request request = client.request;
+    requests.add(client);
+    if (client.deadlineNanos - earliestDeadlineNanos < 0) {
+      earliestDeadlineNanos = client.deadlineNanos;
+    }
+    if (request.hasRead()) {
+      new DistributedRead(readSender, ticks, client, response -> finishRequest(client, response))
+          .start();
+    } else {
+      router.call(
+          client.shards[0],
+          () -> client.createCall(request).build(),
+          client::isActive,
+          (reply, inDoubt) -> finishForwarded(client, reply.getResponse(), inDoubt));
+    }
+  }
+
+  private void finishForwarded(ClientRequest client, Response response, boolean inDoubt) {
+    // A refusal speaks for one send only. ID_REUSED and EXPIRED are final, so they speak for all.
+    if (inDoubt
+        && response.hasRefusal()
+        && response.getRefusal().getCode() != RefusalCode.ID_REUSED
+        && response.getRefusal().getCode() != RefusalCode.EXPIRED
+        && client.request.hasCommit()) {
+      finishRequest(
+          client,
+          createUnknown(
+              "an earlier send is unanswered, and a later one was refused: "
+                  + response.getRefusal().getMessage()));
+    } else {
+      finishRequest(client, response);
+    }
+  }
+
+  private void finishRequest(ClientRequest client, Response response) {
+    requests.remove(client);
+    Response.Builder builder = response.toBuilder();
+    int leaderId = router.getLeaderId(client.shards[0]);
+    if (!context.hasPassed(client.deadlineNanos) && leaderId != context.environment.getNodeId()) {
+      builder.setLeaderHint(LeaderHint.newBuilder().setShard(client.shards[0]).setNodeId(leaderId));
+    }
+    client.sendResponse(builder);
+    admission.releaseRequest(client, response);
+  }
+
+  public void finishTurn() {
+    readSender.finishTurn();
+  }
+
+  public void tick() {
+    admission.tick();
+    if (!context.hasPassed(earliestDeadlineNanos)) {
+      return;
+    }
+    earliestDeadlineNanos = context.getDeadlineNanos(Limits.MAX_TIMEOUT_MILLIS);
+    long nowNanos = context.getNowNanos();
+    List<ClientRequest> expired = new ArrayList<>();
+    for (ClientRequest client : requests) {
+      if (nowNanos - client.deadlineNanos >= 0) {
+        expired.add(client);
+      } else if (client.deadlineNanos - earliestDeadlineNanos < 0) {
+        earliestDeadlineNanos = client.deadlineNanos;
+      }
+    }
+    for (ClientRequest client : expired) {
+      context.countEvent(Event.REQUEST_TIMED_OUT);
+      finishRequest(client, createTimeout(client));
+    }
+  }
+
+  private static Response createTimeout(ClientRequest client) {
+    return switch (client.request.getBodyCase()) {
+      case COMMIT, GET_STATUS, ABORT ->
+          createUnknown(
+              "home shard %d did not report a final outcome in time".formatted(client.shards[0]));
+      case STAGE ->
+          Messages.createRefusal(
+              RefusalCode.UNAVAILABLE,
+              "the request timed out; the step may be staged, and staging it again is harmless");
+      default ->
+          Messages.createRefusal(
+              RefusalCode.UNAVAILABLE,
+              "the request timed out: a shard, the home shard of an unsettled intent or the timestamp oracle did not answer");
+    };
+  }
+
+  private static Response createUnknown(String cause) {
+    return Messages.createResponse(
+        Outcome.newBuilder()
+            .setStatus(TransactionStatus.UNKNOWN)
+            .setMessage(cause + "; resend under the same ID, or ask for the status"));
+  }
+}

@@ -1,0 +1,144 @@
+package io.cedarleaf.tx.transaction.intent;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed adds of one counter: a folded base, and the later deltas in timestamp order. A read
+ * is a binary search, since a backlog brings many deltas and many reads at old snapshots together.
+ */
+public final class Counter {
+  static final int MAX_DELTA_COUNT = 1 << 18;
+
+  /** Folded deltas stay this long. Delayed reads would otherwise all go to the store. */
+  private static final long HISTORY_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(15));
+
+  private long[] timestamps = new long[2];
+
+  /** For each delta, the total up to and including it. */
+  private long[] totals = new long[2];
+
+  private int deltaCount;
+  private long foldTimestamp;
+  private long baseTimestamp;
+  private long baseTotal;
+
+  /** The earliest tick at which to try the next fold. */
+  long nextFoldTick;
+
+  Counter(long baseTimestamp, long baseTotal, List<Delta> deltas) {
+    this.baseTimestamp = baseTimestamp;
+    this.foldTimestamp = baseTimestamp;
+    this.baseTotal = baseTotal;
+    deltas.forEach(delta -> insertDelta(deltaCount, delta.timestamp(), delta.amount()));
+  }
+
+  /** Returns whether the counter has had enough adds for a fold within the last seconds. */
+  boolean isHot(long newestTick) {
+    return nextFoldTick != 0 && newestTick < nextFoldTick + HISTORY_INTERVAL;
+  }
+
+  long getTotal() {
+    return getTotalOfFirst(deltaCount);
+  }
+
+  int getUnfoldedCount() {
+    return deltaCount - countDeltasUpTo(foldTimestamp);
+  }
+
+  void addDelta(long timestamp, long amount) {
+    verify(timestamp > foldTimestamp, "add at timestamp=%s is inside a fold", timestamp);
+    if (timestamp > baseTimestamp) {
+      insertDelta(countDeltasUpTo(timestamp), timestamp, amount);
+    } else {
+      baseTotal += amount;
+      addToTotals(0, amount);
+    }
+    if (deltaCount > MAX_DELTA_COUNT) {
+      // An intent that cannot be settled prevents folds. The store still has every delta.
+      advanceBase(countDeltasUpTo(timestamps[MAX_DELTA_COUNT / 2]));
+    }
+  }
+
+  /** Returns the version and total at snapshot, or null if they are not in memory. */
+  public @Nullable Delta getTotalAt(long snapshot) {
+    if (snapshot < baseTimestamp) {
+      return null;
+    }
+    int count = countDeltasUpTo(snapshot);
+    if (count == 0 && baseTotal == 0) {
+      // The base may be no add at all, but the key's initial absence or a deletion.
+      return null;
+    }
+    return new Delta(count == 0 ? baseTimestamp : timestamps[count - 1], getTotalOfFirst(count));
+  }
+
+  /**
+   * Folds the deltas up to closedTimestamp, if there are at least minDeltaCount, and returns the
+   * new base. No add may arrive at or below closedTimestamp.
+   */
+  @Nullable Delta foldDeltas(long closedTimestamp, int minDeltaCount) {
+    int count = countDeltasUpTo(closedTimestamp);
+    if (count - countDeltasUpTo(foldTimestamp) < minDeltaCount) {
+      return null;
+    }
+    Delta base = requireNonNull(getTotalAt(closedTimestamp));
+    foldTimestamp = base.timestamp();
+    int expiredCount = countDeltasUpTo(foldTimestamp - HISTORY_INTERVAL);
+    if (expiredCount > 0) {
+      advanceBase(expiredCount);
+    }
+    return base;
+  }
+
+  private long getTotalOfFirst(int count) {
+    return count == 0 ? baseTotal : totals[count - 1];
+  }
+
+  private void insertDelta(int index, long timestamp, long amount) {
+    timestamps = Longs.ensureCapacity(timestamps, deltaCount + 1, deltaCount);
+    totals = Longs.ensureCapacity(totals, deltaCount + 1, deltaCount);
+    System.arraycopy(timestamps, index, timestamps, index + 1, deltaCount - index);
+    System.arraycopy(totals, index, totals, index + 1, deltaCount - index);
+    deltaCount++;
+    timestamps[index] = timestamp;
+    totals[index] = getTotalOfFirst(index);
+    addToTotals(index, amount);
+  }
+
+  private void addToTotals(int firstIndex, long amount) {
+    for (int index = firstIndex; index < deltaCount; index++) {
+      totals[index] += amount;
+    }
+  }
+
+  private void advanceBase(int count) {
+    baseTimestamp = timestamps[count - 1];
+    baseTotal = totals[count - 1];
+    deltaCount -= count;
+    System.arraycopy(timestamps, count, timestamps, 0, deltaCount);
+    System.arraycopy(totals, count, totals, 0, deltaCount);
+  }
+
+  /** Arrays.binarySearch would not find the last of equal timestamps. */
+  private int countDeltasUpTo(long timestamp) {
+    int low = 0;
+    int high = deltaCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (timestamps[middle] <= timestamp) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

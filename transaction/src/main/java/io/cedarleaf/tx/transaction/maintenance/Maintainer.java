@@ -1,0 +1,267 @@
+package io.cedarleaf.tx.transaction.maintenance;
+
+import com.google.common.base.VerifyException;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.PageRequest;
+import io.cedarleaf.tx.api.proto.PinRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.proto.Pin;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.MaintenanceTable;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** A leader's handling of maintenance requests. It keeps no state between them. */
+public final class Maintainer {
+  private static final int MAX_PIN_COUNT = 64;
+
+  private final Leadership leadership;
+  private final MaintenanceTable table;
+
+  public Maintainer(Leadership leadership) {
+    this.leadership = leadership;
+    this.table = leadership.state.maintenance;
+  }
+
+  /** Returns whether call must not run, because the shard has only part of a backup. */
+  public boolean refuseIfRestoring(Call call, Responder responder) {
+    if (!table.isRestoring() || call.hasProbe() || call.getRequest().hasMaintenance()) {
+      return false;
+    }
+    // The calls of other shards are resent until their deadlines.
+    if (call.hasRequest()) {
+      leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, describeRestore());
+    }
+    return true;
+  }
+
+  public void handleRequest(MaintenanceRequest request, int timeoutMillis, Responder responder) {
+    long deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
+    BooleanSupplier isActive = () -> leadership.isActiveBefore(deadlineNanos);
+    switch (request.getBodyCase()) {
+      case DESCRIBE ->
+          leadership.confirmLeadership(
+              () -> leadership.ticks.fetchTick(isActive, tick -> describeShard(tick, responder)));
+      case PIN ->
+          leadership.ticks.fetchTick(
+              isActive, tick -> pinSnapshot(request.getPin(), tick, responder));
+      case READ_PAGE -> readPage(request.getReadPage(), responder);
+      case RESTORE -> {
+        RestoreRequest restore = request.getRestore();
+        if (restore.hasBeginSnapshot()) {
+          beginRestore(restore, responder);
+        } else if (restore.hasFinish()) {
+          leadership.ticks.fetchTick(isActive, tick -> finishRestore(restore, tick, responder));
+        } else if (checkPage(restore.getLoad(), responder)) {
+          proposeCommand(Command.newBuilder().setRestore(restore), responder);
+        }
+      }
+      case SET_RETENTION_SECONDS ->
+          proposeCommand(
+              Command.newBuilder().setSetRetentionSeconds(request.getSetRetentionSeconds()),
+              responder);
+      case BODY_NOT_SET -> throw new VerifyException("a maintenance request has no body");
+    }
+  }
+
+  private void describeShard(long tick, Responder responder) {
+    MaintenanceState state = table.getState();
+    if (tick > state.getBackupSnapshot()) {
+      responder.sendResponse(
+          Response.newBuilder().setMaintenanceState(state.toBuilder().setTick(tick)).build());
+      return;
+    }
+    // The oracle issues a tick only below its replicated ceiling, so the first tick above the
+    // backup's snapshot proves that no later one will be below it.
+    LoopContext context = leadership.context;
+    int group = Sharding.getMetadataGroup(context.map);
+    Call raise =
+        Call.newBuilder()
+            .setGetTick(Empty.getDefaultInstance())
+            .setUsedTimestamp(state.getBackupSnapshot())
+            .build();
+    for (int nodeId : Sharding.getReplicaNodes(context.map, group)) {
+      context.sendCall(nodeId, group, context.allocateCallId(), raise);
+    }
+    leadership.sendRefusal(
+        responder,
+        RefusalCode.UNAVAILABLE,
+        "the timestamp oracle has not passed the backup's snapshot yet");
+  }
+
+  private void pinSnapshot(PinRequest request, long tick, Responder responder) {
+    UUID id = Messages.toUuid(request.getPinId());
+    if (table.isRestoring()) {
+      leadership.sendRefusal(responder, RefusalCode.INVALID_ARGUMENT, describeRestore());
+    } else if (request.getSnapshot() > tick) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "snapshot %d is above the newest timestamp, %d".formatted(request.getSnapshot(), tick));
+    } else if (table.pins.get(id) == null && table.pins.getRows().size() >= MAX_PIN_COUNT) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.LIMIT_EXCEEDED,
+          "shard %d has reached its limit of %d pins".formatted(leadership.shard, MAX_PIN_COUNT));
+    } else {
+      proposePin(request, tick, responder);
+    }
+  }
+
+  private void proposePin(PinRequest request, long tick, Responder responder) {
+    // Every flip and intent at or below the snapshot now precedes the pin in the log.
+    leadership.raiseFloor(request.getSnapshot());
+    boolean releases = request.getLifetimeSeconds() == 0;
+    Duration delay =
+        Duration.ofSeconds(request.getLifetimeSeconds())
+            .minus(leadership.context.options.snapshotLifetime());
+    Pin.Builder pin =
+        Pin.newBuilder()
+            .setId(request.getPinId())
+            .setSnapshot(request.getSnapshot())
+            .setExpiryHorizon(releases ? 0 : tick + Timestamps.toInterval(delay));
+    leadership.proposals.propose(
+        Command.newBuilder().setPin(pin),
+        _ -> {
+          if (releases || request.getSnapshot() >= leadership.state.getHorizon()) {
+            sendState(responder);
+          } else {
+            refuseExpired(responder);
+          }
+        });
+  }
+
+  /**
+   * A replica that has applied the pin and holds no intent at or below its snapshot has everything
+   * that will ever commit up to that snapshot. So even a deposed leader's page is correct.
+   */
+  private void readPage(PageRequest request, Responder responder) {
+    Pin pin = table.pins.get(Messages.toUuid(request.getPinId()));
+    if (pin == null) {
+      refuseExpired(responder);
+      return;
+    }
+    long snapshot = pin.getSnapshot();
+    if (leadership.state.validatedIntents.getRows().values().stream()
+        .anyMatch(stored -> stored.getIntent().getMinCommitTimestamp() <= snapshot)) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.UNAVAILABLE,
+          "shard %d has unsettled intents at or below the snapshot".formatted(leadership.shard));
+      return;
+    }
+    Consumer<BackupPage> sendPage =
+        leadership.guardCallback(
+            page -> {
+              if (snapshot < leadership.state.getHorizon()) {
+                refuseExpired(responder);
+              } else {
+                responder.sendResponse(
+                    Response.newBuilder().setBackupPage(dropLaterCommits(page, snapshot)).build());
+              }
+            });
+    if (request.getReadsOutcomes()) {
+      leadership.store.readOutcomePage(request.getCursor(), request.getSizeBytes(), sendPage);
+    } else {
+      leadership.store.readRecordPage(
+          snapshot, request.getCursor(), request.getSizeBytes(), sendPage);
+    }
+  }
+
+  /** An abort agrees with the data of every snapshot, so all aborts stay. */
+  private static BackupPage.Builder dropLaterCommits(BackupPage page, long snapshot) {
+    return page.toBuilder()
+        .clearOutcomes()
+        .addAllOutcomes(
+            page.getOutcomesList().stream()
+                .filter(outcome -> outcome.getCommitTimestamp() <= snapshot)
+                .toList());
+  }
+
+  /**
+   * Running commits and cached keys assume an empty shard. So the command is this leader's last,
+   * and {@link Shard} then replaces the leader's state as if the term had changed.
+   */
+  private void beginRestore(RestoreRequest request, Responder responder) {
+    if (table.canBeginRestore()) {
+      proposeCommand(Command.newBuilder().setRestore(request), responder);
+      leadership.proposals.closeQueue();
+    } else {
+      leadership.confirmLeadership(() -> sendState(responder));
+    }
+  }
+
+  private void finishRestore(RestoreRequest request, long tick, Responder responder) {
+    long horizon = request.getFinish().getHorizon();
+    if (horizon > tick || horizon <= table.getState().getBackupSnapshot()) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "horizon is %d; expected a tick from describe".formatted(horizon));
+      return;
+    }
+    leadership.raiseFloor(tick);
+    proposeCommand(Command.newBuilder().setRestore(request), responder);
+  }
+
+  /** Returns false after refusing a page with content of another shard or a later snapshot. */
+  private boolean checkPage(BackupPage page, Responder responder) {
+    long snapshot = table.getState().getBackupSnapshot();
+    LoopContext context = leadership.context;
+    boolean valid = true;
+    for (KeyRecord keyRecord : page.getRecordsList()) {
+      valid &=
+          context.getShard(keyRecord.getKey().getPartition()) == leadership.shard
+              && keyRecord.getVersion().getTimestamp() <= snapshot;
+    }
+    for (StoredOutcome outcome : page.getOutcomesList()) {
+      valid &=
+          context.getHomeShard(outcome.getId()) == leadership.shard
+              && outcome.getCommitTimestamp() <= snapshot;
+    }
+    if (!valid) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "load has content outside shard %d or above the backup's snapshot, %d"
+              .formatted(leadership.shard, snapshot));
+    }
+    return valid;
+  }
+
+  private void proposeCommand(Command.Builder command, Responder responder) {
+    leadership.proposals.propose(command, _ -> sendState(responder));
+  }
+
+  private void sendState(Responder responder) {
+    responder.sendResponse(Response.newBuilder().setMaintenanceState(table.getState()).build());
+  }
+
+  private void refuseExpired(Responder responder) {
+    leadership.sendRefusal(
+        responder,
+        RefusalCode.SNAPSHOT_EXPIRED,
+        "the snapshot's pin on shard %d has expired".formatted(leadership.shard));
+  }
+
+  private String describeRestore() {
+    return "shard %d is being restored from a backup; if the restore was interrupted, run it again"
+        .formatted(leadership.shard);
+  }
+}

@@ -1,0 +1,108 @@
+package io.cedarleaf.tx.transaction.maintenance;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.Purge;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's background work for outcome retention: raises the horizon, and purges below it. */
+public final class OutcomePurger {
+  private static final long STEP_INTERVAL_MILLIS = 250;
+
+  /** The horizon advances in steps of this fraction of the retention period, or the maximum. */
+  private static final int HORIZON_STEP_DIVISOR = 20;
+
+  private static final long MAX_HORIZON_STEP_MILLIS = 10 * 60_000;
+
+  /** A page covers the minimum plus about twice the records created since the previous step. */
+  private static final int MIN_PAGE_BYTES = 16 << 10;
+
+  private static final int PAGE_BYTES_PER_FINISH = 100;
+
+  private final Leadership leadership;
+  private long nextStepNanos;
+  private long lastFinishCount;
+  private boolean stepRunning;
+
+  /** The horizon of the latest pass. Each pass starts at the lowest ID, to retry what was kept. */
+  private long passHorizonMillis;
+
+  /** Null between passes. */
+  private @Nullable ByteString cursor;
+
+  public OutcomePurger(Leadership leadership) {
+    this.leadership = leadership;
+    this.nextStepNanos = leadership.context.getNowNanos();
+    this.lastFinishCount = leadership.state.getFinishCount();
+  }
+
+  public void tick() {
+    if (stepRunning || !leadership.context.hasPassed(nextStepNanos)) {
+      return;
+    }
+    nextStepNanos = leadership.context.getDeadlineNanos(STEP_INTERVAL_MILLIS);
+    long finishCount = leadership.state.getFinishCount() - lastFinishCount;
+    lastFinishCount += finishCount;
+    MaintenanceState state = leadership.state.maintenance.getState();
+    if (state.getRetentionSeconds() == 0 || state.getRestoring()) {
+      return;
+    }
+    advanceHorizon(state);
+    if (cursor == null && passHorizonMillis < state.getOutcomeHorizonMillis()) {
+      passHorizonMillis = state.getOutcomeHorizonMillis();
+      cursor = ByteString.EMPTY;
+    }
+    if (cursor != null) {
+      stepRunning = true;
+      long sizeBytes = MIN_PAGE_BYTES + PAGE_BYTES_PER_FINISH * finishCount;
+      leadership.store.readOutcomePage(
+          cursor,
+          (int) Math.min(sizeBytes, Limits.MAX_BACKUP_PAGE_BYTES),
+          leadership.guardCallback(this::purgePage));
+    }
+  }
+
+  private void advanceHorizon(MaintenanceState state) {
+    // The horizon cannot be lowered again, so one clock that runs ahead must not raise it.
+    long nowMicros =
+        Math.min(
+            Timestamps.toEpochMicros(leadership.ticks.getNewestTick()),
+            leadership.context.environment.getEpochMicros());
+    long retentionMillis = SECONDS.toMillis(state.getRetentionSeconds());
+    long horizonMillis = MICROSECONDS.toMillis(nowMicros) - retentionMillis;
+    if (horizonMillis - state.getOutcomeHorizonMillis()
+        > Math.min(retentionMillis / HORIZON_STEP_DIVISOR, MAX_HORIZON_STEP_MILLIS)) {
+      leadership.proposals.proposeLazily(
+          Command.newBuilder().setAdvanceOutcomeHorizonMillis(horizonMillis), _ -> {});
+    }
+  }
+
+  private void purgePage(BackupPage page) {
+    var purge = Purge.newBuilder();
+    cursor = page.getCursor().isEmpty() ? null : page.getCursor();
+    for (StoredOutcome outcome : page.getOutcomesList()) {
+      if (TransactionIds.isCreatedBefore(outcome.getId(), passHorizonMillis)) {
+        purge.addIds(outcome.getId());
+      } else if (outcome.getId().getHigh() >>> 16 >= passHorizonMillis) {
+        // IDs are ordered by the 48 bits that hold a creation time.
+        cursor = null;
+        break;
+      }
+    }
+    if (purge.getIdsCount() == 0) {
+      stepRunning = false;
+    } else {
+      leadership.proposals.propose(Command.newBuilder().setPurge(purge), _ -> stepRunning = false);
+    }
+  }
+}

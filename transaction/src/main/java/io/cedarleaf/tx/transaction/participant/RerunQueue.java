@@ -1,0 +1,149 @@
+package io.cedarleaf.tx.transaction.participant;
+
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.transaction.intent.Access;
+import io.cedarleaf.tx.transaction.intent.Claim;
+import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.intent.ClaimTable;
+import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.intent.KeyCache;
+import io.cedarleaf.tx.transaction.intent.KeyState;
+import io.cedarleaf.tx.transaction.intent.Waiter;
+import io.cedarleaf.tx.transaction.proto.Validate;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Schedules the automatic reruns of transactions that keep conflicting on one key. Their conflicts
+ * are reported one at a time, oldest first, and each rerun briefly holds back younger writers. This
+ * only orders work: the rerun is validated like any transaction.
+ */
+public final class RerunQueue {
+  /** How long younger writers wait for a rerun that may never come. */
+  private static final long RESERVATION_MILLIS = 50;
+
+  private static final long MAX_WAIT_MILLIS = 2_000;
+
+  /** Sorts after every ID, so that a reservation does not hold back its own priority. */
+  private static final UUID RESERVATION_ID = new UUID(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  private record Rerun(long priority, long deadlineNanos, Runnable reportConflict) {}
+
+  private final class KeyQueue implements Waiter {
+    final Key key;
+    final PriorityQueue<Rerun> reruns =
+        new PriorityQueue<>(Comparator.comparingLong(Rerun::priority));
+    @Nullable Claim reservation;
+    long reservationDeadlineNanos;
+    boolean waiting;
+
+    KeyQueue(Key key) {
+      this.key = key;
+    }
+
+    @Override
+    public boolean isActive() {
+      return leadership.isActive();
+    }
+
+    @Override
+    public void resume() {
+      waiting = false;
+      reserveNext();
+    }
+
+    void reserveNext() {
+      if (reservation != null || waiting) {
+        return;
+      }
+      if (reruns.isEmpty()) {
+        queues.remove(key, this);
+        return;
+      }
+      KeyState state = keys.getKey(key);
+      // A rerun that read the key before a pending write commits would conflict again. A read waits
+      // for a flip, though, so the next rerun can start while that is being replicated.
+      for (KeyUse use : state.getUses()) {
+        if (use.access == Access.EXCLUSIVE
+            && use.claim instanceof Intent intent
+            && !intent.isFlip) {
+          waiting = true;
+          intent.addWaiter(this);
+          return;
+        }
+      }
+      Rerun rerun = reruns.remove();
+      reservation = new Claim(RESERVATION_ID, rerun.priority(), List.of());
+      reservation.addKeyUse(state, Access.EXCLUSIVE, 0);
+      claims.addClaim(reservation);
+      reservationDeadlineNanos = leadership.context.getDeadlineNanos(RESERVATION_MILLIS);
+      leadership.context.countEvent(Event.RERUN_RESERVED);
+      rerun.reportConflict().run();
+    }
+
+    void endReservation(Claim ended) {
+      reservation = null;
+      // First, so that the writers that ended holds back wake up behind the next reservation.
+      leadership.context.deferTask(this::reserveNext);
+      claims.releaseClaim(ended);
+    }
+  }
+
+  private final Leadership leadership;
+  private final KeyCache keys;
+  private final ClaimTable claims;
+  private final Map<Key, KeyQueue> queues = new LinkedHashMap<>();
+
+  RerunQueue(Leadership leadership, KeyCache keys, ClaimTable claims) {
+    this.leadership = leadership;
+    this.keys = keys;
+    this.claims = claims;
+  }
+
+  /**
+   * Runs reportConflict when it is the transaction's turn, or well before its request times out.
+   */
+  void enqueueRerun(Key key, Validate request, Runnable reportConflict) {
+    long waitMillis = Math.min(MAX_WAIT_MILLIS, request.getTimeoutMillis() / 2);
+    KeyQueue queue = queues.computeIfAbsent(key, KeyQueue::new);
+    queue.reruns.add(
+        new Rerun(
+            request.getPriority(),
+            leadership.context.getDeadlineNanos(waitMillis),
+            reportConflict));
+    leadership.context.deferTask(queue::reserveNext);
+  }
+
+  /** Ends the reservation of key if the transaction with this priority holds it. */
+  void endReservation(Key key, long priority) {
+    KeyQueue queue = queues.get(key);
+    if (queue != null && queue.reservation != null && queue.reservation.priority == priority) {
+      queue.endReservation(queue.reservation);
+    }
+  }
+
+  public void tick() {
+    LoopContext context = leadership.context;
+    for (KeyQueue queue : queues.values()) {
+      if (queue.reservation != null && context.hasPassed(queue.reservationDeadlineNanos)) {
+        queue.endReservation(queue.reservation);
+      }
+      for (Iterator<Rerun> iterator = queue.reruns.iterator(); iterator.hasNext(); ) {
+        Rerun rerun = iterator.next();
+        if (context.hasPassed(rerun.deadlineNanos())) {
+          iterator.remove();
+          context.deferTask(rerun.reportConflict());
+        }
+      }
+    }
+  }
+}

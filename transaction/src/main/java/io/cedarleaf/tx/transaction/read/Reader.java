@@ -1,0 +1,61 @@
+package io.cedarleaf.tx.transaction.read;
+
+import io.cedarleaf.tx.transaction.intent.KeyState;
+import io.cedarleaf.tx.transaction.participant.Validator;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the reads on one shard leader share. */
+public final class Reader {
+  final Validator validator;
+  final Leadership leadership;
+  private final List<SnapshotRead> staleReads = new ArrayList<>();
+  private final Map<KeyState, ReadQueue> queues = new LinkedHashMap<>();
+
+  /** This replica still led at some moment after it learned of this tick. */
+  private long confirmedTick;
+
+  public Reader(Validator validator) {
+    this.validator = validator;
+    this.leadership = validator.leadership;
+  }
+
+  /**
+   * Calls back once no later leader can commit at or below snapshot, which must not exceed the
+   * newest tick. A later leader's floor is a tick that it fetches after this confirmation.
+   */
+  void confirmSnapshot(long snapshot, Runnable callback) {
+    if (snapshot <= confirmedTick) {
+      callback.run();
+      return;
+    }
+    long newestTick = leadership.ticks.getNewestTick();
+    leadership.confirmLeadership(
+        () -> {
+          confirmedTick = Math.max(confirmedTick, newestTick);
+          callback.run();
+        });
+  }
+
+  void addStaleRead(SnapshotRead read) {
+    staleReads.add(read);
+  }
+
+  ReadQueue getQueue(KeyState key) {
+    return queues.computeIfAbsent(key, _ -> new ReadQueue(key, validator.settler));
+  }
+
+  public void finishTurn() {
+    if (!queues.isEmpty()) {
+      queues.values().forEach(ReadQueue::releaseReads);
+      queues.values().removeIf(queue -> !queue.isActive());
+    }
+  }
+
+  public void tick() {
+    staleReads.removeIf(SnapshotRead::offerStaleSnapshot);
+  }
+}

@@ -1,0 +1,253 @@
+package io.cedarleaf.tx.transaction.read;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.transaction.intent.Claim;
+import io.cedarleaf.tx.transaction.intent.KeyState;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One read or scan on a shard leader. */
+public final class SnapshotRead {
+  /** How long a read with allow_stale waits for intents before it offers an older snapshot. */
+  private static final long STALE_DELAY_MILLIS = 250;
+
+  private final Reader reader;
+  private final Leadership leadership;
+  private final Request request;
+  private final Responder responder;
+  private final long deadlineNanos;
+  private final long staleDeadlineNanos;
+  private final Set<ReadQueue> blockers = new LinkedHashSet<>();
+  private long snapshot;
+  private boolean confirmed;
+  private boolean finished;
+
+  public SnapshotRead(Reader reader, Request request, Responder responder) {
+    this.reader = reader;
+    this.leadership = reader.leadership;
+    this.request = request;
+    this.responder = responder;
+    this.deadlineNanos = leadership.context.getDeadlineNanos(request.getTimeoutMillis());
+    this.staleDeadlineNanos = leadership.context.getDeadlineNanos(STALE_DELAY_MILLIS);
+  }
+
+  long getSnapshot() {
+    return snapshot;
+  }
+
+  boolean isActive() {
+    return !finished && leadership.isActiveBefore(deadlineNanos);
+  }
+
+  public void start() {
+    leadership.context.countEvent(Event.READ);
+    long requested = getRequestedSnapshot();
+    if (requested > 0 && requested <= leadership.ticks.getNewestTick()) {
+      startAt(requested);
+      return;
+    }
+    leadership.ticks.fetchTick(
+        this::isActive,
+        tick -> {
+          if (requested >= 0 && requested <= tick) {
+            startAt(requested == 0 ? tick : requested);
+          } else {
+            // Commits could still land below such a snapshot.
+            leadership.sendRefusal(
+                responder,
+                RefusalCode.INVALID_ARGUMENT,
+                "snapshot %d was not issued by this cluster; the newest timestamp is %d"
+                    .formatted(requested, tick));
+          }
+        });
+  }
+
+  private long getRequestedSnapshot() {
+    if (request.hasRead()) {
+      return request.getRead().getSnapshot();
+    }
+    ScanRequest scan = request.getScan();
+    return scan.getSnapshot() == 0 && scan.getCursor().size() >= Long.BYTES
+        ? scan.getCursor().asReadOnlyByteBuffer().getLong()
+        : scan.getSnapshot();
+  }
+
+  private void startAt(long timestamp) {
+    snapshot = timestamp;
+    // From here on, new intents commit above the snapshot, so the set of blockers only shrinks.
+    leadership.raiseFloor(snapshot);
+    findBlockers();
+    if (!blockers.isEmpty()) {
+      leadership.context.countEvent(Event.READ_BLOCKED);
+      if (request.getRead().getAllowStale()) {
+        reader.addStaleRead(this);
+      }
+    }
+    reader.confirmSnapshot(
+        snapshot,
+        () -> {
+          confirmed = true;
+          readIfReady();
+        });
+  }
+
+  private void findBlockers() {
+    for (Key key : request.getRead().getKeysList()) {
+      KeyState state = reader.validator.keys.findKey(key);
+      if (state != null) {
+        waitIfBlocked(state);
+      }
+    }
+    if (request.hasScan()) {
+      Key range = Steps.key(request.getScan().getPartition(), request.getScan().getPrefix());
+      reader.validator.claims.getClaims().stream()
+          .flatMap(claim -> claim.keyUses.stream())
+          .map(use -> use.key)
+          .filter(state -> Claim.isInRange(state.key, range))
+          .distinct()
+          .forEach(this::waitIfBlocked);
+    }
+  }
+
+  private void waitIfBlocked(KeyState key) {
+    if (ReadQueue.mayBeBlocked(key, snapshot)) {
+      ReadQueue queue = reader.getQueue(key);
+      if (blockers.add(queue)) {
+        queue.addRead(this);
+      }
+    }
+  }
+
+  void removeBlocker(ReadQueue queue) {
+    blockers.remove(queue);
+    readIfReady();
+  }
+
+  /** Offers an older snapshot if that is due. Returns whether this read needs no further check. */
+  boolean offerStaleSnapshot() {
+    if (!isActive() || blockers.isEmpty()) {
+      return true;
+    }
+    if (!leadership.context.hasPassed(staleDeadlineNanos)) {
+      return false;
+    }
+    finished = true;
+    long blockedTimestamp = snapshot;
+    for (ReadQueue queue : blockers) {
+      blockedTimestamp = Math.min(blockedTimestamp, queue.getBlockedTimestamp());
+    }
+    leadership.context.countEvent(Event.READ_STALE);
+    responder.sendReply(Reply.newBuilder().setBlockedTimestamp(blockedTimestamp));
+    return true;
+  }
+
+  private void readIfReady() {
+    if (!confirmed || !blockers.isEmpty() || !isActive()) {
+      return;
+    }
+    finished = true;
+    if (request.hasScan()) {
+      leadership.store.scanRecords(
+          request.getScan().toBuilder().setSnapshot(snapshot).build(),
+          leadership.guardCallback(this::sendResult));
+      return;
+    }
+    readKeys();
+  }
+
+  /** Takes counters from memory: in the store, a hot one may have many deltas to add up. */
+  private void readKeys() {
+    Map<Integer, KeyRecord> countersByIndex = new LinkedHashMap<>();
+    ReadRequest.Builder storeRead = request.getRead().toBuilder().setSnapshot(snapshot).clearKeys();
+    for (int index = 0; index < request.getRead().getKeysCount(); index++) {
+      Key key = request.getRead().getKeys(index);
+      KeyRecord counter = findCachedCounter(key);
+      if (counter == null) {
+        storeRead.addKeys(key);
+      } else {
+        countersByIndex.put(index, counter);
+      }
+    }
+    if (countersByIndex.isEmpty()) {
+      readStore(storeRead.build(), this::sendResult);
+    } else if (storeRead.getKeysCount() == 0) {
+      sendMergedResult(ReadResult.newBuilder().setSnapshot(snapshot), countersByIndex);
+    } else {
+      readStore(
+          storeRead.build(),
+          response -> {
+            if (response.hasReadResult()) {
+              sendMergedResult(response.getReadResult().toBuilder(), countersByIndex);
+            } else {
+              sendResult(response);
+            }
+          });
+    }
+  }
+
+  private void readStore(ReadRequest read, Consumer<Response> receiver) {
+    Consumer<Response> callback = leadership.guardCallback(receiver);
+    if (read.getKeysCount() == 1 && read.getCursor().isEmpty()) {
+      KeyState head = reader.validator.keys.getKey(read.getKeys(0));
+      if (head.loaded && head.kind == RecordKind.VALUE && head.version <= snapshot) {
+        leadership
+            .store
+            .findCachedValue(read, head.version)
+            .ifPresentOrElse(
+                receiver, () -> leadership.store.readValue(read, head.version, callback));
+        return;
+      }
+    }
+    leadership.store.readRecords(read, callback);
+  }
+
+  private @Nullable KeyRecord findCachedCounter(Key key) {
+    KeyState state = reader.validator.keys.findKey(key);
+    Delta total =
+        state == null || state.counter == null ? null : state.counter.getTotalAt(snapshot);
+    return total == null
+        ? null
+        : KeyRecord.newBuilder()
+            .setKey(key)
+            .setKind(RecordKind.COUNTER)
+            .setVersion(Versions.ofTimestamp(total.timestamp()))
+            .setCounter(total.amount())
+            .build();
+  }
+
+  private void sendMergedResult(
+      ReadResult.Builder result, Map<Integer, KeyRecord> countersByIndex) {
+    countersByIndex.forEach(result::addRecords);
+    sendResult(Response.newBuilder().setReadResult(result).build());
+  }
+
+  /** Checks the horizon last, since garbage collection may have overtaken the read. */
+  private void sendResult(Response response) {
+    if (snapshot < leadership.state.getHorizon()) {
+      leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
+      leadership.sendRefusal(
+          responder, RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(snapshot));
+    } else {
+      responder.sendResponse(response);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Calls to shard leaders, and their replies. */
+package io.cedarleaf.tx.transaction.rpc;

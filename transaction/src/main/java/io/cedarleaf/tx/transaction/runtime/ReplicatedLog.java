@@ -1,0 +1,30 @@
+package io.cedarleaf.tx.transaction.runtime;
+
+import java.util.List;
+
+/** What a state machine knows of its Raft replica. */
+public interface ReplicatedLog {
+  long getTerm();
+
+  /** Returns the leader's node ID, or -1 if it is unknown. */
+  int getLeaderId();
+
+  List<Integer> getVoterIds();
+
+  boolean isRecovering();
+
+  /** Returns whether this leader heard from a majority within the last election timeout. */
+  boolean hasRecentMajorityContact();
+
+  /**
+   * Runs callback, in a later task, once a majority has acknowledged this leader in a message
+   * exchange that began after this call. Drops callback if leadership ends first.
+   */
+  void confirmLeadership(Runnable callback);
+
+  /**
+   * Asks for a call of {@link GroupStateMachine#takeProposal} at the end of this loop turn, or as
+   * soon as a leadership transfer or backpressure allows it.
+   */
+  void requestProposal();
+}

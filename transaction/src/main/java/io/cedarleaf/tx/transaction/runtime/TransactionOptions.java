@@ -1,0 +1,26 @@
+package io.cedarleaf.tx.transaction.runtime;
+
+import java.time.Duration;
+
+/**
+ * Settings of the transaction protocol on one event loop.
+ *
+ * @param snapshotLifetime how long a snapshot stays readable
+ * @param maxRequestCount client requests waiting or in progress, beyond which new ones get
+ *     OVERLOADED
+ * @param maxRequestBytes the total size of those requests
+ * @param cachedKeyCount keys whose newest version each shard leader keeps in memory
+ * @param foldDeltaCount adds to a counter between folds
+ * @param maxDirectTickNodeCount the largest cluster in which every node asks the oracle for ticks
+ *     itself; in a larger one most nodes ask a relay
+ */
+public record TransactionOptions(
+    Duration snapshotLifetime,
+    int maxRequestCount,
+    long maxRequestBytes,
+    int cachedKeyCount,
+    int foldDeltaCount,
+    int maxDirectTickNodeCount) {
+  public static final TransactionOptions DEFAULT =
+      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 1 << 17, 32, 12);
+}

@@ -1,0 +1,125 @@
+package io.cedarleaf.tx.transaction.state;
+
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What the parts of one shard leader share during one term. Nothing here outlives the term: pending
+ * work is dropped without a reply, and its callers resend to the next leader.
+ */
+public final class Leadership {
+  public final int shard;
+  public final long term;
+  public final LoopContext context;
+  public final Router router;
+  public final TickClient ticks;
+  public final ReplicatedLog log;
+  public final ShardStore store;
+  public final ShardState state;
+  public final ProposalQueue proposals;
+
+  private boolean active = true;
+  private long floor;
+
+  public Leadership(
+      int shard,
+      long term,
+      LoopContext context,
+      Router router,
+      TickClient ticks,
+      ReplicatedLog log,
+      ShardStore store,
+      ShardState state) {
+    this.shard = shard;
+    this.term = term;
+    this.context = context;
+    this.router = router;
+    this.ticks = ticks;
+    this.log = log;
+    this.store = store;
+    this.state = state;
+    this.proposals = new ProposalQueue(log);
+  }
+
+  public boolean isActive() {
+    return active;
+  }
+
+  /** Returns whether work with this deadline is still of use. */
+  public boolean isActiveBefore(long deadlineNanos) {
+    return active && !context.hasPassed(deadlineNanos);
+  }
+
+  public void stop() {
+    active = false;
+  }
+
+  /** Returns a bound on every timestamp read or committed here. New writes commit above it. */
+  public long getFloor() {
+    return floor;
+  }
+
+  public void raiseFloor(long timestamp) {
+    floor = Math.max(floor, timestamp);
+  }
+
+  /** Wraps a callback of the store, so that it runs only during this term. */
+  public <T> Consumer<T> guardCallback(Consumer<T> callback) {
+    return result -> {
+      if (active) {
+        callback.accept(result);
+        context.runDeferredTasks();
+      }
+    };
+  }
+
+  public void confirmLeadership(Runnable callback) {
+    Consumer<Runnable> runner = guardCallback(Runnable::run);
+    log.confirmLeadership(() -> runner.accept(callback));
+  }
+
+  /**
+   * Refuses a call once this leader has confirmed its leadership. A deposed leader's state may be
+   * stale, so its caller must get the answer from the successor.
+   */
+  public void sendRefusal(Responder responder, RefusalCode code, String message) {
+    confirmLeadership(() -> responder.sendResponse(Messages.createRefusal(code, message)));
+  }
+
+  /**
+   * Calls back with the transaction's staged steps on this shard, at once if all are in memory.
+   * They are in no order, and a step may appear twice.
+   */
+  public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
+    UUID uuid = Messages.toUuid(id);
+    OpenRecord staged = state.stagedIntents.get(uuid);
+    List<StagedStep> buffered = state.stagedSteps.getBufferedSteps(uuid);
+    if (staged == null || buffered.size() == staged.getStepsCount()) {
+      callback.accept(buffered);
+    } else {
+      store.loadStagedSteps(
+          id,
+          guardCallback(
+              stored ->
+                  callback.accept(Stream.concat(stored.stream(), buffered.stream()).toList())));
+    }
+  }
+
+  public String describeExpiry(long snapshot) {
+    return "snapshot %d has expired; snapshots stay readable for %d s"
+        .formatted(snapshot, context.options.snapshotLifetime().toSeconds());
+  }
+}

@@ -1,0 +1,158 @@
+package io.cedarleaf.tx.transaction.state;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.MaintenanceState;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RestoreRequest;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.proto.Append;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.transaction.proto.Pin;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.Protos;
+import java.util.List;
+
+/** A shard's replicated state for backup, restore and outcome retention. */
+public final class MaintenanceTable {
+  private static final int STATE_TABLE = 6;
+
+  public final CheckpointTable<Pin> pins = new CheckpointTable<>(5, Pin.parser());
+
+  private final ShardStore store;
+  private final MaintenanceState.Builder state = MaintenanceState.newBuilder();
+
+  MaintenanceTable(ShardStore store) {
+    this.store = store;
+  }
+
+  public MaintenanceState getState() {
+    return state.build();
+  }
+
+  public boolean isRestoring() {
+    return state.getRestoring();
+  }
+
+  public boolean canBeginRestore() {
+    return !state.getWritten() && state.getBackupId().isEmpty();
+  }
+
+  boolean isBelowOutcomeHorizon(TransactionId id) {
+    return TransactionIds.isCreatedBefore(id, state.getOutcomeHorizonMillis());
+  }
+
+  void markWritten() {
+    state.setWritten(true);
+  }
+
+  void setRetention(long seconds) {
+    state.setRetentionSeconds(seconds);
+  }
+
+  void advanceOutcomeHorizon(long epochMillis) {
+    state.setOutcomeHorizonMillis(Math.max(state.getOutcomeHorizonMillis(), epochMillis));
+  }
+
+  void applyPin(Pin pin, long horizon) {
+    if (pin.getExpiryHorizon() == 0 || pin.getSnapshot() < horizon) {
+      pins.remove(Messages.toUuid(pin.getId()));
+    } else {
+      pins.put(Messages.toUuid(pin.getId()), pin);
+    }
+  }
+
+  /** Removes the pins that have expired, and returns as much of horizon as the others permit. */
+  long limitHorizon(long horizon) {
+    long limit = horizon;
+    for (Pin pin : List.copyOf(pins.getRows().values())) {
+      if (pin.getExpiryHorizon() < horizon) {
+        pins.remove(Messages.toUuid(pin.getId()));
+      } else {
+        limit = Math.min(limit, pin.getSnapshot());
+      }
+    }
+    return limit;
+  }
+
+  /** Returns the garbage collection horizon that the command calls for, or 0. */
+  long applyRestore(RestoreRequest command) {
+    if (command.hasBeginSnapshot()) {
+      state.setBeginCount(state.getBeginCount() + 1);
+      if (canBeginRestore()) {
+        state
+            .setRestoring(true)
+            .setBackupId(command.getBackupId())
+            .setBackupSnapshot(command.getBeginSnapshot());
+      }
+      return 0;
+    }
+    // A delayed load must not bring back what a client has deleted since the restore finished.
+    if (!state.getRestoring() || !state.getBackupId().equals(command.getBackupId())) {
+      return 0;
+    }
+    if (command.hasLoad()) {
+      markWritten();
+      command.getLoad().getRecordsList().forEach(this::writeRecord);
+      command.getLoad().getOutcomesList().forEach(this::writeOutcome);
+    } else if (command.hasFinish()) {
+      state.setRestoring(false);
+      advanceOutcomeHorizon(command.getFinish().getOutcomeHorizonMillis());
+    } else if (!state.getWritten()) {
+      state.clearRestoring().clearBackupId().clearBackupSnapshot();
+    }
+    return command.getFinish().getHorizon();
+  }
+
+  /** Writes the same rows each time, so a page may be loaded repeatedly and in any order. */
+  private void writeRecord(KeyRecord keyRecord) {
+    var mutation = Mutation.newBuilder().setKey(keyRecord.getKey()).setKind(keyRecord.getKind());
+    if (keyRecord.getKind() != RecordKind.LOG) {
+      store.applyMutation(
+          mutation.setValue(keyRecord.getValue()).setDelta(keyRecord.getCounter()).build(),
+          keyRecord.getVersion().getTimestamp(),
+          TransactionId.getDefaultInstance());
+      return;
+    }
+    for (LogEntry entry : keyRecord.getEntriesList()) {
+      var append =
+          Append.newBuilder().setStepIndex(entry.getStepIndex()).setValue(entry.getValue());
+      store.applyMutation(
+          mutation.clearAppends().addAppends(append).build(),
+          entry.getCommitTimestamp(),
+          entry.getTransactionId());
+    }
+  }
+
+  private void writeOutcome(StoredOutcome outcome) {
+    var finalRecord =
+        FinalRecord.newBuilder()
+            .setFingerprint(outcome.getFingerprint())
+            .setCommitTimestamp(outcome.getCommitTimestamp());
+    if (outcome.hasAbort()) {
+      finalRecord.setAbort(outcome.getAbort());
+    }
+    store.putFinalRecord(outcome.getId(), finalRecord.build());
+  }
+
+  void writeCheckpoint() {
+    pins.writeCheckpoint(store);
+    store.putStateRow(new StateRow(STATE_TABLE, ByteString.EMPTY, getState().toByteString()));
+  }
+
+  void restore(List<StateRow> rows) {
+    pins.restore(rows);
+    state.clear();
+    for (StateRow row : rows) {
+      if (row.table() == STATE_TABLE) {
+        state.mergeFrom(Protos.parse(MaintenanceState.parser(), row.value()));
+      }
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.cedarleaf.tx.transaction.state;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.base.VerifyException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.Effects;
+import io.cedarleaf.tx.transaction.proto.Finish;
+import io.cedarleaf.tx.transaction.proto.Fold;
+import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.proto.Participants;
+import io.cedarleaf.tx.transaction.proto.Resolution;
+import io.cedarleaf.tx.transaction.proto.Stage;
+import io.cedarleaf.tx.transaction.proto.StoredIntent;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.Protos;
+import java.util.List;
+import java.util.UUID;
+
+/** The replicated state of a shard. Applies commands without reading the store. */
+public final class ShardState {
+  private static final int TIMESTAMP_TABLE = 0;
+  private static final ByteString HORIZON_KEY = ByteString.EMPTY;
+  private static final ByteString NEWEST_COMMIT_KEY = ByteString.copyFromUtf8("commit");
+
+  public final CheckpointTable<StoredIntent> validatedIntents =
+      new CheckpointTable<>(1, StoredIntent.parser());
+  public final CheckpointTable<OpenRecord> stagedIntents =
+      new CheckpointTable<>(2, OpenRecord.parser());
+  public final CheckpointTable<OpenRecord> openRecords =
+      new CheckpointTable<>(3, OpenRecord.parser());
+
+  /** Committed transactions that some participant may not have resolved. */
+  public final CheckpointTable<Participants> unresolvedCommits =
+      new CheckpointTable<>(4, Participants.parser());
+
+  public final MaintenanceTable maintenance;
+  final StagedStepBuffer stagedSteps;
+
+  private final List<CheckpointTable<?>> tables =
+      List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
+  private final ShardStore store;
+  private long horizon;
+  private long newestCommitTimestamp;
+  private long finishCount;
+
+  public ShardState(ShardStore store) {
+    this.store = store;
+    this.maintenance = new MaintenanceTable(store);
+    this.stagedSteps = new StagedStepBuffer(store);
+  }
+
+  /** Returns the timestamp below which versions may have been removed. */
+  public long getHorizon() {
+    return maintenance.isRestoring() ? Long.MAX_VALUE : horizon;
+  }
+
+  public long getNewestCommitTimestamp() {
+    return newestCommitTimestamp;
+  }
+
+  /** Returns the number of final records that this object has applied. It is not replicated. */
+  public long getFinishCount() {
+    return finishCount;
+  }
+
+  /** Returns whether id can never get a final record. It may have one already. */
+  public boolean isExpired(TransactionId id) {
+    return maintenance.isBelowOutcomeHorizon(id) && openRecords.get(Messages.toUuid(id)) == null;
+  }
+
+  /** Returns false, and changes nothing, if command would create the record of an expired ID. */
+  public boolean applyCommand(long index, Command command) {
+    // The horizon may have risen since the leader checked it, and a client may have seen EXPIRED.
+    if ((command.hasFinish() && isExpired(command.getFinish().getId()))
+        || (command.hasOpen() && isExpired(command.getOpen().getId()))) {
+      return false;
+    }
+    if (command.hasValidate() || command.hasFinish() || command.hasOpen() || command.hasStage()) {
+      maintenance.markWritten();
+    }
+    switch (command.getBodyCase()) {
+      case VALIDATE ->
+          validatedIntents.put(
+              Messages.toUuid(command.getValidate().getId()),
+              StoredIntent.newBuilder()
+                  .setIntent(command.getValidate())
+                  .setLogIndex(index)
+                  .build());
+      case RESOLVE -> applyResolution(command.getResolve());
+      case FINISH -> applyFinish(command.getFinish());
+      case DROP_PARTICIPANTS ->
+          unresolvedCommits.remove(Messages.toUuid(command.getDropParticipants()));
+      case OPEN -> addSteps(openRecords, command.getOpen());
+      case STAGE -> applyStage(command.getStage());
+      case FOLD -> {
+        Fold fold = command.getFold();
+        store.foldCounter(fold.getKey(), fold.getTimestamp(), fold.getTotal());
+      }
+      case ADVANCE_HORIZON -> {
+        horizon = Math.max(horizon, maintenance.limitHorizon(command.getAdvanceHorizon()));
+        store.collectGarbage(horizon);
+      }
+      case PIN -> maintenance.applyPin(command.getPin(), horizon);
+      case RESTORE -> horizon = Math.max(horizon, maintenance.applyRestore(command.getRestore()));
+      case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
+      case ADVANCE_OUTCOME_HORIZON_MILLIS ->
+          maintenance.advanceOutcomeHorizon(command.getAdvanceOutcomeHorizonMillis());
+      case PURGE -> command.getPurge().getIdsList().forEach(this::purgeFinalRecord);
+      case BODY_NOT_SET ->
+          throw new VerifyException("unknown command in the entry at index=" + index);
+    }
+    return true;
+  }
+
+  private void purgeFinalRecord(TransactionId id) {
+    if (unresolvedCommits.get(Messages.toUuid(id)) == null) {
+      store.deleteFinalRecord(id);
+    }
+  }
+
+  private void applyResolution(Resolution resolution) {
+    UUID id = Messages.toUuid(resolution.getId());
+    StoredIntent stored = validatedIntents.get(id);
+    // A duplicate validation can recreate a resolved intent, with the same attempt at a new index.
+    if (stored != null
+        && stored.getLogIndex() == resolution.getLogIndex()
+        && stored.getIntent().getAttempt().equals(resolution.getAttempt())) {
+      validatedIntents.remove(id);
+      if (resolution.getCommitTimestamp() != 0) {
+        verify(
+            resolution.getCommitTimestamp() >= stored.getIntent().getMinCommitTimestamp(),
+            "commit timestamp of transaction %s is below its intent's minimum",
+            id);
+        applyEffects(
+            stored.getIntent().getEffects(), resolution.getCommitTimestamp(), resolution.getId());
+      }
+    }
+    if (resolution.getIsFinal()) {
+      dropStagedIntents(id);
+    }
+  }
+
+  private void applyFinish(Finish finish) {
+    UUID id = Messages.toUuid(finish.getId());
+    verify(unresolvedCommits.get(id) == null, "transaction %s already has a final record", id);
+    finishCount++;
+    store.putFinalRecord(finish.getId(), finish.getFinalRecord());
+    applyEffects(finish.getEffects(), finish.getFinalRecord().getCommitTimestamp(), finish.getId());
+    if (finish.hasParticipants()) {
+      unresolvedCommits.put(id, finish.getParticipants());
+    }
+    openRecords.remove(id);
+    dropStagedIntents(id);
+  }
+
+  private void applyEffects(Effects effects, long commitTimestamp, TransactionId id) {
+    newestCommitTimestamp = Math.max(newestCommitTimestamp, commitTimestamp);
+    for (Mutation mutation : effects.getMutationsList()) {
+      store.applyMutation(mutation, commitTimestamp, id);
+    }
+  }
+
+  private void applyStage(Stage stage) {
+    StagedStep step = stage.getStep();
+    OpenRecord addition =
+        OpenRecord.newBuilder()
+            .setId(stage.getId())
+            .setDeadline(stage.getDeadline())
+            .addSteps(step.toBuilder().clearStep())
+            .build();
+    if (addSteps(stagedIntents, addition)) {
+      stagedSteps.addStep(stage.getId(), step);
+    }
+  }
+
+  /** Returns false if table already lists the steps. */
+  private static boolean addSteps(CheckpointTable<OpenRecord> table, OpenRecord command) {
+    // A digest shares the memory of the frame in which it arrived, and may be kept for hours.
+    OpenRecord addition = Protos.parse(OpenRecord.parser(), command.toByteString());
+    UUID id = Messages.toUuid(addition.getId());
+    OpenRecord existing = table.get(id);
+    if (existing == null) {
+      table.put(id, addition);
+    } else if (existing.getStepsList().containsAll(addition.getStepsList())) {
+      return false;
+    } else {
+      table.put(
+          id,
+          existing.toBuilder()
+              .addAllSteps(addition.getStepsList())
+              .setSizeBytes(existing.getSizeBytes() + addition.getSizeBytes())
+              .build());
+    }
+    return true;
+  }
+
+  private void dropStagedIntents(UUID id) {
+    OpenRecord staged = stagedIntents.remove(id);
+    if (staged != null) {
+      stagedSteps.deleteSteps(staged);
+    }
+  }
+
+  public void writeCheckpoint() {
+    tables.forEach(table -> table.writeCheckpoint(store));
+    stagedSteps.writeCheckpoint();
+    maintenance.writeCheckpoint();
+    writeTimestamp(HORIZON_KEY, horizon);
+    writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
+  }
+
+  private void writeTimestamp(ByteString key, long timestamp) {
+    store.putStateRow(new StateRow(TIMESTAMP_TABLE, key, Int64Value.of(timestamp).toByteString()));
+  }
+
+  public void restore(List<StateRow> rows) {
+    tables.forEach(table -> table.restore(rows));
+    stagedSteps.clear();
+    maintenance.restore(rows);
+    horizon = findTimestamp(rows, HORIZON_KEY);
+    newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY);
+  }
+
+  private static long findTimestamp(List<StateRow> rows, ByteString key) {
+    for (StateRow row : rows) {
+      if (row.table() == TIMESTAMP_TABLE && row.key().equals(key)) {
+        return Protos.parse(Int64Value.parser(), row.value()).getValue();
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,160 @@
+package io.cedarleaf.tx.transaction.timestamp;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.MetadataState;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.proto.TickReply;
+import io.cedarleaf.tx.transaction.rpc.GroupReplica;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.Protos;
+import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The oracle's part of the metadata group. Its leader issues ticks below a replicated ceiling. */
+public final class Oracle implements GroupReplica {
+  /** How far the ceiling runs ahead. Ticks jump by at most this much when the leader changes. */
+  private static final long CEILING_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(2));
+
+  /** Ticks follow the wall clock, but within a tenth of the rate of the monotonic clock. */
+  private static final int SLEW_DIVISOR = 10;
+
+  /** The group's other tables hold the cluster map. */
+  private static final int TABLE = 0;
+
+  private final LoopContext context;
+  private final ReplicatedLog log;
+  private final ShardStore store;
+
+  private boolean restored;
+  private long ceiling;
+
+  private boolean leading;
+  private boolean ceilingProposed;
+  private long lastTick;
+  private long clockMicros;
+  private long clockReadMicros;
+
+  public Oracle(LoopContext context, ReplicatedLog log, ShardStore store) {
+    this.context = context;
+    this.log = log;
+    this.store = store;
+  }
+
+  @Override
+  public void restore(Runnable callback) {
+    restored = false;
+    store.loadStateRows(
+        rows -> {
+          ceiling = 0;
+          rows.stream().filter(row -> row.table() == TABLE).forEach(r -> applyEntry(0, r.value()));
+          restored = true;
+          callback.run();
+        });
+  }
+
+  @Override
+  public void applyEntry(long index, ByteString data) {
+    ceiling = Math.max(ceiling, Protos.parse(MetadataState.parser(), data).getTickCeiling());
+    ceilingProposed = false;
+  }
+
+  @Override
+  public void writeCheckpoint() {
+    store.putStateRow(new StateRow(TABLE, ByteString.EMPTY, encodeState(ceiling)));
+  }
+
+  @Override
+  public void startLeading(long term) {
+    leading = true;
+    ceilingProposed = false;
+    lastTick = ceiling;
+    clockMicros = ceiling == 0 ? getWallMicros() : ceiling / Timestamps.TICK_SPACING;
+    clockReadMicros = NANOSECONDS.toMicros(context.getNowNanos());
+    log.requestProposal();
+  }
+
+  @Override
+  public void stopLeading() {
+    leading = false;
+  }
+
+  @Override
+  public @Nullable ByteString takeProposal() {
+    if (!needsCeiling()) {
+      return null;
+    }
+    ceilingProposed = true;
+    return encodeState(getNextTick() + CEILING_INTERVAL);
+  }
+
+  @Override
+  public void fillStatus(ReplicaStatus.Builder status) {
+    status.setServing(leading);
+  }
+
+  @Override
+  public void handleCall(Call call, Responder responder) {
+    var reply =
+        TickReply.newBuilder()
+            .setLeaderId(log.getLeaderId())
+            .setRecovering(!restored || log.isRecovering());
+    if (leading) {
+      long usedMicros = call.getUsedTimestamp() / Timestamps.TICK_SPACING;
+      if (usedMicros * Timestamps.TICK_SPACING > lastTick) {
+        lastTick = usedMicros * Timestamps.TICK_SPACING;
+        clockMicros = Math.max(clockMicros, usedMicros);
+      }
+      long tick = getNextTick();
+      if (tick <= ceiling) {
+        lastTick = tick;
+        reply.setTick(tick).addAllVoterIds(log.getVoterIds());
+      }
+    }
+    responder.sendReply(Reply.newBuilder().setTick(reply));
+  }
+
+  @Override
+  public long getTerm() {
+    return log.getTerm();
+  }
+
+  @Override
+  public void tick() {
+    if (needsCeiling()) {
+      log.requestProposal();
+    }
+  }
+
+  @Override
+  public void finishTurn() {}
+
+  private boolean needsCeiling() {
+    return leading && !ceilingProposed && ceiling - getNextTick() < CEILING_INTERVAL / 2;
+  }
+
+  private long getNextTick() {
+    long elapsedMicros = NANOSECONDS.toMicros(context.getNowNanos()) - clockReadMicros;
+    long slewMicros = elapsedMicros / SLEW_DIVISOR;
+    clockReadMicros += elapsedMicros;
+    clockMicros += elapsedMicros;
+    clockMicros = Math.clamp(getWallMicros(), clockMicros - slewMicros, clockMicros + slewMicros);
+    return Math.max(lastTick + Timestamps.TICK_SPACING, clockMicros * Timestamps.TICK_SPACING);
+  }
+
+  private long getWallMicros() {
+    return Timestamps.toTickMicros(context.environment.getEpochMicros());
+  }
+
+  private static ByteString encodeState(long ceiling) {
+    return MetadataState.newBuilder().setTickCeiling(ceiling).build().toByteString();
+  }
+}

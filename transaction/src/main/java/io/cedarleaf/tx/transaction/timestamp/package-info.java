@@ -1,0 +1,2 @@
+/** The timestamp oracle, its clients and their relays. */
+package io.cedarleaf.tx.transaction.timestamp;

@@ -78,6 +78,12 @@ record GroupKeys(int group) {
     return ByteString.copyFrom(key, start, key.length - start);
   }
 
+  /** Returns whether all replicas have this metadata row after a checkpoint at the same index. */
+  static boolean isReplicated(byte[] metadataKey) {
+    int type = metadataKey[Integer.BYTES] << 24;
+    return type == STATE_ROW || type == STAGED_STEP || type == FINAL_RECORD_FILTER;
+  }
+
   byte[] createFinalKey(TransactionId id) {
     ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + ID_BYTES).putInt(group);
     return buffer.putLong(id.getHigh()).putLong(id.getLow()).array();

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.proto.SliceDigest;
+import io.cedarleaf.tx.storage.proto.SlicePosition;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -27,6 +29,12 @@ public interface ReplicaStore extends ShardStore {
 
   /** Captures the writes made so far. Call it directly after writeCheckpoint. */
   Export openExport();
+
+  /**
+   * Hashes about maxBytes of the replicated rows from start on, as they are at this call. Call it
+   * directly after writeCheckpoint if start is in the metadata table.
+   */
+  void computeDigest(SlicePosition start, long maxBytes, Consumer<SliceDigest> callback);
 
   /**
    * Deletes all rows and the checkpoint, which also begins an install. Callbacks of earlier loads

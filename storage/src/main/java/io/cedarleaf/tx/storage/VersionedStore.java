@@ -27,6 +27,8 @@ import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.RowChunk;
+import io.cedarleaf.tx.storage.proto.SliceDigest;
+import io.cedarleaf.tx.storage.proto.SlicePosition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -236,6 +238,16 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public Export openExport() {
     return new GroupExport(keys, store);
+  }
+
+  @Override
+  public void computeDigest(SlicePosition start, long maxBytes, Consumer<SliceDigest> callback) {
+    store.loadOrdered(
+        keys.createEnd(),
+        view -> new SliceDigester(keys, view, maxBytes).computeDigest(start),
+        trackLoad(callback));
+    // Ends the batch, whose snapshot would otherwise include the later writes of this loop task.
+    store.submitBarrier(_ -> {});
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.server.loop;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
@@ -16,6 +19,7 @@ import io.cedarleaf.tx.server.membership.MetadataStateMachine;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
@@ -165,6 +169,18 @@ public final class NodeLoop implements AutoCloseable {
 
   public List<ReplicaStatus> getReplicaStatuses() {
     return replicasByGroup.values().stream().map(ReplicaDriver::getStatus).toList();
+  }
+
+  /** Hashes the whole replicated state of a running replica at its current applied index. */
+  public void computeDigest(int group, Consumer<ByteString> callback) {
+    ReplicaDriver replica = requireNonNull(replicasByGroup.get(group));
+    replica.writeCheckpoint();
+    replica
+        .getStore()
+        .computeDigest(
+            SlicePosition.getDefaultInstance(),
+            Long.MAX_VALUE,
+            digest -> callback.accept(digest.getHash()));
   }
 
   /** Adds this loop's counts of protocol events to counts. */

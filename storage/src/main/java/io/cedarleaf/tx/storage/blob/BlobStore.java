@@ -8,6 +8,7 @@ import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.BufferedStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -305,6 +306,14 @@ public final class BlobStore implements KeyValueStore {
     @Override
     public byte[] getValue() {
       return resolveValue(rowCursor.getValue());
+    }
+
+    @Override
+    public ValueChecksum getValueChecksum() {
+      BlobReference reference = BlobReference.decodeRowValue(rowCursor.getValue());
+      return reference == null
+          ? rowCursor.getValueChecksum()
+          : new ValueChecksum(reference.length(), reference.checksum());
     }
   }
 }

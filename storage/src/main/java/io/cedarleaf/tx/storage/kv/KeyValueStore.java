@@ -31,6 +31,11 @@ public interface KeyValueStore extends AutoCloseable {
     byte @Nullable [] next();
 
     byte[] getValue();
+
+    /** Describes the result of getValue, without reading a blob. */
+    default ValueChecksum getValueChecksum() {
+      return ValueChecksum.computeChecksum(getValue());
+    }
   }
 
   /** Applies batch atomically. One call at a time. The caller may then reuse the values. */

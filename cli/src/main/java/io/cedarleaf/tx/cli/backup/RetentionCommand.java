@@ -4,11 +4,13 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.ConfirmationOptions;
 import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.OutputOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import picocli.CommandLine.Option;
 public final class RetentionCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private OutputOptions output;
+  @Mixin private ConfirmationOptions confirmation;
   @ArgGroup private @Nullable Change change;
 
   private static final class Change {
@@ -65,6 +68,9 @@ public final class RetentionCommand implements Callable<Integer> {
     }
     List<MaintenanceState> states;
     try (ClusterConnection connection = connectionOptions.connect()) {
+      if (request.getSetRetentionSeconds() > 0) {
+        confirmPurge(connection.map.getClusterId(), request.getSetRetentionSeconds());
+      }
       states = connection.broadcast(request);
     }
     var report =
@@ -79,17 +85,32 @@ public final class RetentionCommand implements Callable<Integer> {
     return report.shardsAgree() ? 0 : 1;
   }
 
+  private void confirmPurge(String clusterId, long seconds) {
+    output
+        .getErr()
+        .printf(
+            """
+        This purges from cluster %s the outcome of every transaction whose ID is
+        a version 7 UUID created before %s, and from then on each one older than %s.
+        A client that resends or queries such an ID gets EXPIRED, and cannot learn whether it
+        committed. --off does not bring purged outcomes back.
+        """,
+            clusterId,
+            Instant.now().minusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS),
+            formatPeriod(seconds));
+    confirmation.requireConfirmation();
+  }
+
+  private static String formatPeriod(long seconds) {
+    return seconds % 86_400 == 0 ? seconds / 86_400 + " d" : seconds + " s";
+  }
+
   private static String formatReport(Report report) {
     if (!report.shardsAgree()) {
       return "The shards have different periods, because a change was interrupted. Repeat it.";
     }
     long seconds = report.retentionSeconds();
-    String period =
-        seconds == 0
-            ? "forever"
-            : seconds % 86_400 == 0
-                ? "for %d d".formatted(seconds / 86_400)
-                : "for %d s".formatted(seconds);
+    String period = seconds == 0 ? "forever" : "for " + formatPeriod(seconds);
     return "Outcomes are kept %s.%s"
         .formatted(
             period,

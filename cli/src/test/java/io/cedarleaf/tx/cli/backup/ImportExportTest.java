@@ -152,7 +152,10 @@ class ImportExportTest {
     runOn(cluster, "add", "expired", "--delta", "1", "--id", id).parseJson();
     runOn(cluster, "retention", "--set=59s").assertFailure("expected 60 to");
     assertThat(
-            runOn(cluster, "retention", "--set=30d").parseJson().get("retention_seconds").asLong())
+            runOn(cluster, "retention", "--set=30d", "--yes")
+                .parseJson()
+                .get("retention_seconds")
+                .asLong())
         .isEqualTo(30 * 86_400);
 
     Result resend;

@@ -8,7 +8,7 @@ servers:
 security: [{}, {token: []}]
 paths:
   /v1/transactions/{id}/commit:
-    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout']
+    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     post:
       operationId: commitTransaction
       summary: Commits steps atomically, at most once per ID.
@@ -22,8 +22,10 @@ paths:
     parameters:
       - $ref: '#/components/parameters/id'
       - $ref: '#/components/parameters/timeout'
+      - $ref: '#/components/parameters/clusterId'
       - {name: index, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 9999}}
       - {name: lifetime_seconds, in: query, schema: {type: integer, minimum: 0, maximum: 86400, default: 600}}
+      - {name: index_inferred, in: query, description: The client chose the index by counting the staged steps. Stored with the step., schema: {type: boolean, default: false}}
     put:
       operationId: stageStep
       summary: Stages one step durably. 409 means that the transaction is already final.
@@ -36,7 +38,7 @@ paths:
         '503': {$ref: '#/components/responses/Unknown'}
         default: {$ref: '#/components/responses/Error'}
   /v1/transactions/{id}/status:
-    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout']
+    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     post:
       operationId: getStatus
       summary: Returns the final outcome. Waits briefly for a running commit, then aborts the transaction.
@@ -45,7 +47,7 @@ paths:
         '503': {$ref: '#/components/responses/Unknown'}
         default: {$ref: '#/components/responses/Error'}
   /v1/transactions/{id}/abort:
-    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout']
+    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     post:
       operationId: abortTransaction
       summary: Aborts the transaction unless it has committed, and returns the final outcome.
@@ -54,13 +56,14 @@ paths:
     parameters:
       - $ref: '#/components/parameters/id'
       - $ref: '#/components/parameters/timeout'
+      - $ref: '#/components/parameters/clusterId'
       - {name: include_steps, in: query, schema: {type: boolean, default: false}}
     get:
       operationId: inspectTransaction
       summary: Returns the status record and changes nothing.
       responses: *outcomeResponses
   /v1/read:
-    parameters: [$ref: '#/components/parameters/timeout']
+    parameters: [$ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     post:
       operationId: readKeys
       summary: Reads keys at one snapshot.
@@ -71,14 +74,14 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ReadResult'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/scan:
-    parameters: [$ref: '#/components/parameters/timeout']
+    parameters: [$ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     post:
       operationId: scanPartition
       summary: Returns one page of a partition's items.
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Scan'}}}}
       responses: *readResponses
   /v1/cluster:
-    parameters: [$ref: '#/components/parameters/timeout']
+    parameters: [$ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     get:
       operationId: getClusterMap
       summary: Returns the nodes and the placement of shards.
@@ -116,6 +119,7 @@ components:
     token: {type: http, scheme: bearer, description: Required over https by a node with a security directory.}
   parameters:
     id: {name: id, in: path, required: true, description: Up to 128 bytes of UTF-8., schema: {type: string, minLength: 1, maxLength: 128}}
+    clusterId: {name: cedartx-cluster-id, in: header, description: A node of another cluster answers 412 with the error WRONG_CLUSTER. Replies name the node's cluster in the same header., schema: {type: string}}
     timeout: {name: timeout_millis, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 5000}}
   responses:
     Text:
@@ -212,7 +216,7 @@ components:
           items:
             type: object
             required: [step_index, digest, partition, item]
-            properties: {step_index: {type: integer}, digest: {type: string}, partition: {type: string}, item: {type: string}, step: {$ref: '#/components/schemas/Step'}}
+            properties: {step_index: {type: integer}, digest: {type: string}, partition: {type: string}, item: {type: string}, index_inferred: {type: boolean}, step: {$ref: '#/components/schemas/Step'}}
         priority: {$ref: '#/components/schemas/Decimal'}
         retry_after_micros: {type: integer}
         message: {type: string}

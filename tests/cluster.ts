@@ -7,7 +7,8 @@ import { CedartxClient, type ClientOptions, type Key } from "../clients/typescri
 import { runCedartx } from "./commands.js";
 
 const WAIT_TIMEOUT_MILLIS = 60_000;
-const directory = process.env.CLUSTER_DIRECTORY ?? assert.fail("run the tests with npm test");
+export const directory =
+  process.env.CLUSTER_DIRECTORY ?? assert.fail("run the tests with npm test");
 
 export const getAddress = (nodeId: number) =>
   `127.0.0.1:${Number(process.env.CLUSTER_BASE_PORT) + nodeId}`;

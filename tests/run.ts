@@ -1,35 +1,13 @@
 // Starts one cluster with TLS and tokens, and runs the test files against it, one at a time.
 // Arguments select files, such as "client".
 import { spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readdir, rm } from "node:fs/promises";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { runCedartx } from "./commands.js";
-
-const PEER_PORT_OFFSET = 64;
-
-async function isPortFree(port: number): Promise<boolean> {
-  const server = createServer().listen(port, "127.0.0.1");
-  const free = await once(server, "listening").then(
-    () => true,
-    () => false,
-  );
-  server.close();
-  return free;
-}
-
-/** Stays below the ephemeral range, so that no connection takes the port of a stopped node. */
-async function findBasePort(): Promise<number> {
-  for (;;) {
-    const basePort = randomInt(18_500, 18_900);
-    const ports = [0, 1, 2].flatMap((id) => [basePort + id, basePort + PEER_PORT_OFFSET + id]);
-    if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) return basePort;
-  }
-}
+import { findBasePort } from "./ports.js";
 
 const testDirectory = fileURLToPath(new URL(".", import.meta.url));
 const selection = process.argv.slice(2);
@@ -39,6 +17,8 @@ const files = (await readdir(testDirectory))
 if (files.length === 0) throw new Error(`no test file matches ${selection.join(", ")}`);
 const directory = await mkdtemp(join(tmpdir(), "cedartx-test-"));
 const basePort = await findBasePort();
+// The usual default, so that file-modes.test.ts cannot pass by inheriting a stricter mask.
+process.umask(0o022);
 // Ctrl-C ends the child processes; this one continues, to stop the cluster.
 process.on("SIGINT", () => undefined);
 try {

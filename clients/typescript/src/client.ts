@@ -1,8 +1,10 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { drawDelayMillis } from "./backoff.js";
+import { ClusterBinding } from "./cluster-binding.js";
 import { Dispatcher } from "./dispatcher.js";
-import { Endpoint } from "./endpoint.js";
-import { ConflictError, createOutcomeError, RefusalError } from "./errors.js";
+import { Endpoint, PROBE_TIMEOUT_MILLIS } from "./endpoint.js";
+import { checkPositiveInteger, ConflictError, createOutcomeError, RefusalError } from "./errors.js";
+import { ResumePoint } from "./resume-point.js";
 import { Transaction } from "./transaction.js";
 import type {
   CommitStep,
@@ -22,6 +24,8 @@ const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 export interface ClientOptions {
   /** URLs of nodes of one cluster. HOST:PORT means https with a token, and http without. */
   endpoints: readonly string[];
+  /** The only cluster to use. Default: the one on which the endpoints agree. */
+  clusterId?: string;
   token?: string;
   /** The deadline of a request, resends included. Default: 10,000. */
   timeoutMillis?: number;
@@ -41,6 +45,7 @@ export class CedartxClient {
   constructor(options: ClientOptions) {
     const {
       endpoints,
+      clusterId,
       timeoutMillis = 10_000,
       runTimeoutMillis = 30_000,
       maxOutstandingRequests = 1000,
@@ -58,14 +63,20 @@ export class CedartxClient {
       }
     }
     // fetch would quote an invalid header value in its error.
-    if (token !== undefined && !/^[!-~]+$/.test(token))
-      throw new RangeError("token must be printable ASCII");
+    for (const [name, value] of Object.entries({ token, clusterId })) {
+      if (value !== undefined && !/^[!-~]+$/.test(value))
+        throw new RangeError(`${name} must be printable ASCII`);
+    }
     this.#runTimeoutMillis = runTimeoutMillis;
+    const origins = endpoints.map((endpoint) => parseOrigin(endpoint, token !== undefined));
+    const binding = new ClusterBinding(
+      origins,
+      clusterId,
+      Math.min(PROBE_TIMEOUT_MILLIS, timeoutMillis / 3),
+    );
     this.#dispatcher = new Dispatcher(
-      endpoints.map(
-        (endpoint) =>
-          new Endpoint(parseOrigin(endpoint, token !== undefined), options.fetch ?? fetch),
-      ),
+      origins.map((origin) => new Endpoint(origin, options.fetch ?? fetch, binding)),
+      binding,
       {
         timeoutMillis,
         maxOutstandingRequests,
@@ -114,12 +125,18 @@ export class CedartxClient {
     return new Transaction(this);
   }
 
-  /** Continues a staged transaction, in any process. */
-  async resume(id: string): Promise<Transaction> {
+  /**
+   * Continues a staged transaction, in any process, after its first stepCount steps. Pass the result
+   * of getStagedStepCount: a retry then stages at the same indexes, and applies once. Without it,
+   * writes that could repeat those of an earlier resume fail with AmbiguousResumeError.
+   */
+  async resume(id: string, stepCount?: number): Promise<Transaction> {
+    if (stepCount !== undefined) checkPositiveInteger("stepCount", stepCount);
     const outcome = await this.inspect(id, { includeSteps: true });
     if (outcome.status === "COMMITTED" || outcome.status === "ABORTED")
       throw createOutcomeError(id, outcome);
-    return Transaction.restore(this, id, outcome.status === "OPEN" ? outcome.staged_steps : []);
+    const stagedSteps = outcome.status === "OPEN" ? outcome.staged_steps : [];
+    return Transaction.restore(this, id, new ResumePoint(id, stagedSteps, stepCount));
   }
 
   /** Commits steps at most once per id. Throws AbortedError if the transaction aborts. */
@@ -130,11 +147,17 @@ export class CedartxClient {
   }
 
   /** Stages step durably, and returns the digest that the commit lists at index. */
-  async stage(id: string, index: number, step: Step, lifetimeSeconds = 0): Promise<string> {
+  async stage(
+    id: string,
+    index: number,
+    step: Step,
+    lifetimeSeconds = 0,
+    { indexInferred = false } = {},
+  ): Promise<string> {
     const reply = await this.#dispatcher.executeRequest<{ digest: string } | FinalOutcome>({
       method: "PUT",
       path: `${formatPath(id)}/steps/${index}`,
-      query: { lifetime_seconds: String(lifetimeSeconds) },
+      query: { lifetime_seconds: String(lifetimeSeconds), index_inferred: String(indexInferred) },
       body: step,
     });
     if ("status" in reply) throw createOutcomeError(id, reply);

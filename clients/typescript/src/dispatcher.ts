@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { drawDelayMillis } from "./backoff.js";
+import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
 import type { Endpoint } from "./endpoint.js";
 import { convertToUnknownOutcome, RefusalError } from "./errors.js";
 
@@ -14,6 +15,7 @@ const RESEND_BUDGET_PER_COMPLETION = 0.1;
 const TRANSFER_BYTES_PER_MILLI = 10_000;
 const MAX_REPORTED_FAILURE_COUNT = 3;
 const MAX_QUOTED_LENGTH = 200;
+const WRONG_CLUSTER_STATUS = 412;
 
 export interface Request {
   method: "GET" | "POST" | "PUT";
@@ -36,13 +38,15 @@ type SendResult = { answer: object } | { refusal: RefusalError; inDoubt: boolean
 /** Sends requests, and resends them until they have an answer or reach their deadline. */
 export class Dispatcher {
   readonly #endpoints: readonly Endpoint[];
+  readonly #binding: ClusterBinding;
   readonly #options: DispatcherOptions;
   #nextEndpointIndex = 0;
   #outstandingCount = 0;
   #resendBudget = MAX_RESEND_BUDGET;
 
-  constructor(endpoints: readonly Endpoint[], options: DispatcherOptions) {
+  constructor(endpoints: readonly Endpoint[], binding: ClusterBinding, options: DispatcherOptions) {
     this.#endpoints = endpoints;
+    this.#binding = binding;
     this.#options = options;
   }
 
@@ -92,6 +96,8 @@ export class Dispatcher {
         retryable =
           inDoubtId !== undefined ||
           (overloadCount++ < MAX_OVERLOAD_RETRY_COUNT && this.#acquireResend());
+      } else if (refusal.code === "WRONG_CLUSTER") {
+        retryable = this.#endpoints.some((other) => !other.clusterError);
       } else if (refusal.code === "UNAUTHENTICATED" && endpoint) {
         // A new token reaches the nodes one at a time.
         denyingEndpoints.add(endpoint);
@@ -108,7 +114,7 @@ export class Dispatcher {
     }
   }
 
-  /** Returns the next available endpoint after previous, or undefined at deadlineMillis. */
+  /** Returns the next available endpoint after previous, or undefined if none is by deadlineMillis. */
   async #waitForEndpoint(
     previous: Endpoint | undefined,
     deadlineMillis: number,
@@ -122,8 +128,12 @@ export class Dispatcher {
       candidates
         .filter((endpoint) => !endpoint.available)
         .forEach((endpoint) => void endpoint.sendProbe());
-      const available = candidates.find((endpoint) => endpoint.available);
+      const available =
+        this.#binding.tryBind() === undefined
+          ? undefined
+          : candidates.find((endpoint) => endpoint.available);
       if (available || performance.now() >= deadlineMillis) return available;
+      if (candidates.every((endpoint) => endpoint.clusterError)) return undefined;
       await sleep(AVAILABILITY_POLL_MILLIS);
     }
   }
@@ -153,13 +163,19 @@ export class Dispatcher {
       const hasTime = deadlineMillis - performance.now() >= resendDelayMillis / 2;
       if (hasTime && this.#acquireResend()) controller.abort();
     }, resendDelayMillis);
+    const headers = {
+      ...this.#options.headers,
+      [CLUSTER_ID_HEADER]: this.#binding.tryBind() ?? "",
+    };
     const response = await endpoint.sendRequest(
       `${request.path}?${query.toString()}`,
-      { method: request.method, headers: this.#options.headers, body },
+      { method: request.method, headers, body },
       controller,
     );
     clearTimeout(deadlineTimer);
     clearTimeout(resendTimer);
+    if (response?.code === WRONG_CLUSTER_STATUS && endpoint.clusterError)
+      return { refusal: endpoint.clusterError, inDoubt: false };
     return response
       ? classifyResponse(response.code, response.text)
       : { refusal: this.#createUnavailableError(), inDoubt: true };
@@ -172,6 +188,9 @@ export class Dispatcher {
   }
 
   #createUnavailableError(): RefusalError {
+    const clusterError = this.#endpoints.find((endpoint) => endpoint.clusterError)?.clusterError;
+    if (clusterError && !this.#endpoints.some((endpoint) => endpoint.available))
+      return clusterError;
     const failures = this.#endpoints
       .filter((endpoint) => !endpoint.available)
       .slice(0, MAX_REPORTED_FAILURE_COUNT);

@@ -1,5 +1,8 @@
+import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
+import type { RefusalError } from "./errors.js";
+
 const PROBE_INTERVAL_MILLIS = 200;
-const PROBE_TIMEOUT_MILLIS = 600;
+export const PROBE_TIMEOUT_MILLIS = 600;
 const CONNECT_TIMEOUT_MILLIS = 5000;
 
 /**
@@ -7,19 +10,23 @@ const CONNECT_TIMEOUT_MILLIS = 5000;
  * if that also goes unanswered do its requests move, so a slow cluster receives no duplicates.
  */
 export class Endpoint {
-  /** True from a response until a failure. Only an available node receives requests. */
+  /** True from a response of the client's cluster until a failure. Only an available node receives requests. */
   available = false;
   lastFailure = "no response";
+  /** Set if the last node that answered here belongs to another cluster. */
+  clusterError: RefusalError | undefined;
   readonly #origin: string;
+  readonly #binding: ClusterBinding;
   readonly #fetch: typeof fetch;
   readonly #sends = new Set<AbortController>();
   #lastResponseMillis = 0;
   #nextProbeMillis = 0;
   #probe: Promise<void> | undefined;
 
-  constructor(origin: string, fetchFunction: typeof fetch) {
+  constructor(origin: string, fetchFunction: typeof fetch, binding: ClusterBinding) {
     this.#origin = origin;
     this.#fetch = fetchFunction;
+    this.#binding = binding;
   }
 
   /** Returns the status code and body, or undefined if the node fails or controller aborts. */
@@ -76,12 +83,24 @@ export class Endpoint {
   async #fetchText(path: string, init: RequestInit): Promise<{ code: number; text: string }> {
     const response = await this.#fetch(this.#origin + path, { ...init, redirect: "error" });
     const text = await response.text();
-    this.available = true;
+    this.#recordClusterId(response.headers.get(CLUSTER_ID_HEADER));
     this.#lastResponseMillis = performance.now();
     return { code: response.status, text };
   }
 
+  #recordClusterId(clusterId: string | null): void {
+    this.#binding.recordProbeEnd(this.#origin);
+    if (clusterId === null) {
+      this.lastFailure = `${this.#origin} sent no ${CLUSTER_ID_HEADER} header; it is starting, or is not a node of this release`;
+      return;
+    }
+    this.clusterError = this.#binding.recordClusterId(this.#origin, clusterId);
+    this.available = !this.clusterError;
+    this.lastFailure = this.clusterError?.message ?? this.lastFailure;
+  }
+
   #recordFailure(error: unknown): void {
+    this.#binding.recordProbeEnd(this.#origin);
     const cause = error instanceof Error ? (error.cause ?? error) : error;
     this.available = false;
     this.lastFailure = `${this.#origin}: ${String(cause)}`;

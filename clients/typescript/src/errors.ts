@@ -51,6 +51,14 @@ export class AlreadyCommittedError extends CedartxError {
   }
 }
 
+/** After a resume without a step count, a write may repeat one that an earlier resume staged. */
+export class AmbiguousResumeError extends CedartxError {}
+
+export function checkPositiveInteger(name: string, value: number): void {
+  if (!Number.isInteger(value) || value < 1)
+    throw new RangeError(`${name}=${value} must be a positive integer`);
+}
+
 export function createOutcomeError(id: string, outcome: FinalOutcome): CedartxError {
   if (outcome.status === "COMMITTED") return new AlreadyCommittedError(id, outcome);
   return outcome.reason === "CONFLICT"

@@ -2,11 +2,12 @@ export { CedartxClient, type ClientOptions } from "./client.js";
 export {
   AbortedError,
   AlreadyCommittedError,
+  AmbiguousResumeError,
   CedartxError,
   ConflictError,
   RefusalError,
   UnknownOutcomeError,
 } from "./errors.js";
 export { generateId } from "./ids.js";
-export type { Transaction } from "./transaction.js";
+export type { Transaction, TransactionReadOptions } from "./transaction.js";
 export type * from "./types.js";

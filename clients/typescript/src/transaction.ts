@@ -1,7 +1,14 @@
 import { isUtf8 } from "node:buffer";
 import type { CedartxClient } from "./client.js";
-import { convertToUnknownOutcome, CedartxError, RefusalError } from "./errors.js";
+import {
+  checkPositiveInteger,
+  convertToUnknownOutcome,
+  CedartxError,
+  RefusalError,
+} from "./errors.js";
 import { generateId } from "./ids.js";
+import { readKeys, scanRange } from "./paged-read.js";
+import type { ResumePoint } from "./resume-point.js";
 import { StepBuffer } from "./step-buffer.js";
 import type {
   CommitStep,
@@ -12,14 +19,19 @@ import type {
   KeyRecord,
   RangeStep,
   ReadResult,
-  StagedStep,
   Step,
   Value,
   Version,
 } from "./types.js";
 
-const MAX_SCAN_RECORD_COUNT = 10_000;
 const MAX_CONCURRENT_STAGE_COUNT = 16;
+
+export interface TransactionReadOptions {
+  /** Whether the read becomes a condition of the commit. Default: true. */
+  validated?: boolean;
+  /** The newest entries to return for each log, which has a cursor if older ones exist. Default: all. */
+  entryLimit?: number;
+}
 
 /**
  * Reads at one snapshot and buffers writes until stage or commit. Every read becomes a condition of
@@ -31,6 +43,7 @@ export class Transaction {
   readonly #buffer = new StepBuffer();
   readonly #digests = new Map<number, string>();
   #id: string | undefined;
+  #resumePoint: ResumePoint | undefined;
   /** Yields undefined until a read has succeeded. */
   #snapshot: Promise<string | undefined> = Promise.resolve(undefined);
   #pendingReadCount = 0;
@@ -46,19 +59,13 @@ export class Transaction {
     this.#priority = priority;
   }
 
-  /** @internal Throws STEP_MISSING if stagedSteps is empty or has a gap. */
-  static restore(client: CedartxClient, id: string, stagedSteps: StagedStep[]): Transaction {
+  /** @internal */
+  static restore(client: CedartxClient, id: string, resumePoint: ResumePoint): Transaction {
     const transaction = new Transaction(client);
     transaction.#id = id;
-    for (let index = 0; index < Math.max(1, stagedSteps.length); index++) {
-      const staged = stagedSteps[index];
-      if (staged?.step_index !== index || !staged.step) {
-        throw new RefusalError(
-          "STEP_MISSING",
-          `transaction ${id} has no staged step at index ${index}`,
-        );
-      }
-      transaction.#digests.set(index, staged.digest);
+    transaction.#resumePoint = resumePoint;
+    for (const staged of resumePoint.restoredSteps) {
+      transaction.#digests.set(staged.step_index, staged.digest);
       transaction.#buffer.addStep(staged.step);
     }
     return transaction;
@@ -69,16 +76,25 @@ export class Transaction {
     return (this.#id ??= generateId(this.#buffer.steps));
   }
 
-  async read(key: Key, options?: { validated?: boolean }): Promise<KeyRecord> {
+  /** After stage has succeeded, returns the stepCount at which to resume. */
+  getStagedStepCount(): number {
+    return this.#digests.size;
+  }
+
+  async read(key: Key, options?: TransactionReadOptions): Promise<KeyRecord> {
     const [record] = await this.readMany([key], options);
     if (!record) throw new CedartxError(`the reply has no record for partition=${key.partition}`);
     return record;
   }
 
-  async readMany(keys: readonly Key[], { validated = true } = {}): Promise<KeyRecord[]> {
+  async readMany(
+    keys: readonly Key[],
+    { validated = true, entryLimit }: TransactionReadOptions = {},
+  ): Promise<KeyRecord[]> {
+    if (entryLimit !== undefined) checkPositiveInteger("entryLimit", entryLimit);
     const stepCount = this.#buffer.steps.length;
     return this.#readAtSnapshot(
-      (snapshot) => this.#client.read(keys, { snapshot }),
+      (snapshot) => readKeys(this.#client, keys, snapshot, entryLimit),
       (result) => this.#buffer.applyRead(result, stepCount, validated),
     );
   }
@@ -87,7 +103,7 @@ export class Transaction {
   async scan(partition: string, prefix = "", { validated = true } = {}): Promise<KeyRecord[]> {
     const stepCount = this.#buffer.steps.length;
     return this.#readAtSnapshot(
-      (snapshot) => this.#scanPages(partition, prefix, snapshot),
+      (snapshot) => scanRange(this.#client, partition, prefix, snapshot),
       ({ snapshot, records }) => {
         const range: RangeStep = { op: "check_range", partition, prefix, snapshot };
         return this.#buffer.applyScan(range, records, stepCount, validated);
@@ -131,7 +147,9 @@ export class Transaction {
   async stage(lifetimeSeconds?: number): Promise<string> {
     this.#checkReadsComplete();
     this.#buffer.addReadConditions();
+    this.#resumePoint?.checkStage(this.#buffer.steps);
     this.#startedStaging = true;
+    const options = { indexInferred: this.#resumePoint?.inferred };
     const id = this.getId();
     const pending = [...this.#buffer.steps.entries()].filter(
       ([index]) => !this.#digests.has(index),
@@ -142,7 +160,10 @@ export class Transaction {
     for (; batch.length > 0; batch = pending.splice(0, MAX_CONCURRENT_STAGE_COUNT)) {
       await Promise.all(
         batch.map(async ([index, step]) => {
-          this.#digests.set(index, await this.#client.stage(id, index, step, lifetimeSeconds));
+          this.#digests.set(
+            index,
+            await this.#client.stage(id, index, step, lifetimeSeconds, options),
+          );
         }),
       );
     }
@@ -182,6 +203,7 @@ export class Transaction {
   #finishSteps(): CommitStep[] {
     this.#checkReadsComplete();
     if (this.#buffer.steps.length > 0) this.#buffer.addReadConditions();
+    this.#resumePoint?.checkCommit(this.#buffer.steps);
     this.#finished = true;
     return this.#buffer.steps.map((step, index) => {
       const staged = this.#digests.get(index);
@@ -227,30 +249,6 @@ export class Transaction {
     } finally {
       this.#pendingReadCount--;
     }
-  }
-
-  async #scanPages(
-    partition: string,
-    prefix: string,
-    snapshot: string | undefined,
-  ): Promise<ReadResult> {
-    let page = await this.#client.scan(partition, { prefix, snapshot });
-    const { records } = page;
-    while (page.cursor !== undefined && records.length <= MAX_SCAN_RECORD_COUNT) {
-      page = await this.#client.scan(partition, {
-        prefix,
-        snapshot: page.snapshot,
-        cursor: page.cursor,
-      });
-      records.push(...page.records);
-    }
-    if (records.length > MAX_SCAN_RECORD_COUNT) {
-      throw new RefusalError(
-        "LIMIT_EXCEEDED",
-        `a scan in a transaction exceeds ${MAX_SCAN_RECORD_COUNT} records`,
-      );
-    }
-    return { snapshot: page.snapshot, records };
   }
 }
 

@@ -100,6 +100,8 @@ export interface StagedStep extends Required<Key> {
   digest: string;
   /** Set with includeSteps, unless the step never reached its shard. */
   step?: Step;
+  /** Set if the step was staged after a resume without a step count. */
+  index_inferred?: boolean;
 }
 
 export type Outcome =

@@ -27,6 +27,14 @@ public final class EndpointOptions {
           "Connect with TLS, using the files ca.crt and token in DIRECTORY. Default: the environment variable CEDARTX_CREDENTIALS.")
   private @Nullable Path credentialsDirectory;
 
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Use only nodes of this cluster. Default: the cluster on which the endpoints agree.")
+  private @Nullable String clusterId;
+
   public List<String> getEndpoints() {
     return endpoints;
   }
@@ -38,6 +46,12 @@ public final class EndpointOptions {
   }
 
   public ClientOptions createClientOptions() {
-    return ClientOptions.create(endpoints).withCredentials(loadCredentials());
+    return ClientOptions.create(endpoints)
+        .withCredentials(loadCredentials())
+        .withClusterId(clusterId);
+  }
+
+  public @Nullable String getClusterId() {
+    return clusterId;
   }
 }

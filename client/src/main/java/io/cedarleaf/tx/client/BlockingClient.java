@@ -122,6 +122,10 @@ public final class BlockingClient implements AutoCloseable {
     return new BlockingTransaction(this, waitFor(() -> client.resume(id)));
   }
 
+  public BlockingTransaction resume(TransactionId id, int stepCount) {
+    return new BlockingTransaction(this, waitFor(() -> client.resume(id, stepCount)));
+  }
+
   @Override
   public void close() {
     client.close();

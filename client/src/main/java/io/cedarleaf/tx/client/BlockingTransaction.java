@@ -23,6 +23,10 @@ public final class BlockingTransaction {
     return transaction.getId();
   }
 
+  public int getStagedStepCount() {
+    return transaction.getStagedStepCount();
+  }
+
   public KeyRecord read(Key key) {
     return client.waitFor(() -> transaction.read(key));
   }
@@ -31,8 +35,16 @@ public final class BlockingTransaction {
     return client.waitFor(() -> transaction.read(keys));
   }
 
+  public List<KeyRecord> read(List<Key> keys, int entryLimit) {
+    return client.waitFor(() -> transaction.read(keys, entryLimit));
+  }
+
   public List<KeyRecord> readUnvalidated(List<Key> keys) {
     return client.waitFor(() -> transaction.readUnvalidated(keys));
+  }
+
+  public List<KeyRecord> readUnvalidated(List<Key> keys, int entryLimit) {
+    return client.waitFor(() -> transaction.readUnvalidated(keys, entryLimit));
   }
 
   public List<KeyRecord> scan(String partition, String prefix) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.client;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -21,6 +22,7 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -121,12 +123,18 @@ public final class CedartxClient implements AutoCloseable {
   /** Stages step. The first staged step fixes the lifetime; zero selects the default. */
   public CompletableFuture<ByteString> stage(
       TransactionId id, int stepIndex, Step step, Duration lifetime) {
+    return stage(id, stepIndex, step, lifetime, /* indexInferred= */ false);
+  }
+
+  CompletableFuture<ByteString> stage(
+      TransactionId id, int stepIndex, Step step, Duration lifetime, boolean indexInferred) {
     int lifetimeSeconds = Math.toIntExact(lifetime.plusMillis(999).toSeconds());
     var stage =
         StageRequest.newBuilder()
             .setId(id)
             .setStepIndex(stepIndex)
             .setStep(step)
+            .setIndexInferred(indexInferred)
             .setLifetimeSeconds(lifetimeSeconds);
     return executeOrThrow(Request.newBuilder().setStage(stage))
         .thenApply(
@@ -179,12 +187,12 @@ public final class CedartxClient implements AutoCloseable {
 
   /** Asks the node at endpoint, once, over a gRPC connection of its own. */
   public CompletableFuture<NodeStatus> getNodeStatus(String endpoint) {
-    return GrpcAdmin.getNodeStatus(endpoint, options);
+    return GrpcAdmin.getNodeStatus(endpoint, getBoundOptions());
   }
 
   /** Declares the disk of the node at endpoint current. This can lose confirmed writes. */
   public CompletableFuture<NodeStatus> trustDisk(String endpoint) {
-    return GrpcAdmin.trustDisk(endpoint, options);
+    return GrpcAdmin.trustDisk(endpoint, getBoundOptions());
   }
 
   /**
@@ -208,9 +216,25 @@ public final class CedartxClient implements AutoCloseable {
   /**
    * Continues a transaction that any process has staged. Fails with an {@link OutcomeException} if
    * it is final, and with STEP_MISSING if it is unknown or its staging was interrupted.
+   *
+   * <p>New steps follow all staged steps, so a retry cannot be told from a further step. Writes
+   * that could repeat those of an earlier resume therefore fail with {@link
+   * AmbiguousResumeException}. Code that stages should call {@link #resume(TransactionId, int)}.
    */
   public CompletableFuture<Transaction> resume(TransactionId id) {
-    return inspect(id, true).thenApply(outcome -> Transaction.restore(this, id, outcome));
+    return inspect(id, true)
+        .thenApply(outcome -> Transaction.restore(this, id, outcome, OptionalInt.empty()));
+  }
+
+  /**
+   * Continues a transaction after its first stepCount steps, as {@link
+   * Transaction#getStagedStepCount} returned it. A retry stages its steps at the same indexes, so
+   * they apply once; other steps at those indexes fail with ID_REUSED.
+   */
+  public CompletableFuture<Transaction> resume(TransactionId id, int stepCount) {
+    Preconditions.checkArgument(stepCount > 0, "stepCount=%s must be positive", stepCount);
+    return inspect(id, true)
+        .thenApply(outcome -> Transaction.restore(this, id, outcome, OptionalInt.of(stepCount)));
   }
 
   /** Closes the connections. Outstanding requests end as unknown or unavailable. */
@@ -233,6 +257,10 @@ public final class CedartxClient implements AutoCloseable {
             .setCommit(
                 CommitRequest.newBuilder().setId(id).addAllSteps(steps).setPriority(priority))
             .build());
+  }
+
+  private ClientOptions getBoundOptions() {
+    return options.withClusterId(dispatcher.getClusterId());
   }
 
   private CompletableFuture<Response> executeOrThrow(Request.Builder request) {

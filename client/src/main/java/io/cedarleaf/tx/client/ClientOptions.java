@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a client. Start from {@link #create}.
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
  * @param interceptor sees every logical request
  * @param credentials for TLS and authentication (none)
  * @param batchDelay how long a request of a busy client waits for others to share a packet (0.5 ms)
+ * @param clusterId the only cluster to use, or null for the one on which the endpoints agree
  */
 public record ClientOptions(
     List<String> endpoints,
@@ -26,7 +28,8 @@ public record ClientOptions(
     long maxOutstandingBytes,
     RequestInterceptor interceptor,
     Credentials credentials,
-    Duration batchDelay) {
+    Duration batchDelay,
+    @Nullable String clusterId) {
   private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(100);
 
   public ClientOptions {
@@ -38,6 +41,10 @@ public record ClientOptions(
           "endpoint is \"%s\"; expected HOST:PORT",
           endpoint);
     }
+    Preconditions.checkArgument(
+        clusterId == null || clusterId.matches("[!-~]{1,128}"),
+        "clusterId is \"%s\"; expected the ID that 'cedartx status' prints",
+        clusterId);
     Preconditions.checkArgument(
         timeout.toMillis() > 0, "timeout=%s must be at least 1 ms", timeout);
     Preconditions.checkArgument(
@@ -63,7 +70,8 @@ public record ClientOptions(
         256L << 20,
         (request, next) -> next.apply(request),
         Credentials.NONE,
-        Duration.ofNanos(500_000));
+        Duration.ofNanos(500_000),
+        null);
   }
 
   public ClientOptions withTimeout(Duration value) {
@@ -94,6 +102,10 @@ public record ClientOptions(
     return copyWith(copy -> copy.batchDelay = value);
   }
 
+  public ClientOptions withClusterId(@Nullable String value) {
+    return copyWith(copy -> copy.clusterId = value);
+  }
+
   private ClientOptions copyWith(Consumer<MutableCopy> change) {
     var copy = new MutableCopy();
     change.accept(copy);
@@ -105,7 +117,8 @@ public record ClientOptions(
         copy.maxOutstandingBytes,
         copy.interceptor,
         copy.credentials,
-        copy.batchDelay);
+        copy.batchDelay,
+        copy.clusterId);
   }
 
   private final class MutableCopy {
@@ -116,5 +129,6 @@ public record ClientOptions(
     RequestInterceptor interceptor = interceptor();
     Credentials credentials = credentials();
     Duration batchDelay = batchDelay();
+    @Nullable String clusterId = clusterId();
   }
 }

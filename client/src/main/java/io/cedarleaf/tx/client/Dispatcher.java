@@ -49,6 +49,7 @@ final class Dispatcher implements Transport.Listener {
   private final ClientEnvironment environment;
   private final long startNanos;
   private final Router router;
+  private final ClusterBinding binding;
   private final LoadLimiter limiter;
   private final Set<Node> limitedNodes = new LinkedHashSet<>();
   private final Queue<Call> submissions = new ConcurrentLinkedQueue<>();
@@ -71,7 +72,13 @@ final class Dispatcher implements Transport.Listener {
     router = new Router(options.endpoints(), this::sendProbe);
     limiter = new LoadLimiter(options);
     outbox = new Outbox(environment.transport());
-    detector = new FailureDetector(router, outbox, environment.transport());
+    binding = new ClusterBinding(options);
+    detector = new FailureDetector(router, binding, outbox, environment.transport());
+  }
+
+  /** Returns null until a node has answered. Thread-safe. */
+  @Nullable String getClusterId() {
+    return binding.getClusterId();
   }
 
   CompletableFuture<Response> submit(Request request) {
@@ -122,6 +129,11 @@ final class Dispatcher implements Transport.Listener {
     Node node = router.getNode(endpoint);
     boolean wasAvailable = node.available;
     detector.recordResponses(node, responses, nowNanos);
+    String clusterError = binding.findError(router.getEndpointCount());
+    if (clusterError != null) {
+      failCalls(Responses.createRefusal(RefusalCode.WRONG_CLUSTER, clusterError));
+      return;
+    }
     boolean wasSearching = node.available && !wasAvailable && router.resetSearch();
     for (Response response : responses) {
       if (response.hasLeaderHint() && !router.applyHint(response.getLeaderHint())) {
@@ -135,7 +147,7 @@ final class Dispatcher implements Transport.Listener {
         router.recordLeaderQuery(response, node, nowNanos);
       }
     }
-    if (wasSearching) {
+    if (wasSearching || !binding.isBound()) {
       checkCalls();
     }
     outbox.flush();
@@ -174,12 +186,14 @@ final class Dispatcher implements Transport.Listener {
     onDisconnected(endpoint, cause);
     router.getNode(endpoint).accessDenied = true;
     if (router.isAccessDeniedEverywhere()) {
-      Response refusal =
-          Responses.createRefusal(RefusalCode.UNAUTHENTICATED, detector.getLastFailure());
-      for (Call call : List.copyOf(calls.values())) {
-        call.abandonSend();
-        completeCall(call, refusal);
-      }
+      failCalls(Responses.createRefusal(RefusalCode.UNAUTHENTICATED, detector.getLastFailure()));
+    }
+  }
+
+  private void failCalls(Response refusal) {
+    for (Call call : List.copyOf(calls.values())) {
+      call.abandonSend();
+      completeCall(call, refusal);
     }
   }
 
@@ -216,6 +230,11 @@ final class Dispatcher implements Transport.Listener {
   }
 
   private void startCall(Call call) {
+    String clusterError = binding.getMixedEndpointsError();
+    if (clusterError != null) {
+      completeCall(call, Responses.createRefusal(RefusalCode.WRONG_CLUSTER, clusterError));
+      return;
+    }
     Node node = router.chooseNode(call, null);
     if (node != null && node.window.shouldShed(node.callCount, nowNanos)) {
       completeCall(
@@ -280,17 +299,21 @@ final class Dispatcher implements Transport.Listener {
     }
     for (Call call : expiredCalls) {
       call.abandonSend();
-      completeCall(
-          call,
-          call.lastRefusal != null
-              ? call.lastRefusal
-              : Responses.createRefusal(
-                  RefusalCode.UNAVAILABLE,
-                  "no answer within "
-                      + call.timeoutNanos / 1_000_000
-                      + " ms; last connection failure: "
-                      + detector.getLastFailure()));
+      completeCall(call, call.lastRefusal != null ? call.lastRefusal : createTimeoutRefusal(call));
     }
+  }
+
+  private Response createTimeoutRefusal(Call call) {
+    String clusterError = binding.describeForeignEndpoint();
+    if (clusterError != null && !router.hasAvailableNode()) {
+      return Responses.createRefusal(RefusalCode.WRONG_CLUSTER, clusterError);
+    }
+    return Responses.createRefusal(
+        RefusalCode.UNAVAILABLE,
+        "no answer within "
+            + call.timeoutNanos / 1_000_000
+            + " ms; last connection failure: "
+            + detector.getLastFailure());
   }
 
   private boolean shouldResend(Call call) {
@@ -322,7 +345,7 @@ final class Dispatcher implements Transport.Listener {
 
   private void sendCall(Call call, @Nullable Node node) {
     long remainingNanos = call.deadlineNanos - nowNanos;
-    if (node == null || remainingNanos <= 0) {
+    if (node == null || remainingNanos <= 0 || !binding.tryBind(call, nowNanos)) {
       return;
     }
     if (call.firstNode == null) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.client;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -31,6 +32,7 @@ final class FailureDetector {
   private static final long MAP_REFRESH_INTERVAL_NANOS = 1_000_000_000;
 
   private final Router router;
+  private final ClusterBinding binding;
   private final Outbox outbox;
   private final Transport transport;
   private String lastFailure = "no response";
@@ -40,8 +42,9 @@ final class FailureDetector {
 
   private long mapRequestNanos;
 
-  FailureDetector(Router router, Outbox outbox, Transport transport) {
+  FailureDetector(Router router, ClusterBinding binding, Outbox outbox, Transport transport) {
     this.router = router;
+    this.binding = binding;
     this.outbox = outbox;
     this.transport = transport;
   }
@@ -54,12 +57,16 @@ final class FailureDetector {
   void recordResponses(Node node, List<Response> responses, long nowNanos) {
     for (Response response : responses) {
       if (response.hasClusterMap()) {
-        node.verified = router.updateMap(response.getClusterMap());
-        if (!node.verified) {
-          lastFailure = node.endpoint + " belongs to another cluster";
+        ClusterMap map = response.getClusterMap();
+        node.verified = binding.recordClusterId(node.endpoint, map.getClusterId(), nowNanos);
+        if (node.verified) {
+          router.updateMap(map);
+        } else {
+          lastFailure = node.endpoint + " belongs to the other cluster " + map.getClusterId();
         }
       }
     }
+    binding.recordProbeEnd(node.endpoint);
     node.available = node.verified;
     node.accessDenied = false;
     node.silent = false;
@@ -68,6 +75,7 @@ final class FailureDetector {
 
   void recordDisconnect(Node node, String cause, long nowNanos) {
     lastFailure = node.endpoint + ": " + cause;
+    binding.recordProbeEnd(node.endpoint);
     node.accessDenied = false;
     node.available = false;
     node.verified = false;

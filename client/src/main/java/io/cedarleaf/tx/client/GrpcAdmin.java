@@ -36,7 +36,8 @@ final class GrpcAdmin {
     var result = new CompletableFuture<NodeStatus>();
     Futures.addCallback(
         method.apply(
-            CedartxAdminGrpc.newFutureStub(channel)
+            CedartxAdminGrpc.newFutureStub(
+                    ClusterIdHeader.attachHeader(channel, options.clusterId()))
                 .withDeadlineAfter(options.timeout().toNanos(), TimeUnit.NANOSECONDS)),
         new FutureCallback<NodeStatus>() {
           @Override
@@ -48,15 +49,22 @@ final class GrpcAdmin {
           @Override
           public void onFailure(Throwable failure) {
             channel.shutdown();
-            Status status = Status.fromThrowable(failure);
-            String message = endpoint + ": " + GrpcTransport.formatStatus(status);
-            result.completeExceptionally(
-                GrpcTransport.isAccessDenied(status)
-                    ? new AccessDeniedException(message)
-                    : new UnavailableException(message));
+            result.completeExceptionally(convertFailure(endpoint, options, failure));
           }
         },
         result.defaultExecutor());
     return result;
+  }
+
+  private static CedartxException convertFailure(
+      String endpoint, ClientOptions options, Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    String message = endpoint + ": " + GrpcTransport.formatStatus(status);
+    if (ClusterIdHeader.isFromOtherCluster(failure, options.clusterId())) {
+      return new WrongClusterException(message);
+    }
+    return GrpcTransport.isAccessDenied(status)
+        ? new AccessDeniedException(message)
+        : new UnavailableException(message);
   }
 }

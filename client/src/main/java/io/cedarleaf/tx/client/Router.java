@@ -44,6 +44,14 @@ final class Router {
     return nodesByEndpoint.values().stream().allMatch(node -> node.accessDenied);
   }
 
+  boolean hasAvailableNode() {
+    return nodesByEndpoint.values().stream().anyMatch(node -> node.available);
+  }
+
+  int getEndpointCount() {
+    return nodesByEndpoint.size();
+  }
+
   int getMemberCount() {
     return members.size();
   }
@@ -66,11 +74,8 @@ final class Router {
     return map.getVersion();
   }
 
-  /** Adopts newMap if it is newer. Returns false if it describes another cluster. */
-  boolean updateMap(ClusterMap newMap) {
-    if (!routes.isEmpty() && !newMap.getClusterId().equals(map.getClusterId())) {
-      return false;
-    }
+  /** Adopts newMap, which is of the client's cluster, if it is newer. */
+  void updateMap(ClusterMap newMap) {
     if (routes.isEmpty() || newMap.getVersion() > map.getVersion()) {
       map = newMap;
       nodesById.clear();
@@ -93,7 +98,6 @@ final class Router {
                     .toList());
       }
     }
-    return true;
   }
 
   /** Returns false if the map does not list the leader as a replica, and is therefore stale. */

@@ -4,17 +4,14 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,21 +172,16 @@ final class StepBuffer {
     return commitSteps;
   }
 
-  /** Adds the steps of an OPEN record. Throws STEP_MISSING if there are none or any is missing. */
-  void restoreSteps(TransactionId id, List<StagedStep> stagedSteps) {
+  /** Adds the first steps of an OPEN record. */
+  void restoreSteps(List<StagedStep> stagedSteps) {
     for (StagedStep staged : stagedSteps) {
-      if (staged.getStepIndex() != steps.size() || !staged.hasStep()) {
-        break;
-      }
       setDigest(steps.size(), staged.getDigest());
       addStep(staged.getStep());
     }
-    if (steps.isEmpty() || steps.size() < stagedSteps.size()) {
-      throw new InvalidRequestException(
-          RefusalCode.STEP_MISSING,
-          "transaction %s has no staged step at index %d"
-              .formatted(TransactionIds.formatId(id), steps.size()));
-    }
+  }
+
+  int getStagedStepCount() {
+    return digests.size();
   }
 
   private KeyState getState(Key key) {

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
@@ -17,6 +16,7 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.proto.Version;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,7 @@ public final class Transaction {
   private final long priority;
   private final StepBuffer buffer = new StepBuffer();
   private @Nullable TransactionId id;
+  private @Nullable ResumePoint resumePoint;
 
   /** Null before the first read. Yields 0 if the read that was to take the snapshot failed. */
   private @Nullable CompletableFuture<Long> snapshot;
@@ -49,13 +50,16 @@ public final class Transaction {
     this.priority = priority;
   }
 
-  static Transaction restore(CedartxClient client, TransactionId id, Outcome outcome) {
+  static Transaction restore(
+      CedartxClient client, TransactionId id, Outcome outcome, OptionalInt stepCount) {
     if (outcome.getStatus() == TransactionStatus.COMMITTED
         || outcome.getStatus() == TransactionStatus.ABORTED) {
       throw Responses.createException(id, outcome);
     }
     var transaction = new Transaction(client, id, 0);
-    transaction.buffer.restoreSteps(id, outcome.getStagedStepsList());
+    var resumePoint = new ResumePoint(id, outcome.getStagedStepsList(), stepCount);
+    transaction.resumePoint = resumePoint;
+    transaction.buffer.restoreSteps(resumePoint.getRestoredSteps());
     return transaction;
   }
 
@@ -67,19 +71,34 @@ public final class Transaction {
     return id;
   }
 
+  /** After {@link #stage} has succeeded, returns the stepCount at which to resume. */
+  public synchronized int getStagedStepCount() {
+    return buffer.getStagedStepCount();
+  }
+
   /** Reads key. The commit conflicts if key has changed by then. */
   public CompletableFuture<KeyRecord> read(Key key) {
     return read(List.of(key)).thenApply(records -> records.get(0));
   }
 
-  /** Reads keys in one request. The commit conflicts if any has changed by then. */
+  /** Reads keys, with all entries of each log. The commit conflicts if any has changed by then. */
   public CompletableFuture<List<KeyRecord>> read(List<Key> keys) {
-    return readKeys(keys, true);
+    return read(keys, PagedRead.NO_ENTRY_LIMIT);
+  }
+
+  /** Reads the newest entryLimit entries of each log. A log that has older ones has a cursor. */
+  public CompletableFuture<List<KeyRecord>> read(List<Key> keys, int entryLimit) {
+    return readKeys(keys, entryLimit, true);
   }
 
   /** Reads keys at the snapshot without a condition, as suits a frequently updated counter. */
   public CompletableFuture<List<KeyRecord>> readUnvalidated(List<Key> keys) {
-    return readKeys(keys, false);
+    return readUnvalidated(keys, PagedRead.NO_ENTRY_LIMIT);
+  }
+
+  /** Reads the newest entryLimit entries of each log, without a condition. */
+  public CompletableFuture<List<KeyRecord>> readUnvalidated(List<Key> keys, int entryLimit) {
+    return readKeys(keys, entryLimit, false);
   }
 
   /**
@@ -141,6 +160,11 @@ public final class Transaction {
   public synchronized CompletableFuture<TransactionId> stage(Duration lifetime) {
     checkOpen();
     addReadConditions();
+    RuntimeException resumeError =
+        resumePoint == null ? null : resumePoint.findStageError(buffer.getSteps());
+    if (resumeError != null) {
+      return CompletableFuture.failedFuture(resumeError);
+    }
     List<Integer> indexes = buffer.startStaging();
     TransactionId stagedId = getId();
     if (indexes.isEmpty()) {
@@ -168,6 +192,11 @@ public final class Transaction {
       checkOpen();
       if (!buffer.getSteps().isEmpty()) {
         addReadConditions();
+      }
+      RuntimeException resumeError =
+          resumePoint == null ? null : resumePoint.findCommitError(buffer.getSteps());
+      if (resumeError != null) {
+        return CompletableFuture.failedFuture(resumeError);
       }
       commitSteps = buffer.getCommitSteps();
       finished = true;
@@ -225,7 +254,12 @@ public final class Transaction {
 
   private synchronized CompletableFuture<Void> stageStep(int index, Duration lifetime) {
     return client
-        .stage(getId(), index, buffer.getSteps().get(index), lifetime)
+        .stage(
+            getId(),
+            index,
+            buffer.getSteps().get(index),
+            lifetime,
+            resumePoint != null && resumePoint.isInferred())
         .thenAccept(
             digest -> {
               synchronized (this) {
@@ -235,11 +269,12 @@ public final class Transaction {
   }
 
   private synchronized CompletableFuture<List<KeyRecord>> readKeys(
-      List<Key> keys, boolean validated) {
+      List<Key> keys, int entryLimit, boolean validated) {
+    Preconditions.checkArgument(entryLimit > 0, "entryLimit=%s must be positive", entryLimit);
     int stepCount = buffer.getSteps().size();
-    var request = ReadRequest.newBuilder().addAllKeys(keys);
+    List<Key> requestedKeys = List.copyOf(keys);
     return readAtSnapshot(
-        timestamp -> client.read(request.setSnapshot(timestamp).build()),
+        timestamp -> new PagedRead(client, timestamp, entryLimit).readKeys(requestedKeys),
         result -> buffer.applyRead(result, stepCount, validated));
   }
 
@@ -248,26 +283,8 @@ public final class Transaction {
     int stepCount = buffer.getSteps().size();
     var request = ScanRequest.newBuilder().setPartition(partition).setPrefix(prefix);
     return readAtSnapshot(
-        timestamp -> scanPages(request.setSnapshot(timestamp), ReadResult.newBuilder()),
+        timestamp -> new PagedRead(client, timestamp, PagedRead.NO_ENTRY_LIMIT).scanRange(request),
         result -> buffer.applyScan(Steps.key(partition, prefix), result, stepCount, validated));
-  }
-
-  private CompletableFuture<ReadResult> scanPages(
-      ScanRequest.Builder request, ReadResult.Builder result) {
-    return client
-        .scan(request.build())
-        .thenCompose(
-            page -> {
-              result.setSnapshot(page.getSnapshot()).addAllRecords(page.getRecordsList());
-              Limits.checkLimit(
-                  "record count of a scan in a transaction",
-                  result.getRecordsCount(),
-                  Limits.MAX_READ_KEY_COUNT);
-              return page.getCursor().isEmpty()
-                  ? CompletableFuture.completedFuture(result.build())
-                  : scanPages(
-                      request.setCursor(page.getCursor()).setSnapshot(page.getSnapshot()), result);
-            });
   }
 
   /** Runs fetch once the snapshot is known, or lets it take one, and then runs track. */

@@ -18,8 +18,10 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
@@ -44,6 +46,10 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
   final List<Send> sends = new ArrayList<>();
 
   final Set<String> silentEndpoints = new HashSet<>();
+
+  /** The endpoints whose cluster ID differs from that in mapResponse. */
+  final Map<String, String> clusterIds = new HashMap<>();
+
   Listener listener;
   Response mapResponse = createMapResponse();
 
@@ -74,6 +80,7 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
   /** Returns a client that already has the cluster map and a connection to each node. */
   CedartxClient createConnectedClient() {
     CedartxClient client = createClient();
+    listener.onResponses("seed:1", List.of(createMapResponse()));
     for (int index = 0; index < 3; index++) {
       listener.onResponses("n:" + index, List.of(createMapResponse()));
     }
@@ -126,7 +133,8 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
         sends.add(send);
       }
       if (!silentEndpoints.contains(endpoint)) {
-        Response response = request.hasGetClusterMap() ? mapResponse : handler.apply(request);
+        Response response =
+            request.hasGetClusterMap() ? getMapResponse(endpoint) : handler.apply(request);
         if (response != null) {
           schedule(1_000_000, () -> respond(send, response));
         }
@@ -150,6 +158,14 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
   @Override
   public long getEpochMillis() {
     return nowNanos / 1_000_000;
+  }
+
+  Response getMapResponse(String endpoint) {
+    Response.Builder response = mapResponse.toBuilder();
+    if (clusterIds.containsKey(endpoint)) {
+      response.getClusterMapBuilder().setClusterId(clusterIds.get(endpoint));
+    }
+    return response.build();
   }
 
   static Response createMapResponse() {

@@ -151,6 +151,52 @@ class TransactionTest {
     cluster.assertFailure(client.resume(ID), InvalidRequestException.class);
   }
 
+  @Test
+  void refusesToStageAfterASecondResumeWithoutStepCount() {
+    cluster.getResult(beginSave().stage());
+    cluster.getResult(addOne(client.resume(ID), "citation/1").stage());
+    Transaction retry = addOne(client.resume(ID), "citation/2");
+    cluster.assertFailure(retry.stage(), AmbiguousResumeException.class);
+    cluster.assertFailure(retry.commit(), AmbiguousResumeException.class);
+    assertThat(commitAndGetSteps(cluster.getResult(client.resume(ID)))).hasSize(3);
+  }
+
+  @Test
+  void refusesToCommitAWriteThatAnEarlierResumeMayHaveStaged() {
+    cluster.getResult(beginSave().stage());
+    cluster.getResult(addOne(client.resume(ID), "citation/1").stage());
+    cluster.assertFailure(
+        addOne(client.resume(ID), "citation/1").commit(), AmbiguousResumeException.class);
+    assertThat(commitAndGetSteps(addOne(client.resume(ID), "citation/2"))).hasSize(4);
+  }
+
+  @Test
+  void stagesOnceAfterRepeatedResumesAtAStepCount() {
+    Transaction first = beginSave();
+    cluster.getResult(first.stage());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      cluster.getResult(
+          addOne(client.resume(ID, first.getStagedStepCount()), "citation/1").stage());
+    }
+    assertThat(stagedSteps).containsOnlyKeys(0, 1, 2);
+    cluster.assertFailure(client.resume(ID, 4), InvalidRequestException.class);
+  }
+
+  @Test
+  void refusesToFillTheGapOfALongerAttempt() {
+    cluster.getResult(beginSave().stage());
+    cluster.getResult(client.stage(ID, 3, Steps.add(OTHER, 1)));
+    cluster.assertFailure(
+        addOne(client.resume(ID, 2), "citation/1").stage(), InvalidRequestException.class);
+    assertThat(stagedSteps).containsOnlyKeys(0, 1, 3);
+  }
+
+  private Transaction addOne(CompletableFuture<Transaction> resume, String partition) {
+    Transaction transaction = cluster.getResult(resume);
+    transaction.add(Steps.key(partition, ""), 1);
+    return transaction;
+  }
+
   private Transaction beginSave() {
     Transaction transaction = client.begin(ID);
     cluster.getResult(transaction.read(OTHER));
@@ -181,6 +227,7 @@ class TransactionTest {
           StagedStep.newBuilder()
               .setStepIndex(index)
               .setDigest(digest)
+              .setIndexInferred(request.getStage().getIndexInferred())
               .setStep(request.getStage().getStep())
               .build());
       return Response.newBuilder().setDigest(digest).build();

@@ -75,12 +75,13 @@ public final class CedarleafExample {
     }
   }
 
-  /** Staged steps block nobody, and any process that knows the ID can commit them. */
+  /** Staged steps block nobody. Any process that knows the ID and the step count can continue. */
   private void resumeStagedSave() {
     BlockingTransaction transaction = phone.begin();
     addSaveSteps(transaction, "Carbon dioxide. ");
     String id = TransactionIds.formatId(transaction.stage());
-    Outcome outcome = laptop.resume(TransactionIds.parseId(id)).commit();
+    int stepCount = transaction.getStagedStepCount();
+    Outcome outcome = laptop.resume(TransactionIds.parseId(id), stepCount).commit();
     System.out.println(
         "Staged on the phone, resumed on the laptop: " + id + " " + outcome.getStatus());
   }

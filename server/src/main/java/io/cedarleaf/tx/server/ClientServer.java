@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
+import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.security.NodeSecurity;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client port: gRPC, HTTP/JSON, health checks, metrics and the status page. */
@@ -41,7 +43,8 @@ final class ClientServer implements AutoCloseable {
       int threadCount,
       RequestDispatcher dispatcher,
       AdminService admin,
-      NodeMonitor monitor) {
+      NodeMonitor monitor,
+      Supplier<String> clusterIdSupplier) {
     GrpcService grpc =
         GrpcService.builder()
             .addService(new DataService(dispatcher))
@@ -81,6 +84,8 @@ final class ClientServer implements AutoCloseable {
       security.secureClientPort(builder, address);
     }
     HttpApi.registerRoutes(builder, dispatcher);
+    // Runs before authentication: another cluster would report the client's token as unknown.
+    builder.decorator(new ClusterIdGuard(clusterIdSupplier));
     server = builder.build();
   }
 

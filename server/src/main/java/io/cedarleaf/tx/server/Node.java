@@ -109,7 +109,7 @@ public final class Node implements Closeable {
     // Its classes take over a second to load, which overlaps the recovery and the elections.
     CompletableFuture<ClientServer> clientServer =
         CompletableFuture.supplyAsync(
-            () -> startClientServer(security, loopCount, monitor),
+            () -> startClientServer(security, loopCount, monitor, peerServer),
             task -> Thread.ofPlatform().name("client-server-start").start(task));
     resources.register(
         () -> clientServer.thenAccept(ClientServer::close).exceptionally(_ -> null).join());
@@ -150,10 +150,16 @@ public final class Node implements Closeable {
   }
 
   private ClientServer startClientServer(
-      @Nullable NodeSecurity security, int loopCount, NodeMonitor monitor) {
+      @Nullable NodeSecurity security, int loopCount, NodeMonitor monitor, PeerServer peerServer) {
     var server =
         new ClientServer(
-            config.client().resolveBindAddress(), security, loopCount, dispatcher, admin, monitor);
+            config.client().resolveBindAddress(),
+            security,
+            loopCount,
+            dispatcher,
+            admin,
+            monitor,
+            () -> peerServer.getPublishedMap().getClusterId());
     bindEndpoint(config.client(), server::start);
     return server;
   }

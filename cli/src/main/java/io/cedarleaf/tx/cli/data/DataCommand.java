@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -129,6 +130,16 @@ abstract class DataCommand implements Callable<Integer> {
       output.getOut().println(TextResponses.formatOutcome(getId(request), response.getOutcome()));
     } else {
       output.getOut().println(TextResponses.formatReadResult(response.getReadResult()));
+    }
+    ReadResult result = response.getReadResult();
+    if (!output.isJson()
+        && (!result.getCursor().isEmpty()
+            || result.getRecordsList().stream()
+                .anyMatch(record -> !record.getCursor().isEmpty()))) {
+      output
+          .getErr()
+          .println(
+              "The result is incomplete. To continue, pass a scan's cursor to 'scan --cursor', or a log's to 'get --cursor'.");
     }
     if (getExitCode(request, response) == EXIT_CODE_UNKNOWN) {
       printUnknownAdvice(request);

@@ -19,6 +19,11 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.client.CedartxException;
+import io.cedarleaf.tx.client.ClientOptions;
+import io.cedarleaf.tx.client.ClusterIdHeader;
 import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.transport.LinkTimeouts;
@@ -32,8 +37,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Sends operator requests, each on its own connection. Failures are CommandExceptions. */
+/**
+ * Sends operator requests, each on its own connection, to the cluster that it reaches first.
+ * Failures are CommandExceptions.
+ */
 public final class AdminClient {
   private static final int TIMEOUT_SECONDS = 3;
 
@@ -44,9 +53,21 @@ public final class AdminClient {
   private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
 
   private final Credentials credentials;
+  private final boolean comparesEndpoints;
 
+  /** Null until the first map has arrived. Every later request names it. */
+  private volatile @Nullable String clusterId;
+
+  /** For a local cluster, whose endpoints need no comparison. */
   public AdminClient(Credentials credentials) {
     this.credentials = credentials;
+    comparesEndpoints = false;
+  }
+
+  AdminClient(EndpointOptions options) {
+    credentials = options.loadCredentials();
+    comparesEndpoints = true;
+    clusterId = options.getClusterId();
   }
 
   /** Gets the map from the first of endpoints that answers, then asks all nodes. */
@@ -104,6 +125,9 @@ public final class AdminClient {
 
   /** Returns a map that reflects command. */
   public ClusterMap changeMembership(List<String> endpoints, MembershipCommand.Builder command) {
+    if (clusterId == null) {
+      fetchClusterMap(endpoints);
+    }
     return callAnyNode(
         endpoints,
         channel ->
@@ -113,6 +137,21 @@ public final class AdminClient {
   }
 
   ClusterMap fetchClusterMap(List<String> endpoints) {
+    ClusterMap map = fetchFirstMap(endpoints);
+    if (clusterId == null && comparesEndpoints && endpoints.size() > 1) {
+      // The client compares all endpoints, but would retry until its timeout if none answered.
+      try (var client =
+          CedartxClient.connect(ClientOptions.create(endpoints).withCredentials(credentials))) {
+        map = client.asBlocking().getClusterMap();
+      } catch (CedartxException e) {
+        throw new CommandException(String.valueOf(e.getMessage()), e);
+      }
+    }
+    clusterId = map.getClusterId();
+    return map;
+  }
+
+  private ClusterMap fetchFirstMap(List<String> endpoints) {
     // The first request also waits for class loading. A short timeout helps only if another
     // endpoint remains.
     int timeoutSeconds = endpoints.size() == 1 ? COMMAND_TIMEOUT_SECONDS : TIMEOUT_SECONDS;
@@ -142,7 +181,8 @@ public final class AdminClient {
         return callNode(endpoint, call);
       } catch (CommandException e) {
         Status status = Status.fromThrowable(e);
-        if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
+        if (status.getCode() == Status.Code.FAILED_PRECONDITION
+            && !ClusterIdHeader.isFromOtherCluster(e, clusterId)) {
           throw new CommandException("refused: " + status.getDescription(), e);
         }
         failures.add(String.valueOf(e.getMessage()));
@@ -161,7 +201,7 @@ public final class AdminClient {
     NodeConfig.parseAddress("--endpoints", endpoint);
     ManagedChannel channel = credentials.createChannelBuilder(endpoint).build();
     try {
-      return call.apply(channel);
+      return call.apply(ClusterIdHeader.attachHeader(channel, clusterId));
     } catch (StatusRuntimeException e) {
       String cause = Throwables.getRootCause(e).getMessage();
       throw new CommandException("the request to %s failed: %s".formatted(endpoint, cause), e);

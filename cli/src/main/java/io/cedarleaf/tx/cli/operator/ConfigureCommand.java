@@ -51,7 +51,7 @@ final class ConfigureCommand implements Callable<Integer> {
     Optional.ofNullable(maxMoveCount).ifPresent(changes::setMaxMoveCount);
     Optional.ofNullable(moveRateMib).ifPresent(mib -> changes.setBytesPerSecond((long) mib << 20));
     MoveSettings settings =
-        new AdminClient(endpoints.loadCredentials())
+        new AdminClient(endpoints)
             .changeMembership(
                 endpoints.getEndpoints(), MembershipCommand.newBuilder().setMoveSettings(changes))
             .getMoveSettings();

@@ -54,7 +54,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    var admin = new AdminClient(endpoints.loadCredentials());
+    var admin = new AdminClient(endpoints);
     ClusterMap map = admin.fetchClusterMap(endpoints.getEndpoints());
     ClusterStatus status = ClusterStatus.create(map, admin.fetchNodeStatuses(map));
     LoadReport load = null;

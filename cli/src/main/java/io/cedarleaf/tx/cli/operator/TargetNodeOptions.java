@@ -25,6 +25,6 @@ final class TargetNodeOptions {
 
   NodeMaintenance createMaintenance(Consumer<String> progress) {
     return new NodeMaintenance(
-        new AdminClient(endpoints.loadCredentials()), endpoints.getEndpoints(), nodeId, progress);
+        new AdminClient(endpoints), endpoints.getEndpoints(), nodeId, progress);
   }
 }

@@ -138,7 +138,8 @@ public final class SecurityCommand {
         names = "--right",
         paramLabel = "RIGHT",
         required = true,
-        description = "read, write or admin. Each includes those before it.")
+        description =
+            "monitor (only /metrics), read, write or admin. Each includes those before it.")
     private Right right;
 
     @Override

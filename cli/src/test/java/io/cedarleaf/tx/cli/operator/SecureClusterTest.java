@@ -67,6 +67,7 @@ class SecureClusterTest {
     cluster = new TestCluster(directory, 3, 4);
     cluster.processes.enableSecurity();
     store = directory.resolve("security");
+    editStore("add-token", "monitor", "--right=monitor");
     editStore("add-token", "read", "--right=read");
     editStore("add-token", "write", "--right=write");
     foreignStore = directory.resolve("foreign");
@@ -87,6 +88,12 @@ class SecureClusterTest {
     "GET, /readyz, , 200",
     "GET, /metrics, , 401",
     "GET, /metrics, read, 200",
+    "GET, /metrics, monitor, 200",
+    "GET, /status.json, monitor, 403",
+    "POST, /v1/read, monitor, 403",
+    "POST, /v1/scan, monitor, 403",
+    "GET, /v1/transactions/a, monitor, 403",
+    "POST, /cedartx.v1.Cedartx/ExecuteStream, monitor, 403",
     "GET, /v1/cluster, , 401",
     "GET, /v1/cluster, read, 200",
     "GET, /v1/transactions/a, read, 200",

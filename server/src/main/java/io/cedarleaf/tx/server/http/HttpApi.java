@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.http;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
@@ -46,9 +47,12 @@ public final class HttpApi implements HttpService {
     new HttpApi(executor, MAX_BUFFERED_BYTES).registerRoutes(builder);
   }
 
-  public static HttpResponse createRefusal(RefusalCode code, String message) {
-    return HttpResponses.createError(HttpResponses.getStatus(code), code.name(), message)
-        .toHttpResponse();
+  /** Returns the refusal of a whole call, in the protocol of request: JSON or gRPC. */
+  public static HttpResponse refuseCall(HttpRequest request, RefusalCode code, String message) {
+    return request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("application/grpc")
+        ? HttpResponse.of(HttpResponses.createGrpcError(code, message))
+        : HttpResponses.createError(HttpResponses.getStatus(code), code.name(), message)
+            .toHttpResponse();
   }
 
   void registerRoutes(ServerBuilder builder) {

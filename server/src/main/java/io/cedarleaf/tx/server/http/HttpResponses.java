@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.http;
 
+import com.google.common.net.PercentEscaper;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
@@ -7,12 +8,17 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.grpc.Status;
 
 /** Chooses the status code and headers of each reply. */
 final class HttpResponses {
+  private static final PercentEscaper GRPC_MESSAGE_ESCAPER =
+      new PercentEscaper(" -.,:;\"", /* plusForSpace= */ false);
+
   private HttpResponses() {}
 
   static AggregatedHttpResponse createResponse(Route route, Response response) {
@@ -27,6 +33,22 @@ final class HttpResponses {
 
   static AggregatedHttpResponse createError(HttpStatus status, String code, String message) {
     return createJsonResponse(buildHeaders(status), JsonResponses.formatError(code, message));
+  }
+
+  static ResponseHeaders createGrpcError(RefusalCode code, String message) {
+    Status.Code status =
+        switch (code) {
+          case UNAUTHENTICATED -> Status.Code.UNAUTHENTICATED;
+          case PERMISSION_DENIED -> Status.Code.PERMISSION_DENIED;
+          case UNAVAILABLE -> Status.Code.UNAVAILABLE;
+          default -> Status.Code.FAILED_PRECONDITION;
+        };
+    return ResponseHeaders.builder(HttpStatus.OK)
+        .contentType(GrpcSerializationFormats.PROTO.mediaType())
+        .addInt("grpc-status", status.value())
+        .add("grpc-message", GRPC_MESSAGE_ESCAPER.escape(message))
+        .endOfStream(true)
+        .build();
   }
 
   static AggregatedHttpResponse createMethodError(Route route, String method) {
@@ -55,6 +77,7 @@ final class HttpResponses {
       case SNAPSHOT_EXPIRED, EXPIRED -> HttpStatus.GONE;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
+      case WRONG_CLUSTER -> HttpStatus.PRECONDITION_FAILED;
       case REFUSAL_CODE_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.INTERNAL_SERVER_ERROR;
     };
   }

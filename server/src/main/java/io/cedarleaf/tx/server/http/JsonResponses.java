@@ -127,6 +127,9 @@ public final class JsonResponses {
     json.writeNumberProperty("step_index", staged.getStepIndex());
     json.writeStringProperty("digest", formatDigest(staged.getDigest()));
     writeKey(staged.getKey());
+    if (staged.getIndexInferred()) {
+      json.writeBooleanProperty("index_inferred", true);
+    }
     if (staged.hasStep()) {
       json.writeObjectPropertyStart("step");
       writeStep(staged.getStep());

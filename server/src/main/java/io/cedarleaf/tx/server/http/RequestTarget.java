@@ -59,6 +59,7 @@ record RequestTarget(Route route, List<String> segments, QueryParams parameters)
                           segments.get(STEP_INDEX_SEGMENT),
                           Limits.MAX_STEP_COUNT - 1))
                   .setLifetimeSeconds(parseCount("lifetime_seconds", Limits.MAX_LIFETIME_SECONDS))
+                  .setIndexInferred(parseFlag("index_inferred"))
                   .setStep(JsonRequests.parseStep(body)));
       case GET_STATUS -> request.setGetStatus(parseId());
       case ABORT -> request.setAbort(parseId());

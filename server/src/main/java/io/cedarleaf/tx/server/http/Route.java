@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** The endpoints, each with its method, path and query parameters. */
 enum Route {
   COMMIT(HttpMethod.POST, "/v1/transactions/{id}/commit"),
-  STAGE(HttpMethod.PUT, "/v1/transactions/{id}/steps/{index}", "lifetime_seconds"),
+  STAGE(
+      HttpMethod.PUT, "/v1/transactions/{id}/steps/{index}", "lifetime_seconds", "index_inferred"),
   GET_STATUS(HttpMethod.POST, "/v1/transactions/{id}/status"),
   ABORT(HttpMethod.POST, "/v1/transactions/{id}/abort"),
   INSPECT(HttpMethod.GET, "/v1/transactions/{id}", "include_steps"),

@@ -1,21 +1,18 @@
 package io.cedarleaf.tx.server.security;
 
+import static io.cedarleaf.tx.server.http.HttpApi.refuseCall;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.hash.HashCode;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.ResponseHeaders;
-import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.server.http.HttpApi;
-import io.grpc.Status;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +26,9 @@ final class Authenticator implements DecoratingHttpServiceFunction {
   private static final Set<String> PUBLIC_ROUTES =
       Set.of("/livez", "/readyz", "/", "/status", "/status/*");
 
-  /** Every other route needs ADMIN. The data routes also authorize each of their requests. */
+  /** The data routes also authorize each of their requests. */
   private static final Set<String> READ_ROUTES =
       Set.of(
-          "/metrics",
           "/status.json",
           "/v1/*",
           "/" + CedartxGrpc.getExecuteMethod().getFullMethodName(),
@@ -74,12 +70,20 @@ final class Authenticator implements DecoratingHttpServiceFunction {
     if (grant == null) {
       return refuseCall(request, RefusalCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
-    Right required = READ_ROUTES.contains(route) ? Right.READ : Right.ADMIN;
+    Right required = getRequiredRight(route);
     if (!grant.hasRight(required)) {
       return refuseCall(request, RefusalCode.PERMISSION_DENIED, grant.describeDenial(required));
     }
     grant.attachCall(context);
     return delegate.serve(context, request);
+  }
+
+  /** /status.json needs READ, since it names the hottest keys. */
+  private static Right getRequiredRight(String route) {
+    if (route.equals("/metrics")) {
+      return Right.MONITOR;
+    }
+    return READ_ROUTES.contains(route) ? Right.READ : Right.ADMIN;
   }
 
   /** Compares hash with every entry, each in constant time. */
@@ -92,20 +96,5 @@ final class Authenticator implements DecoratingHttpServiceFunction {
       }
     }
     return match;
-  }
-
-  private static HttpResponse refuseCall(HttpRequest request, RefusalCode code, String message) {
-    if (!request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("application/grpc")) {
-      return HttpApi.createRefusal(code, message);
-    }
-    Status status =
-        code == RefusalCode.UNAUTHENTICATED ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
-    return HttpResponse.of(
-        ResponseHeaders.builder(200)
-            .contentType(GrpcSerializationFormats.PROTO.mediaType())
-            .addInt("grpc-status", status.getCode().value())
-            .add("grpc-message", message)
-            .endOfStream(true)
-            .build());
   }
 }

@@ -5,6 +5,8 @@ import java.util.Locale;
 
 /** What a token permits. Each right includes those before it. */
 public enum Right {
+  /** Metrics only, which hold no data and no key names. */
+  MONITOR,
   READ,
   WRITE,
   ADMIN;

@@ -21,7 +21,7 @@ public record TokenEntry(String name, Right right, HashCode hash) {
   private static final String HEADER = "cedartx-tokens 1";
   private static final int MAX_ENTRY_COUNT = 1_000;
   private static final Pattern LINE =
-      Pattern.compile("([\\w.-]{1,64}) (read|write|admin) ([0-9a-f]{64})");
+      Pattern.compile("([\\w.-]{1,64}) (monitor|read|write|admin) ([0-9a-f]{64})");
 
   public static HashCode hashToken(String token) {
     return Hashing.sha256().hashString(token, UTF_8);

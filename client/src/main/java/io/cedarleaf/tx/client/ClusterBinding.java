@@ -1,0 +1,103 @@
+package io.cedarleaf.tx.client;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a client to one cluster for its whole life. See journal/client-defaults.md.
+ *
+ * <p>Without the option clusterId, no call is sent until the configured endpoints agree. If the
+ * first answer decided, two processes with the same endpoints could write to different clusters.
+ */
+final class ClusterBinding {
+  /** The configured endpoints that have neither answered nor failed. */
+  private final Set<String> pendingEndpoints = new HashSet<>();
+
+  /** The cluster ID of each endpoint whose last map was of another cluster. */
+  private final Map<String, String> foreignIds = new LinkedHashMap<>();
+
+  private volatile @Nullable String clusterId;
+  private String source = "the clusterId option";
+  private long firstAnswerNanos;
+  private boolean bound;
+
+  /** Once set, it stays: the cluster that remains reachable need not be the intended one. */
+  private @Nullable String mixedEndpointsError;
+
+  ClusterBinding(ClientOptions options) {
+    pendingEndpoints.addAll(options.endpoints());
+    clusterId = options.clusterId();
+    bound = clusterId != null;
+  }
+
+  /** Returns null before the first answer. Thread-safe. */
+  @Nullable String getClusterId() {
+    return clusterId;
+  }
+
+  /** Returns whether reportedId, which endpoint has sent, is the client's cluster. */
+  boolean recordClusterId(String endpoint, String reportedId, long nowNanos) {
+    if (clusterId == null) {
+      clusterId = reportedId;
+      source = endpoint;
+      firstAnswerNanos = nowNanos;
+    }
+    if (reportedId.equals(clusterId)) {
+      foreignIds.remove(endpoint);
+      return true;
+    }
+    foreignIds.put(endpoint, reportedId);
+    if (!bound) {
+      mixedEndpointsError =
+          "the endpoints mix clusters: %s belongs to cluster %s, and %s to cluster %s; list the nodes of only one cluster"
+              .formatted(source, clusterId, endpoint, reportedId);
+    }
+    return false;
+  }
+
+  /** Stops waiting for endpoint, which has answered or failed. */
+  void recordProbeEnd(String endpoint) {
+    pendingEndpoints.remove(endpoint);
+  }
+
+  @Nullable String getMixedEndpointsError() {
+    return mixedEndpointsError;
+  }
+
+  boolean isBound() {
+    return bound;
+  }
+
+  /** Binds the client if the wait for its endpoints has ended. Returns whether call may be sent. */
+  boolean tryBind(Call call, long nowNanos) {
+    if (!bound && clusterId != null && mixedEndpointsError == null) {
+      long waitNanos = Math.min(FailureDetector.PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
+      bound = pendingEndpoints.isEmpty() || nowNanos - firstAnswerNanos >= waitNanos;
+    }
+    return bound;
+  }
+
+  /**
+   * Returns why no call can succeed, or null if one of the endpointCount known endpoints may serve.
+   */
+  @Nullable String findError(int endpointCount) {
+    if (mixedEndpointsError != null) {
+      return mixedEndpointsError;
+    }
+    return foreignIds.size() == endpointCount ? describeForeignEndpoint() : null;
+  }
+
+  /** Returns null if no endpoint is known to belong to another cluster. */
+  @Nullable String describeForeignEndpoint() {
+    if (foreignIds.isEmpty()) {
+      return null;
+    }
+    Map.Entry<String, String> foreign = foreignIds.entrySet().iterator().next();
+    return ("%s belongs to cluster %s, but this client uses cluster %s, from %s; correct the endpoints or,"
+            + " after a restore, create a new client for the new cluster")
+        .formatted(foreign.getKey(), foreign.getValue(), clusterId, source);
+  }
+}

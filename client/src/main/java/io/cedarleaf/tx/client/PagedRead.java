@@ -1,0 +1,115 @@
+package io.cedarleaf.tx.client;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One read or scan of a transaction. It follows every cursor at its snapshot, or fails. */
+final class PagedRead {
+  static final int NO_ENTRY_LIMIT = Integer.MAX_VALUE;
+
+  /** Bounds the log pages that follow the first responses, together. */
+  private static final long MAX_LOG_BYTES = 64 << 20;
+
+  private final CedartxClient client;
+  private final int entryLimit;
+  private final ReadResult.Builder result = ReadResult.newBuilder();
+  private long logBytes;
+
+  /** A snapshot of 0 takes a new one. entryLimit is the most entries to return for each log. */
+  PagedRead(CedartxClient client, long snapshot, int entryLimit) {
+    this.client = client;
+    this.entryLimit = entryLimit;
+    result.setSnapshot(snapshot);
+  }
+
+  CompletableFuture<ReadResult> readKeys(List<Key> keys) {
+    return readPage(keys, ByteString.EMPTY, entryLimit)
+        .thenAccept(this::addPage)
+        .thenCompose(unused -> completeLogs());
+  }
+
+  CompletableFuture<ReadResult> scanRange(ScanRequest.Builder request) {
+    return client
+        .scan(request.setSnapshot(result.getSnapshot()).build())
+        .thenCompose(
+            page -> {
+              addPage(page);
+              Limits.checkLimit(
+                  "record count of a scan in a transaction",
+                  result.getRecordsCount(),
+                  Limits.MAX_READ_KEY_COUNT);
+              return page.getCursor().isEmpty()
+                  ? completeLogs()
+                  : scanRange(request.setCursor(page.getCursor()));
+            });
+  }
+
+  private void addPage(ReadResult page) {
+    result.setSnapshot(page.getSnapshot()).addAllRecords(page.getRecordsList());
+  }
+
+  private CompletableFuture<ReadResult> completeLogs() {
+    CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
+    List<KeyRecord> records = List.copyOf(result.getRecordsList());
+    for (int index = 0; index < records.size(); index++) {
+      int recordIndex = index;
+      if (isIncomplete(records.get(index))) {
+        completion = completion.thenCompose(unused -> readOlderEntries(recordIndex));
+      }
+    }
+    return completion.thenApply(unused -> result.build());
+  }
+
+  /** A page also ends at the size limit of a response, possibly before the first entry of a log. */
+  private boolean isIncomplete(KeyRecord record) {
+    return !record.getCursor().isEmpty() && record.getEntriesCount() < entryLimit;
+  }
+
+  private CompletableFuture<Void> readOlderEntries(int recordIndex) {
+    KeyRecord newer = result.getRecords(recordIndex);
+    if (!isIncomplete(newer)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return readPage(
+            List.of(newer.getKey()), newer.getCursor(), entryLimit - newer.getEntriesCount())
+        .thenCompose(
+            page -> {
+              logBytes += page.getSerializedSize();
+              if (logBytes > MAX_LOG_BYTES) {
+                throw new InvalidRequestException(
+                    RefusalCode.LIMIT_EXCEEDED,
+                    "the logs of one read in a transaction exceed %d bytes at partition=%s item=%s; read that key with a lower entryLimit"
+                        .formatted(
+                            MAX_LOG_BYTES,
+                            newer.getKey().getPartition(),
+                            newer.getKey().getItem()));
+              }
+              result.setRecords(
+                  recordIndex,
+                  page.getRecords(0).toBuilder().addAllEntries(newer.getEntriesList()));
+              return readOlderEntries(recordIndex);
+            });
+  }
+
+  private CompletableFuture<ReadResult> readPage(
+      List<Key> keys, ByteString cursor, int entryCount) {
+    // A read of several shards fails if their first pages together exceed the size limit.
+    int pageSize = cursor.isEmpty() ? Limits.DEFAULT_PAGE_SIZE : Limits.MAX_PAGE_SIZE;
+    return client.read(
+        ReadRequest.newBuilder()
+            .addAllKeys(keys)
+            .setSnapshot(result.getSnapshot())
+            .setCursor(cursor)
+            .setEntryLimit(Math.min(entryCount, pageSize))
+            .build());
+  }
+}

@@ -1,0 +1,78 @@
+package io.cedarleaf.tx.client;
+
+import static io.cedarleaf.tx.client.FakeCluster.NOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PagedReadTest {
+  private static final int ENTRY_COUNT = 100;
+  private static final int PAGE_SIZE = 7;
+  private static final long SNAPSHOT = 5;
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final Transaction transaction = cluster.createConnectedClient().begin();
+  private ByteString entryValue = ByteString.EMPTY;
+
+  PagedReadTest() {
+    cluster.handler = this::readPage;
+  }
+
+  @Test
+  void readsAndScansEveryEntryAtOneSnapshot() {
+    assertEntriesFrom(0, cluster.getResult(transaction.read(NOTE)));
+    assertThat(cluster.sends.stream().skip(1))
+        .allMatch(send -> send.request().getRead().getSnapshot() == SNAPSHOT);
+    assertEntriesFrom(0, cluster.getResult(transaction.scan(NOTE.getPartition(), "")).get(0));
+  }
+
+  @Test
+  void stopsAtTheCallersLimit() {
+    assertEntriesFrom(
+        ENTRY_COUNT - 10, cluster.getResult(transaction.read(List.of(NOTE), 10)).get(0));
+  }
+
+  @Test
+  void failsAboveTheSizeLimit() {
+    entryValue = ByteString.copyFrom(new byte[1 << 20]);
+    assertThatThrownBy(() -> cluster.getResult(transaction.read(NOTE)))
+        .hasCauseInstanceOf(InvalidRequestException.class)
+        .hasMessageContainingAll(NOTE.getPartition(), "entryLimit");
+  }
+
+  private static void assertEntriesFrom(int firstIndex, KeyRecord log) {
+    assertThat(log.getEntriesList())
+        .extracting(LogEntry::getStepIndex)
+        .isEqualTo(IntStream.range(firstIndex, ENTRY_COUNT).boxed().toList());
+    assertThat(log.getCursor().isEmpty()).isEqualTo(firstIndex == 0);
+  }
+
+  /** The first page has no entry, as when other records have filled the response. */
+  private Response readPage(Request request) {
+    ByteString cursor = request.getRead().getCursor();
+    int endIndex = cursor.isEmpty() ? ENTRY_COUNT : Integer.parseInt(cursor.toStringUtf8());
+    int pageSize = cursor.isEmpty() ? 0 : Math.min(PAGE_SIZE, request.getRead().getEntryLimit());
+    int startIndex = Math.max(0, endIndex - pageSize);
+    var log = KeyRecord.newBuilder().setKey(NOTE).setKind(RecordKind.LOG);
+    for (int index = startIndex; index < endIndex; index++) {
+      log.addEntries(LogEntry.newBuilder().setStepIndex(index).setValue(entryValue));
+    }
+    if (startIndex > 0) {
+      log.setCursor(ByteString.copyFromUtf8(String.valueOf(startIndex)));
+    }
+    return Response.newBuilder()
+        .setReadResult(ReadResult.newBuilder().setSnapshot(SNAPSHOT).addRecords(log))
+        .build();
+  }
+}

@@ -1,0 +1,60 @@
+import { RefusalError } from "./errors.js";
+
+export const CLUSTER_ID_HEADER = "cedartx-cluster-id";
+
+/**
+ * Binds a client to one cluster for its whole life. Without the option clusterId, no request is sent
+ * until the endpoints agree. If the first answer decided, two processes with the same endpoints could
+ * write to different clusters.
+ */
+export class ClusterBinding {
+  /** The endpoints that have neither answered nor failed. */
+  readonly #pendingOrigins: Set<string>;
+  readonly #maxWaitMillis: number;
+  #clusterId: string | undefined;
+  #source = "the clusterId option";
+  #firstAnswerMillis = 0;
+  #bound: boolean;
+  /** Once set, it stays: the cluster that remains reachable need not be the intended one. */
+  #mixedEndpointsMessage: string | undefined;
+
+  constructor(origins: readonly string[], clusterId: string | undefined, maxWaitMillis: number) {
+    this.#pendingOrigins = new Set(origins);
+    this.#clusterId = clusterId;
+    this.#bound = clusterId !== undefined;
+    this.#maxWaitMillis = maxWaitMillis;
+  }
+
+  /** Returns the error to report if reportedId, which origin has sent, is another cluster's. */
+  recordClusterId(origin: string, reportedId: string): RefusalError | undefined {
+    if (this.#clusterId === undefined) {
+      this.#clusterId = reportedId;
+      this.#source = origin;
+      this.#firstAnswerMillis = performance.now();
+    }
+    if (reportedId === this.#clusterId) return undefined;
+    if (!this.#bound) {
+      this.#mixedEndpointsMessage = `the endpoints mix clusters: ${this.#source} belongs to cluster ${this.#clusterId}, and ${origin} to cluster ${reportedId}; list the nodes of only one cluster`;
+    }
+    return new RefusalError(
+      "WRONG_CLUSTER",
+      `${origin} belongs to cluster ${reportedId}, but this client uses cluster ${this.#clusterId}, from ${this.#source}; correct the endpoints or, after a restore, create a new client for the new cluster`,
+    );
+  }
+
+  /** Stops waiting for origin, which has answered or failed. */
+  recordProbeEnd(origin: string): void {
+    this.#pendingOrigins.delete(origin);
+  }
+
+  /** Returns the cluster ID once the wait for the endpoints has ended. Throws if they disagree. */
+  tryBind(): string | undefined {
+    if (this.#mixedEndpointsMessage !== undefined)
+      throw new RefusalError("WRONG_CLUSTER", this.#mixedEndpointsMessage);
+    this.#bound ||=
+      this.#clusterId !== undefined &&
+      (this.#pendingOrigins.size === 0 ||
+        performance.now() - this.#firstAnswerMillis >= this.#maxWaitMillis);
+    return this.#bound ? this.#clusterId : undefined;
+  }
+}

@@ -1,0 +1,85 @@
+// The reads and scans of a transaction. Each follows every cursor at its snapshot, or fails.
+import type { CedartxClient } from "./client.js";
+import { CedartxError, RefusalError } from "./errors.js";
+import type { Key, ReadResult } from "./types.js";
+
+const MAX_SCAN_RECORD_COUNT = 10_000;
+const DEFAULT_PAGE_SIZE = 1000;
+const MAX_PAGE_SIZE = 10_000;
+/** Bounds the log pages that follow the first responses, together. */
+const MAX_LOG_BYTES = 64 << 20;
+const LOG_ENTRY_OVERHEAD_BYTES = 36;
+
+/** Returns the records of keys, with the newest entryLimit entries of each log. */
+export async function readKeys(
+  client: CedartxClient,
+  keys: readonly Key[],
+  snapshot: string | undefined,
+  entryLimit = Infinity,
+): Promise<ReadResult> {
+  const result = await client.read(keys, {
+    snapshot,
+    entry_limit: Math.min(entryLimit, DEFAULT_PAGE_SIZE),
+  });
+  return completeLogs(client, result, entryLimit);
+}
+
+export async function scanRange(
+  client: CedartxClient,
+  partition: string,
+  prefix: string,
+  snapshot: string | undefined,
+): Promise<ReadResult> {
+  let page = await client.scan(partition, { prefix, snapshot });
+  const { records } = page;
+  while (page.cursor !== undefined && records.length <= MAX_SCAN_RECORD_COUNT) {
+    page = await client.scan(partition, { prefix, snapshot: page.snapshot, cursor: page.cursor });
+    records.push(...page.records);
+  }
+  if (records.length > MAX_SCAN_RECORD_COUNT) {
+    throw new RefusalError(
+      "LIMIT_EXCEEDED",
+      `a scan in a transaction exceeds ${MAX_SCAN_RECORD_COUNT} records`,
+    );
+  }
+  return completeLogs(client, { snapshot: page.snapshot, records }, Infinity);
+}
+
+/** A page also ends at the size limit of a response, possibly before the first entry of a log. */
+async function completeLogs(
+  client: CedartxClient,
+  result: ReadResult,
+  entryLimit: number,
+): Promise<ReadResult> {
+  let logBytes = 0;
+  for (const [index, firstPage] of result.records.entries()) {
+    if (firstPage.kind !== "log") continue;
+    let log = firstPage;
+    while (log.cursor !== undefined && log.entries.length < entryLimit) {
+      const page = await client.read([log], {
+        snapshot: result.snapshot,
+        cursor: log.cursor,
+        entry_limit: Math.min(entryLimit - log.entries.length, MAX_PAGE_SIZE),
+      });
+      const [older] = page.records;
+      if (older?.kind !== "log")
+        throw new CedartxError(`the reply has no log for partition=${log.partition}`);
+      for (const entry of older.entries) {
+        logBytes +=
+          LOG_ENTRY_OVERHEAD_BYTES +
+          (entry.value === undefined
+            ? Buffer.byteLength(entry.value_base64, "base64")
+            : Buffer.byteLength(entry.value));
+      }
+      if (logBytes > MAX_LOG_BYTES) {
+        throw new RefusalError(
+          "LIMIT_EXCEEDED",
+          `the logs of one read in a transaction exceed ${MAX_LOG_BYTES} bytes at partition=${log.partition} item=${log.item}; read that key with a lower entryLimit`,
+        );
+      }
+      log = { ...older, entries: older.entries.concat(log.entries) };
+    }
+    result.records[index] = log;
+  }
+  return result;
+}

@@ -1,0 +1,82 @@
+import { AmbiguousResumeError, RefusalError } from "./errors.js";
+import type { StagedStep, Step } from "./types.js";
+
+type CompleteStep = StagedStep & { step: Step };
+
+const isWrite = (step: Step) => step.op !== "check" && step.op !== "check_range";
+
+/** Where a resumed transaction continues, and the checks that keep a retry from repeating steps. */
+export class ResumePoint {
+  /** Whether the caller gave no step count. */
+  readonly inferred: boolean;
+  readonly restoredSteps: CompleteStep[];
+  readonly #id: string;
+  /** The count of staged steps before the first missing one. */
+  readonly #contiguousCount: number;
+  readonly #lastIndex: number;
+  /** The staged writes that new writes could repeat. */
+  readonly #repeatableWrites: CompleteStep[];
+  #stageRefused = false;
+
+  /** Throws STEP_MISSING unless the first stepCount steps, by default all, are staged. */
+  constructor(id: string, stagedSteps: StagedStep[], stepCount: number | undefined) {
+    const contiguousSteps: CompleteStep[] = [];
+    for (const staged of stagedSteps) {
+      if (staged.step_index !== contiguousSteps.length || !staged.step) break;
+      contiguousSteps.push({ ...staged, step: staged.step });
+    }
+    if (contiguousSteps.length < (stepCount ?? Math.max(1, stagedSteps.length))) {
+      throw new RefusalError(
+        "STEP_MISSING",
+        `transaction ${id} has no staged step at index ${contiguousSteps.length}`,
+      );
+    }
+    this.inferred = stepCount === undefined;
+    this.restoredSteps = contiguousSteps.slice(0, stepCount);
+    this.#id = id;
+    this.#contiguousCount = contiguousSteps.length;
+    this.#lastIndex = stagedSteps.at(-1)?.step_index ?? 0;
+    this.#repeatableWrites = this.restoredSteps.filter(
+      (staged) => this.inferred && staged.index_inferred && isWrite(staged.step),
+    );
+  }
+
+  /** Throws unless steps, which begin with the restored ones, are safe to stage. */
+  checkStage(steps: Step[]): void {
+    // A retry may write other keys and values than its first attempt, so no comparison excludes it.
+    if (this.#repeatableWrites.length > 0 && this.#getNewWrites(steps).length > 0) {
+      this.#stageRefused = true;
+      throw this.#createAmbiguityError();
+    }
+    // Filling the gap of a longer, interrupted attempt would make a mix of both look complete.
+    if (steps.length > this.#contiguousCount && steps.length <= this.#lastIndex) {
+      throw new RefusalError(
+        "ID_REUSED",
+        `an interrupted attempt of transaction ${this.#id} staged a step at index ${this.#lastIndex}, but this one has only ${steps.length} steps`,
+      );
+    }
+  }
+
+  /**
+   * Throws unless steps are safe to commit. Code that only commits has staged nothing that it could
+   * repeat. This check is for code that falls back to a commit after its stage call failed.
+   */
+  checkCommit(steps: Step[]): void {
+    const partitions = new Set(this.#repeatableWrites.map((staged) => staged.partition));
+    if (
+      this.#stageRefused ||
+      this.#getNewWrites(steps).some((step) => partitions.has(step.partition))
+    )
+      throw this.#createAmbiguityError();
+  }
+
+  #getNewWrites(steps: Step[]): Step[] {
+    return steps.slice(this.restoredSteps.length).filter(isWrite);
+  }
+
+  #createAmbiguityError(): AmbiguousResumeError {
+    return new AmbiguousResumeError(
+      `an earlier resume of transaction ${this.#id} staged a write at index ${String(this.#repeatableWrites[0]?.step_index)}, which the new writes may repeat; call resume(id, stepCount) with the getStagedStepCount() of the stage call that they follow`,
+    );
+  }
+}

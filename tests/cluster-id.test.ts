@@ -1,0 +1,86 @@
+import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { CedartxClient, generateId, type Key } from "../clients/typescript/src/index.js";
+import { createKey } from "./cluster.js";
+import { runCedartx } from "./commands.js";
+import { findBasePort } from "./ports.js";
+
+/** Starts a cluster of one node, without TLS. */
+async function startCluster() {
+  const directory = await mkdtemp(join(tmpdir(), "cedartx-test-"));
+  const basePort = await findBasePort();
+  const origin = `http://127.0.0.1:${basePort}`;
+  after(async () => {
+    await runCedartx("cluster", "stop", `--data-directory=${directory}`);
+    await rm(directory, { recursive: true });
+  });
+  await runCedartx(
+    "cluster",
+    "start",
+    `--data-directory=${directory}`,
+    `--base-port=${basePort}`,
+    "--nodes=1",
+    "--shards=1",
+    "--jvm-option=-Xmx256m",
+    "--node-option=--loops=1",
+  );
+  const map = (await (await fetch(`${origin}/v1/cluster`)).json()) as { cluster_id: string };
+  return { origin, id: map.cluster_id };
+}
+
+const intended = await startCluster();
+const foreign = await startCluster();
+const endpoints = [foreign.origin, intended.origin];
+
+const addOne = (client: CedartxClient, key: Key) =>
+  client.commit(generateId(), [{ op: "add", ...key, delta: 1 }]);
+
+/** Returns the counter's value in the intended and in the foreign cluster. */
+function readCounters(key: Key): Promise<number[]> {
+  return Promise.all(
+    [intended, foreign].map(async ({ origin }) => {
+      const [record] = (await new CedartxClient({ endpoints: [origin] }).read([key])).records;
+      return record?.kind === "counter" ? Number(record.value) : 0;
+    }),
+  );
+}
+
+async function assertWrongCluster(request: Promise<unknown>, ...expectedTexts: string[]) {
+  await assert.rejects(request, (error: Error) => {
+    for (const text of ["WRONG_CLUSTER", intended.id, foreign.id, ...expectedTexts])
+      assert.ok(error.message.includes(text), `"${error.message}" lacks "${text}"`);
+    return error.name === "RefusalError";
+  });
+}
+
+test("concurrent first requests to endpoints of two clusters reach neither", async () => {
+  const [client, key] = [new CedartxClient({ endpoints }), createKey()];
+  await Promise.all(
+    Array.from({ length: 100 }, () => assertWrongCluster(addOne(client, key), ...endpoints)),
+  );
+  assert.deepEqual(await readCounters(key), [0, 0]);
+});
+
+test("clusterId selects one of two clusters", async () => {
+  const [client, key] = [new CedartxClient({ endpoints, clusterId: intended.id }), createKey()];
+  await Promise.all(Array.from({ length: 10 }, () => addOne(client, key)));
+  assert.deepEqual(await readCounters(key), [10, 0]);
+});
+
+test("another cluster on the same address refuses the requests of a running client", async () => {
+  const key = createKey();
+  let target = intended;
+  const client = new CedartxClient({
+    endpoints: [intended.origin],
+    fetch: (url, request) =>
+      fetch((url as string).replace(intended.origin, target.origin), request),
+  });
+  await addOne(client, key);
+  target = foreign;
+  await assertWrongCluster(addOne(client, key), intended.origin, "restore");
+  await assertWrongCluster(client.read([key]), intended.origin, "restore");
+  assert.deepEqual(await readCounters(key), [1, 0]);
+});

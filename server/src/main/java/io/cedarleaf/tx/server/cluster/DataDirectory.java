@@ -15,13 +15,18 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
   private static final String DAMAGE_FILE = "damaged";
   private static final int FORMAT_VERSION = 1;
+
+  private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
 
   private final Path path;
   private final Path metadataFile;
@@ -34,6 +39,17 @@ public final class DataDirectory implements Closeable {
     if (!tryLock()) {
       lockFile.close();
       throw new ConfigurationException("another node is using --data-directory " + path);
+    }
+    restrictToOwner();
+  }
+
+  /** The umask covers only new files, not those of a directory that was copied or upgraded. */
+  private void restrictToOwner() {
+    try {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      // The root of a mounted volume may be writable, and yet belong to another user.
+      logger.warn("Cannot set the mode of --data-directory {} to 0700: {}", path, e.toString());
     }
   }
 

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.server.proto.NodeMetadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +27,14 @@ class DataDirectoryTest {
       Files.write(path.resolve("node.meta"), bytes);
       assertThatThrownBy(directory::readMetadata).hasMessageContaining("wrong checksum");
     }
+  }
+
+  @Test
+  void restrictsAnExistingDirectoryToItsOwner() throws IOException {
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+    new DataDirectory(path).close();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .isEqualTo("rwx------");
   }
 
   @Test

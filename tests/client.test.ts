@@ -154,6 +154,77 @@ test("another client resumes a staged transaction, unless a step is missing", as
   assert.equal((await client.abort(incompleteId)).status, "ABORTED");
 });
 
+async function stageNote(): Promise<[string, number]> {
+  const transaction = client.begin();
+  transaction.put(createKey(), "text", "absent");
+  return [await transaction.stage(), 1];
+}
+
+test("a repeated resume without a step count fails, and its add applies once", async () => {
+  const [[id], counter] = [await stageNote(), createKey()];
+  const resumeAndAdd = async (key: Key) => {
+    const transaction = await client.resume(id);
+    transaction.add(key, 1);
+    return transaction;
+  };
+  const expectedError = { name: "AmbiguousResumeError", message: /index 1.*stepCount/ };
+  await (await resumeAndAdd(counter)).stage();
+  await assert.rejects((await resumeAndAdd(counter)).stage(), expectedError);
+  await assert.rejects((await resumeAndAdd(createKey())).stage(), expectedError);
+  await assert.rejects((await resumeAndAdd(counter)).commit(), expectedError);
+  await (await resumeAndAdd(createKey())).commit();
+  assert.equal(await readValue(counter), "1");
+});
+
+test("a repeated resume at a step count applies once, whether it stages or commits", async () => {
+  const [[id, stepCount], counter] = [await stageNote(), createKey()];
+  const resumeAndAdd = async (count: number, delta: number) => {
+    const transaction = await client.resume(id, count);
+    transaction.add(counter, delta);
+    return transaction;
+  };
+  await (await resumeAndAdd(stepCount, 1)).stage();
+  const retry = await resumeAndAdd(stepCount, 1);
+  await retry.stage();
+  await assert.rejects((await resumeAndAdd(stepCount, 5)).stage(), { code: "ID_REUSED" });
+  await assert.rejects((await client.resume(id, stepCount)).commit(), { code: "STEP_MISSING" });
+  const attempts = await Promise.all(
+    [0, 1].map(() => resumeAndAdd(retry.getStagedStepCount(), 10)),
+  );
+  for (const attempt of attempts) await attempt.commit();
+  assert.equal(await readValue(counter), "11");
+});
+
+test("a retry completes an interrupted staging, unless it has fewer steps", async () => {
+  const [[id, stepCount], counter] = [await stageNote(), createKey()];
+  await client.stage(id, 2, { op: "add", ...counter, delta: 10 });
+  const retry = await client.resume(id, stepCount);
+  retry.add(counter, 1);
+  await assert.rejects(retry.stage(), { code: "ID_REUSED" });
+  retry.add(counter, 10);
+  await retry.stage();
+  await retry.commit();
+  assert.equal(await readValue(counter), "11");
+});
+
+test("a transaction reads and scans a whole log, unless it passes entryLimit", async () => {
+  const log = createKey();
+  const values = Array.from({ length: 1202 }, (_, index) => String(index));
+  const getValues = (record?: KeyRecord) =>
+    record?.kind === "log" ? record.entries.map((entry) => entry.value) : [];
+  await client.commit(
+    generateId(),
+    values.map((value) => ({ op: "append", ...log, value })),
+  );
+  const transaction = client.begin();
+  assert.equal(getValues(await transaction.read(log)).length, values.length);
+  assert.deepEqual(getValues((await transaction.scan(log.partition))[0]), values);
+  assert.deepEqual(
+    getValues(await transaction.read(log, { entryLimit: 1100 })),
+    values.slice(-1100),
+  );
+});
+
 test("invalid input and credentials are refused with their cause", async () => {
   const key = createKey();
   const steps: Step[] = [{ op: "add", ...key, delta: 1 }];

@@ -11,6 +11,7 @@ public final class ConfirmationOptions {
   /**
    * Throws unless --yes was given, or the user confirms on a terminal. Piped input does not count.
    */
+  @SuppressWarnings("SystemConsoleNull") // Unlike JDK 22 to 24, JDK 25 can return null.
   public void requireConfirmation() {
     if (confirmed) {
       return;

@@ -3,17 +3,13 @@ package io.cedarleaf.tx.cli.operator;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.ConfirmationOptions;
 import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.Charset;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "trust-disk",
@@ -25,18 +21,16 @@ final class TrustDiskCommand implements Callable<Integer> {
 
   @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
-
-  @Option(names = "--yes", description = "Do not ask for confirmation.")
-  private boolean confirmed;
+  @Mixin private ConfirmationOptions confirmation;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() {
     if (endpoints.getEndpoints().size() != 1) {
       throw new CommandException(
           "--endpoints must name exactly one node, but is " + endpoints.getEndpoints());
     }
     String endpoint = endpoints.getEndpoints().getFirst();
-    var admin = new AdminClient(endpoints.loadCredentials());
+    var admin = new AdminClient(endpoints);
     NodeStatus status = admin.fetchNodeStatus(endpoint);
     List<ReplicaStatus> recovering =
         status.getReplicasList().stream().filter(ReplicaStatus::getRecovering).toList();
@@ -59,17 +53,9 @@ final class TrustDiskCommand implements Callable<Integer> {
             result.nodeId(),
             recovering.size(),
             recovering.stream().filter(replica -> replica.getLastIndex() == 0).count());
-    if (!confirmed && !askForConfirmation()) {
-      throw new CommandException("not confirmed, and nothing changed; pass --yes to confirm");
-    }
+    confirmation.requireConfirmation();
     admin.trustDisk(endpoint);
     output.printResult(result, "Declared the disk of node %d current.".formatted(result.nodeId()));
     return 0;
-  }
-
-  private boolean askForConfirmation() throws IOException {
-    output.getErr().println("Type 'yes' to continue:");
-    var input = new BufferedReader(new InputStreamReader(System.in, Charset.defaultCharset()));
-    return "yes".equals(input.readLine());
   }
 }

@@ -57,6 +57,7 @@ public final class Stager {
             .setStepIndex(request.getStepIndex())
             .setDigest(leadership.context.digester.computeDigest(request.getStep()))
             .setKey(request.getStep().getKey())
+            .setIndexInferred(request.getIndexInferred())
             .build();
     var call =
         new StageCall(request, step, leadership.context.getDeadlineNanos(timeoutMillis), responder);

@@ -1,0 +1,1 @@
+"""The headline benchmark. docs/performance.md describes its method."""

@@ -1,0 +1,191 @@
+"""Preloads three pinned nodes, measures them under load, kills one, measures again and verifies.
+
+Exits with 1 if verification fails, and with 3 if the generator's own lag voids a phase.
+"""
+
+import argparse
+import json
+import math
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from .cluster import NODE_COUNT, Node, pin_command
+from .phase import Phase, measure_phase, sleep_until, summarize_phase
+
+CHECKOUT = Path(__file__).resolve().parents[3]
+FAILOVER_SECONDS = 5
+# Between the phases, for sampling the counters and finding the viral counter's node.
+LOOKUP_SECONDS = 4
+# The timeline covers only whole seconds.
+MARGIN_SECONDS = 3
+VOID_EXIT_CODE = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="tools/benchmark/headline",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--cores", type=int, default=6, help="cores per node; the generator gets the others")
+    add("--rate", type=int, default=40_000, help="saves per second")
+    add("--profile", default="cedarleaf", help="the workload profile")
+    add("--users", type=int, default=2_000_000, help="preloaded notes")
+    add("--warm-up-seconds", type=int, default=80, help="load before the first phase")
+    add("--phase-seconds", type=int, default=60, help="the length of each measured phase")
+    add("--phases", type=int, default=1, help="consecutive phases with all nodes up")
+    add("--no-kill", action="store_true", help="omit the failover and the phase after it")
+    add("--server-checkout", type=Path, default=CHECKOUT, help="the checkout that runs the nodes")
+    add("--base-port", type=int, default=7400, help="the client port of node 0")
+    add("--output-directory", type=Path, help="a new directory that keeps the logs and results")
+    add("--details", action="store_true", help="also print CPU by thread, and events, per save")
+    for target in ["jvm", "node", "generator"]:
+        add(f"--{target}-option", action="append", default=[], help="repeatable")
+    arguments = parser.parse_args()
+    arguments.cpus = sorted(os.sched_getaffinity(0))
+    if not 0 < NODE_COUNT * arguments.cores < len(arguments.cpus):
+        parser.error(
+            f"--cores is {arguments.cores}; {NODE_COUNT} nodes and the generator must fit"
+            f" the {len(arguments.cpus)} available cores"
+        )
+    return arguments
+
+
+class Benchmark:
+    def __init__(self, arguments: argparse.Namespace, directory: Path, cleanup: ExitStack) -> None:
+        self.arguments = arguments
+        self.directory = directory
+        self.cleanup = cleanup
+        self.timeline_file = directory / "timeline"
+        cpus, cores = arguments.cpus, arguments.cores
+        self.generator_cpus = cpus[NODE_COUNT * cores :]
+        self.nodes = [
+            Node(index, cpus[index * cores : (index + 1) * cores], arguments.base_port, directory)
+            for index in range(NODE_COUNT)
+        ]
+        self.endpoints_option = "--endpoints=" + ",".join(n.client_address for n in self.nodes)
+
+    def create_command(self, *options: str | Path) -> list[str]:
+        cedartx = CHECKOUT / "bin/cedartx"
+        return pin_command(self.generator_cpus, cedartx, "workload", *options, "--json")
+
+    def run_command(self, *options: str | Path) -> Any:
+        return json.loads(subprocess.check_output(self.create_command(*options)))
+
+    def start_cluster(self) -> None:
+        arguments = self.arguments
+        cedartx = arguments.server_checkout.resolve() / "bin/cedartx"
+        for launcher in [cedartx, CHECKOUT / "bin/cedartx"]:  # Builds it if necessary.
+            subprocess.check_output([launcher, "--version"])
+        self.cleanup.callback(shutil.rmtree, self.directory / "data", ignore_errors=True)
+        for node in self.nodes:
+            node.start_process(cedartx, self.nodes, arguments.jvm_option, arguments.node_option)
+            self.cleanup.callback(node.kill_process)
+        for node in self.nodes:
+            node.wait_for_page("/readyz")
+
+    def start_generator(self) -> subprocess.Popen[bytes]:
+        """Returns once the preload is over and the load has begun."""
+        arguments = self.arguments
+        seconds = arguments.phases * arguments.phase_seconds + MARGIN_SECONDS
+        if not arguments.no_kill:
+            seconds += LOOKUP_SECONDS + FAILOVER_SECONDS + arguments.phase_seconds
+        command = self.create_command(
+            "run",
+            self.endpoints_option,
+            f"--profile={arguments.profile}",
+            f"--rate={arguments.rate}",
+            f"--users={arguments.users}",
+            "--preload",
+            f"--warm-up={arguments.warm_up_seconds}s",
+            f"--duration={seconds}s",
+            f"--timeline={self.timeline_file}",
+            *arguments.generator_option,
+        )
+        log_file = self.directory / "generator.log"
+        with log_file.open("wb") as log:
+            generator = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+        self.cleanup.callback(generator.kill)
+        while not (self.timeline_file.exists() and self.timeline_file.stat().st_size):
+            if generator.poll() is not None:
+                raise SystemExit("the generator failed:\n" + log_file.read_text()[-2000:])
+            time.sleep(0.1)
+        return generator
+
+    def run_phases(self) -> dict[str, dict[str, Any]]:
+        arguments = self.arguments
+        generator = self.start_generator()
+        start_time = math.floor(time.time()) + arguments.warm_up_seconds
+        phases: list[Phase] = []
+        for index in range(arguments.phases):
+            name = "all_up" if arguments.phases == 1 else f"all_up_{index + 1}"
+            end_time = start_time + arguments.phase_seconds
+            phases.append(measure_phase(name, self.nodes, start_time, end_time))
+            start_time = end_time
+        report_options = []
+        if not arguments.no_kill:
+            target = self.nodes[self.run_command("leaders", self.endpoints_option)["viral_node"]]
+            sleep_until(start_time + LOOKUP_SECONDS)
+            report_options.append(f"--fault=kill={time.time():.3f}")
+            target.kill_process()
+            start_time += LOOKUP_SECONDS + FAILOVER_SECONDS
+            survivors = [node for node in self.nodes if node is not target]
+            end_time = start_time + arguments.phase_seconds
+            phases.append(measure_phase("one_down", survivors, start_time, end_time))
+        result = json.loads(generator.communicate()[0])
+        report_options += [f"--window={p.name}={p.start_time}-{p.end_time}" for p in phases]
+        report = self.run_command("report", self.timeline_file, *report_options)
+        lines = {
+            f"{phase.name} {name}": fields
+            for phase, window in zip(phases, report["windows"], strict=True)
+            for name, fields in summarize_phase(phase, window).items()
+        }
+        for fault in report["faults"]:
+            lines["from_kill"] = {"failed_saves": fault["window"]["failed_saves"]} | {
+                name: fault[name]
+                for name in ["shard_gap_ms", "worst_second_p99_ms", "seconds_over_limit"]
+            }
+        lines["whole_run"] = {
+            name: result[name]
+            for name in ["verified", "violations", "failed_saves", "first_failure"]
+        }
+        return lines
+
+
+def format_value(value: object) -> str:
+    if isinstance(value, float):
+        return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+    return str(value)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with ExitStack() as cleanup:
+        if arguments.output_directory:
+            directory = arguments.output_directory.resolve()
+            directory.mkdir(parents=True)
+        else:
+            directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        benchmark = Benchmark(arguments, directory, cleanup)
+        benchmark.start_cluster()
+        lines = benchmark.run_phases()
+        (directory / "result.json").write_text(json.dumps(lines, indent=2))
+    for title, fields in lines.items():
+        if arguments.details or not title.endswith(("thread_cpu_us", "events")):
+            print(f"{title}:", *(f"{name}={format_value(value)}" for name, value in fields.items()))
+    if not lines["whole_run"]["verified"]:
+        return 1
+    return VOID_EXIT_CODE if any(fields.get("void") for fields in lines.values()) else 0
+
+
+sys.exit(main())

@@ -1,0 +1,96 @@
+"""One measured period: its samples, and its summary."""
+
+import time
+from collections import Counter
+from dataclasses import dataclass
+from typing import Any
+
+from . import counters
+from .cluster import Node
+
+# A request waits once for the generator's driver and twice for its client's thread.
+MAX_GENERATOR_LAG_MILLIS = 10
+LATENCY_FIELDS = ["commit_p50_ms", "commit_p99_ms", "save_p99_ms", "read_p99_ms"]
+PER_SAVE_FIELDS = [
+    "cpu_us",
+    "allocated_bytes",
+    "written_bytes",
+    "dirtied_bytes",
+    "sent_bytes",
+    "disk_flushes",
+    "frames",
+    "context_switches",
+]
+
+
+@dataclass
+class Phase:
+    name: str
+    start_time: int
+    end_time: int
+    increments: Counter[str]
+    resident_mib: int
+    disk_mib: int
+    nodes: list[Node]
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def measure_phase(name: str, nodes: list[Node], start_time: int, end_time: int) -> Phase:
+    sleep_until(start_time)
+    initial_counters = counters.read_counters(nodes)
+    sleep_until(end_time)
+    return Phase(
+        name,
+        start_time,
+        end_time,
+        counters.read_counters(nodes) - initial_counters,
+        max(map(counters.read_resident_mib, nodes)),
+        max(map(counters.read_disk_mib, nodes)),
+        nodes,
+    )
+
+
+def summarize_phase(phase: Phase, window: dict[str, Any]) -> dict[str, dict[str, Any]]:
+    """Combines phase with its window of 'workload report', into one dictionary per line."""
+    seconds = phase.end_time - phase.start_time
+    save_count = max(1, window["saves_per_second"] * seconds)
+    pauses = [
+        pause
+        for node in phase.nodes
+        for pause in counters.read_pauses_millis(node, phase.start_time, phase.end_time)
+    ]
+
+    def select_per_save(prefix: str) -> dict[str, float]:
+        return {
+            name.removeprefix(prefix).replace(" ", "_"): count / save_count
+            for name, count in phase.increments.most_common()
+            if name.startswith(prefix) and count / save_count >= 0.001
+        }
+
+    lag_millis = float(window["send_lag_p99_ms"]) + 2 * float(window["client_lag_p99_ms"])
+    return {
+        "result": {
+            name: window[name]
+            for name in ["saves_per_second", *LATENCY_FIELDS, "failed_saves", "failed_reads"]
+        },
+        "per_save": {name: phase.increments[name] / save_count for name in PER_SAVE_FIELDS}
+        | {"log_syncs": phase.increments[counters.EVENT_PREFIX + "log_sync"] / save_count},
+        "nodes": {
+            "busy_cores": phase.increments["cpu_us"] / 1e6 / seconds,
+            "steal_cores": phase.increments["steal_us"] / 1e6 / seconds,
+            "max_pause_ms": max(pauses, default=0),
+            "pause_count": len(pauses),
+            "resident_mib": phase.resident_mib,
+            "disk_mib": phase.disk_mib,
+        },
+        "generator": {
+            "cpu_us": window["generator_cpu_us_per_save"],
+            "lag_p99_ms": lag_millis,
+            "void": lag_millis > MAX_GENERATOR_LAG_MILLIS,
+        },
+        "thread_cpu_us": select_per_save(counters.THREAD_PREFIX),
+        "events": select_per_save(counters.EVENT_PREFIX),
+    }

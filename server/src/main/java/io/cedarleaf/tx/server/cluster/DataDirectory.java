@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,11 +31,13 @@ public final class DataDirectory implements Closeable {
 
   private final Path path;
   private final Path metadataFile;
+  private final List<Path> metadataFiles;
   private final FileChannel lockFile;
 
   public DataDirectory(Path directory) throws IOException {
     path = Files.createDirectories(directory).toRealPath();
     metadataFile = path.resolve("node.meta");
+    metadataFiles = List.of(metadataFile, path.resolve("node.meta.copy"));
     lockFile = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     if (!tryLock()) {
       lockFile.close();
@@ -53,36 +56,29 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns the stored metadata, or nothing if the directory is new. */
+  /** Returns the stored metadata, or nothing if the directory is new. Repairs a damaged copy. */
   public Optional<NodeMetadata> readMetadata() throws IOException {
-    if (!Files.exists(metadataFile)) {
+    if (metadataFiles.stream().noneMatch(Files::exists)) {
       if (Files.exists(getLoopPath(0))) {
         throw createDamageException("is missing");
       }
       return Optional.empty();
     }
-    byte[] bytes = Files.readAllBytes(metadataFile);
-    byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-    if (content.length == 0 || !Arrays.equals(bytes, appendChecksum(content))) {
-      throw createDamageException("has a wrong checksum");
-    }
+    byte[] content = readIntactMetadata();
     NodeMetadata metadata = NodeMetadata.parseFrom(content);
     if (metadata.getFormatVersion() != FORMAT_VERSION) {
       throw new ConfigurationException(
           "%s has format version %d; this build reads version %d"
               .formatted(metadataFile, metadata.getFormatVersion(), FORMAT_VERSION));
     }
+    replaceMetadataFiles(content);
     return Optional.of(metadata);
   }
 
-  /** Replaces the metadata atomically and durably. */
-  public void writeMetadata(NodeMetadata metadata) throws IOException {
-    byte[] content = metadata.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray();
-    Path temporaryFile = Files.write(path.resolve("node.meta.tmp"), appendChecksum(content));
-    syncPath(temporaryFile);
-    Files.move(temporaryFile, metadataFile, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(path);
-    syncPath(path.resolve(".."));
+  /** Replaces the metadata atomically and durably. Returns false if both files had it already. */
+  public boolean writeMetadata(NodeMetadata metadata) throws IOException {
+    return replaceMetadataFiles(
+        metadata.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray());
   }
 
   /** Returns the directory of one loop's log and store, and creates it durably if necessary. */
@@ -122,6 +118,38 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     lockFile.close();
+  }
+
+  /** After a crash between the writes of the two files, the first is the newer. */
+  private byte[] readIntactMetadata() throws IOException {
+    for (Path file : metadataFiles) {
+      byte[] bytes = readFileIfPresent(file);
+      byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+      if (content.length > 0 && Arrays.equals(bytes, appendChecksum(content))) {
+        return content;
+      }
+    }
+    throw createDamageException("has a wrong checksum and no intact copy");
+  }
+
+  private boolean replaceMetadataFiles(byte[] content) throws IOException {
+    byte[] bytes = appendChecksum(content);
+    boolean changed = false;
+    for (Path file : metadataFiles) {
+      if (!Arrays.equals(readFileIfPresent(file), bytes)) {
+        Path temporaryFile = Files.write(path.resolve("node.meta.tmp"), bytes);
+        syncPath(temporaryFile);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        changed = true;
+      }
+      syncPath(path);
+    }
+    syncPath(path.resolve(".."));
+    return changed;
+  }
+
+  private static byte[] readFileIfPresent(Path file) throws IOException {
+    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
   }
 
   private Path getLoopPath(int loopIndex) {

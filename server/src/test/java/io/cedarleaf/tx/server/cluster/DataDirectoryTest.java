@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,11 +23,27 @@ class DataDirectoryTest {
     }
     try (var directory = new DataDirectory(path)) {
       assertThat(directory.readMetadata().orElseThrow().getLoopCount()).isEqualTo(3);
-      byte[] bytes = Files.readAllBytes(path.resolve("node.meta"));
-      bytes[3] ^= 1;
-      Files.write(path.resolve("node.meta"), bytes);
+      flipBit("node.meta");
+      flipBit("node.meta.copy");
       assertThatThrownBy(directory::readMetadata).hasMessageContaining("wrong checksum");
     }
+  }
+
+  @Test
+  void repairsEitherMetadataFileFromTheOther() throws IOException {
+    try (var directory = new DataDirectory(path)) {
+      directory.writeMetadata(NodeMetadata.newBuilder().setLoopCount(3).build());
+      for (String name : List.of("node.meta", "node.meta.copy", "node.meta")) {
+        flipBit(name);
+        assertThat(directory.readMetadata().orElseThrow().getLoopCount()).isEqualTo(3);
+      }
+    }
+  }
+
+  private void flipBit(String fileName) throws IOException {
+    byte[] bytes = Files.readAllBytes(path.resolve(fileName));
+    bytes[3] ^= 1;
+    Files.write(path.resolve(fileName), bytes);
   }
 
   @Test

@@ -13,6 +13,7 @@ final class Applier {
   private final LogReader reader;
   private long appliedIndex;
   private boolean storeErased;
+  private boolean storeDamaged;
   private @Nullable SnapshotMetadata pendingSnapshot;
 
   Applier(RaftLog log, int nodeId, long checkpointIndex) {
@@ -76,11 +77,22 @@ final class Applier {
     log.restoreCheckpoint(metadata);
     appliedIndex = metadata.getIndex();
     storeErased = false;
+    storeDamaged = false;
   }
 
   void abortInstall() {
     takePendingSnapshot();
     appliedIndex = 0;
+  }
+
+  void markStoreDamaged() {
+    storeDamaged = true;
+    storeErased = true;
+    appliedIndex = 0;
+  }
+
+  boolean isStoreDamaged() {
+    return storeDamaged;
   }
 
   private SnapshotMetadata takePendingSnapshot() {

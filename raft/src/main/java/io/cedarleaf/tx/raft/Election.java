@@ -1,77 +1,162 @@
 package io.cedarleaf.tx.raft;
 
+import com.google.common.collect.Iterables;
+import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One pre-vote or vote that this replica has called. */
 final class Election {
   private final ReplicaState state;
+  private final Membership membership;
   private final VoteRequest request;
-  private final Map<Integer, Long> grantNonces = new TreeMap<>();
-  private final Set<Integer> recoveredVoterIds = new TreeSet<>();
+  private final @Nullable Election wonPreVote;
+  private final @Nullable TimeoutNow transfer;
+  private final Set<Long> earlierNonces;
+  private final Map<Integer, ReplicaProcess> grants = new TreeMap<>();
   private final Set<Integer> lostVoterIds = new TreeSet<>();
+  // These voters give up their entries, and so count only in an all-voter election, as lost.
+  private final Set<Integer> newerLogIds = new TreeSet<>();
+  private final Quorum quorum = new Quorum(this::getProcess);
 
-  Election(ReplicaState state, boolean preVote, boolean transfer) {
+  private Election(
+      ReplicaState state, @Nullable Election wonPreVote, @Nullable TimeoutNow transfer) {
     this.state = state;
+    this.wonPreVote = wonPreVote;
+    this.transfer = transfer;
+    earlierNonces = state.peerHistory.copyNonces();
+    membership = state.log.getMembership();
     request =
         VoteRequest.newBuilder()
-            .setPreVote(preVote)
-            .setTransfer(transfer)
+            .setPreVote(wonPreVote == null && transfer == null)
+            .setTransfer(transfer != null)
             .setLastPosition(state.log.getPosition(state.log.getLastIndex()))
-            .addAllVoterIds(state.getVoterIds())
             .build();
-    grantNonces.put(state.nodeId, state.nonce);
-    recoveredVoterIds.add(state.nodeId);
+  }
+
+  static Election createPreVote(ReplicaState state) {
+    return new Election(state, null, null);
+  }
+
+  static Election createTransferVote(ReplicaState state, TimeoutNow transfer) {
+    return new Election(state, null, transfer);
+  }
+
+  /** Returns the vote that follows this pre-vote. */
+  Election createVote() {
+    return new Election(state, this, null);
   }
 
   boolean isPreVote() {
     return request.getPreVote();
   }
 
-  /** Asks each voter that has not granted its vote yet. */
+  /** Tells a replicator of the winner what this vote has shown about its peer. */
+  void initializeReplicator(Replicator replicator) {
+    ReplicaProcess process = grants.get(replicator.getTargetId());
+    if (process != null) {
+      replicator.adoptProcess(process, earlierNonces);
+    }
+    if (transfer != null) {
+      replicator.setAbsentTicks(transfer.getAbsentTicksOrDefault(replicator.getTargetId(), 0));
+    }
+  }
+
+  /** Asks each voter or demoted voter that has not granted its vote yet. */
   void requestVotes() {
-    for (int voterId : request.getVoterIdsList()) {
-      if (!grantNonces.containsKey(voterId)) {
-        state.queueMessage(state.createMessage(voterId).setVoteRequest(request));
+    for (int nodeId :
+        Iterables.concat(membership.getVoterIdsList(), membership.getDemotedIdsList())) {
+      if (!hasGranted(nodeId)) {
+        state.queueMessage(
+            state
+                .createMessage(nodeId)
+                .setVoteRequest(
+                    request.toBuilder().setTargetNonce(Memberships.getNonce(membership, nodeId))));
       }
     }
   }
 
+  /** Asks a new process of nodeId, in place of the one that may have answered. */
+  void handleRestart(int nodeId) {
+    if (isPreVote()) {
+      grants.remove(nodeId);
+    }
+    requestVotes();
+  }
+
   void handleGrant(RaftMessage message) {
     VoteGrant grant = message.getVoteGrant();
-    // An earlier start may have asked in the same term, with a longer log than this one has.
+    // Another process of this node may have asked in the same term, with a longer log.
     if (grant.getRequestNonce() != state.nonce) {
       return;
     }
     if (grant.getPreVote() == isPreVote()) {
-      grantNonces.put(message.getSourceId(), message.getNonce());
-      if (message.getLost()) {
-        lostVoterIds.add(message.getSourceId());
+      grants.put(message.getSourceId(), ReplicaProcess.getSender(message));
+      if (grant.getHasNewerLog()) {
+        newerLogIds.add(message.getSourceId());
       }
-      if (!message.getRecovering()) {
-        recoveredVoterIds.add(message.getSourceId());
+      if (message.getLost() || grant.getHasNewerLog()) {
+        lostVoterIds.add(message.getSourceId());
       }
     }
   }
 
   boolean isWon() {
-    return state.isHardStateDurable()
-        && (isUnanimous() || (!state.recovering && state.hasMajority(recoveredVoterIds::contains)));
+    return state.isHardStateDurable() && (hasQuorum() || isWonByAllVoters());
   }
 
-  /** Returns the nonce of each voter's grant if all voters granted, and otherwise nothing. */
-  Map<Integer, Long> getUnanimousNonces() {
-    return isUnanimous() ? grantNonces : Map.of();
+  /**
+   * Returns the membership that the winner must append first, or null if a quorum of the named
+   * processes has voted. It replaces several processes at once, so a majority of it need not share
+   * a process with a majority of the old one.
+   */
+  @Nullable Membership createAllVoterMembership() {
+    if (hasQuorum()) {
+      return null;
+    }
+    return Memberships.assignNonces(membership, id -> getProcess(id).nonce()).toBuilder()
+        // The majority of one or two voters is already all of them.
+        .setRequiresAllVoters(membership.getVoterIdsCount() > 2)
+        .build();
   }
 
-  /** If the lost voters could have been a commit quorum, even the newest log may lack a commit. */
-  private boolean isUnanimous() {
-    return grantNonces.keySet().containsAll(request.getVoterIdsList())
-        && !state.hasMajority(id -> id == state.nodeId ? state.lost : lostVoterIds.contains(id));
+  private boolean hasQuorum() {
+    return quorum.isReached(membership, id -> hasGranted(id) && !newerLogIds.contains(id));
+  }
+
+  private boolean isWonByAllVoters() {
+    return membership.getVoterIdsList().stream().allMatch(this::hasGrantedEachRound)
+        && !Quorum.couldHaveCommitted(membership, this::isLost);
+  }
+
+  /**
+   * The processes that grant both rounds all ran at one moment. Otherwise two disks that were lost
+   * one after the other could both take part.
+   */
+  private boolean hasGrantedEachRound(int voterId) {
+    return hasGranted(voterId)
+        && (wonPreVote == null
+            || wonPreVote.getProcess(voterId).nonce() == getProcess(voterId).nonce());
+  }
+
+  private boolean hasGranted(int nodeId) {
+    return nodeId == state.nodeId || grants.containsKey(nodeId);
+  }
+
+  private boolean isLost(int nodeId) {
+    return nodeId == state.nodeId ? state.admission.isLost() : lostVoterIds.contains(nodeId);
+  }
+
+  private ReplicaProcess getProcess(int nodeId) {
+    return nodeId == state.nodeId
+        ? state.admission.getProcess()
+        : grants.getOrDefault(nodeId, ReplicaProcess.UNKNOWN);
   }
 }

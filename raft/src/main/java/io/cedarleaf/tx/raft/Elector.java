@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
 import java.util.random.RandomGenerator;
@@ -11,18 +13,15 @@ final class Elector {
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
   private final ReplicaState state;
-  private final TermDiscovery termDiscovery;
   private final RandomGenerator random;
   private @Nullable Election election;
-  private @Nullable RaftMessage deferredRequest;
   private int leaderId = RaftReplica.NO_NODE;
   private long leaderContactTick;
   private long deadlineTick;
   private int failedElectionCount;
 
-  Elector(ReplicaState state, TermDiscovery termDiscovery, RandomGenerator random) {
+  Elector(ReplicaState state, RandomGenerator random) {
     this.state = state;
-    this.termDiscovery = termDiscovery;
     this.random = random;
     resetDeadline();
   }
@@ -60,7 +59,9 @@ final class Elector {
       startPreVote();
     } else {
       int heartbeatTicks = state.options.heartbeatTicks();
-      deadlineTick = state.nowTick + random.nextInt(2 * heartbeatTicks, 4 * heartbeatTicks);
+      deadlineTick =
+          Math.min(
+              deadlineTick, state.nowTick + random.nextInt(2 * heartbeatTicks, 4 * heartbeatTicks));
     }
   }
 
@@ -83,16 +84,28 @@ final class Elector {
   private void startPreVote(boolean eligible) {
     leaderId = RaftReplica.NO_NODE;
     resetDeadline();
-    election = eligible && canCampaign() ? new Election(state, true, false) : null;
+    election = eligible && canCampaign() ? Election.createPreVote(state) : null;
     if (election != null) {
       election.requestVotes();
     }
   }
 
-  void handleTimeoutNow() {
-    if (!state.recovering && canCampaign()) {
-      startVote(true);
+  void handleTimeoutNow(TimeoutNow transfer) {
+    boolean isNamed = Memberships.getNonce(state.log.getMembership(), state.nodeId) == state.nonce;
+    if (isNamed && canCampaign()) {
+      startVote(Election.createTransferVote(state, transfer));
     }
+  }
+
+  /** Handles a new process of nodeId, which may have led, or may complete an election. */
+  void handleRestart(int nodeId) {
+    if (nodeId == leaderId) {
+      forgetLeader();
+    }
+    if (election != null) {
+      election.handleRestart(nodeId);
+    }
+    shortenElectionTimeout();
   }
 
   void handleGrant(RaftMessage message) {
@@ -112,7 +125,7 @@ final class Elector {
       return null;
     }
     if (election.isPreVote()) {
-      startVote(false);
+      startVote(election.createVote());
       return null;
     }
     return election;
@@ -132,14 +145,10 @@ final class Elector {
   /** Handles a request of the current term. A refusal is not answered. */
   void handleVoteRequest(RaftMessage message) {
     VoteRequest request = message.getVoteRequest();
-    if (state.recovering && !termDiscovery.hasAnswersFrom(request.getVoterIdsList())) {
-      termDiscovery.requestTerms(request.getVoterIdsList());
-      deferredRequest = message;
-      return;
-    }
+    state.admission.observeVoteRequest(request);
     int candidateId = message.getSourceId();
     int logOrder = state.log.compareWith(request.getLastPosition());
-    if (logOrder > 0) {
+    if (logOrder > 0 && !canGiveUpEntries(request.getLastPosition())) {
       if (request.getPreVote() && election == null) {
         // The candidate also misses a leader, and this replica is the better choice. That holds
         // even if it is no voter by its own membership: its refusal may block every other
@@ -154,30 +163,32 @@ final class Elector {
     }
     if (request.getPreVote()) {
       boolean candidateHasPriority = logOrder < 0 || candidateId < state.nodeId;
-      if (candidateHasPriority && (state.recovering || !message.getRecovering())) {
+      if (candidateHasPriority && (state.admission.isRecovering() || !message.getRecovering())) {
         withdrawPreVote();
       }
-    } else if (state.getVotedFor() == RaftReplica.NO_NODE || state.getVotedFor() == candidateId) {
-      state.setHardState(state.getTerm(), candidateId);
+    } else if (state.recordVote(candidateId, message.getNonce())) {
       election = null;
       resetDeadline();
     } else {
       return;
     }
     var grant =
-        VoteGrant.newBuilder().setPreVote(request.getPreVote()).setRequestNonce(message.getNonce());
+        VoteGrant.newBuilder()
+            .setPreVote(request.getPreVote())
+            .setRequestNonce(message.getNonce())
+            .setHasNewerLog(logOrder > 0);
     state.queueMessage(state.createMessage(candidateId).setVoteGrant(grant));
   }
 
-  /** Returns the newest vote request that had to wait for the voters' terms, once. */
-  @Nullable RaftMessage takeDeferredRequest() {
-    RaftMessage request = deferredRequest;
-    if (request == null
-        || !termDiscovery.hasAnswersFrom(request.getVoteRequest().getVoterIdsList())) {
-      return null;
-    }
-    deferredRequest = null;
-    return request;
+  /**
+   * A damaged replica cannot lead, so its refusal could block the group. It gives up the entries
+   * that it does not know to be committed, which makes it a lost disk.
+   */
+  private boolean canGiveUpEntries(LogPosition candidatePosition) {
+    return state.applier.isStoreDamaged()
+        && RaftLog.comparePositions(
+                candidatePosition, state.log.getPosition(state.log.getCommitIndex()))
+            >= 0;
   }
 
   /** Of two simultaneous pre-votes only one continues, which avoids most split votes. */
@@ -188,20 +199,18 @@ final class Elector {
     }
   }
 
-  private void startVote(boolean transfer) {
+  private void startVote(Election vote) {
     leaderId = RaftReplica.NO_NODE;
-    state.setHardState(state.getTerm() + 1, state.nodeId);
-    election = new Election(state, false, transfer);
+    state.setTerm(state.getTerm() + 1);
+    state.recordVote(state.nodeId, state.nonce);
+    election = vote;
     election.requestVotes();
     scheduleRetry();
     failedElectionCount++;
   }
 
   private boolean canCampaign() {
-    return !state.applier.isStoreErased()
-        && !state.isDiskStalled()
-        && state.hasCommittedEntry()
-        && (!state.recovering || termDiscovery.hasAnswersFrom(state.getVoterIds()));
+    return !state.applier.isStoreErased() && !state.isDiskStalled() && state.hasCommittedEntry();
   }
 
   private void resetDeadline() {

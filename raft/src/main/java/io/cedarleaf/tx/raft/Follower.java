@@ -15,7 +15,6 @@ final class Follower {
   // The log in memory equals the leader's up to this index.
   private long matchIndex;
   private long acknowledgedIndex;
-  private long recoveryIndex = Long.MAX_VALUE;
   private long round;
   private long epoch;
   private @Nullable LogPosition rejectionHint;
@@ -40,9 +39,6 @@ final class Follower {
       epoch = request.getEpoch();
       rejectionHint = null;
     }
-    if (request.hasRecoveryPoint() && request.getRecoveryPoint().getNonce() == state.nonce) {
-      recoveryIndex = request.getRecoveryPoint().getIndex();
-    }
     if (state.applier.isStoreErased()) {
       // Entries would let this replica hold the only electable log while it is unable to lead.
       responseDue = true;
@@ -56,15 +52,6 @@ final class Follower {
       rejectionHint = log.getPosition(Math.max(candidate, log.getBaseIndex()));
       responseDue = true;
     }
-  }
-
-  /** Returns whether the log is durable through the recovery point that the leader named. */
-  boolean hasReachedRecoveryPoint() {
-    return getDurableMatchIndex() >= recoveryIndex && state.isHardStateDurable();
-  }
-
-  void requestResponse() {
-    responseDue = true;
   }
 
   void flush(RaftEffects effects) {
@@ -94,7 +81,7 @@ final class Follower {
       if (log.containsEntry(entry.getIndex(), entry.getTerm())) {
         continue;
       }
-      if (state.recovering && entry.getIndex() <= log.getCommitIndex()) {
+      if (state.admission.isRecovering() && entry.getIndex() <= log.getCommitIndex()) {
         // The checkpoint is newer than the stored term, and this leader is deposed.
         return;
       }

@@ -1,29 +1,23 @@
 package io.cedarleaf.tx.raft;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.collect.Sets;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: proposals, commits, confirmations, transfers and membership changes. */
 final class Leader {
   private final ReplicaState state;
   private final RaftLog log;
-  private final Map<Integer, Replicator> replicators = new TreeMap<>();
+  private final ReplicatorSet peers;
+  private final MembershipPlanner planner;
   private final long firstIndex;
-  private long lastEpoch;
+  // While false, only ticks look for a membership change, so that a commit does not pay for it.
+  private boolean membershipChanging = true;
+  private boolean commitAnnouncementDue;
   private long requestedRound;
   private long startedRound;
   private long confirmedRound;
@@ -31,26 +25,21 @@ final class Leader {
   private long transferDeadlineTick;
   private boolean timeoutNowDue;
 
-  /** unanimousNonces has each voter's nonce if all voters elected this leader, else nothing. */
-  Leader(ReplicaState state, Map<Integer, Long> unanimousNonces) {
+  Leader(ReplicaState state, Election election) {
     this.state = state;
     log = state.log;
-    updateReplicators();
-    firstIndex = appendEntry(Entry.newBuilder());
-    // This log is at least as up to date as every voter's, and no earlier leader remains. So the
-    // starts that voted need no commit by the others, which may all be recovering too.
-    unanimousNonces.forEach(
-        (voterId, nonce) -> {
-          Replicator replicator = replicators.get(voterId);
-          if (replicator != null) {
-            replicator.getPeerStart().adoptNonce(nonce);
-            replicator.getPeerStart().setRecoveryPoint(firstIndex, 0);
-          }
-        });
+    peers = new ReplicatorSet(state);
+    planner = new MembershipPlanner(state, peers);
+    peers.updateMembers();
+    peers.getReplicators().forEach(election::initializeReplicator);
+    firstIndex = log.getLastIndex() + 1;
+    if (!appendMembership(election.createAllVoterMembership())) {
+      appendEntry(Entry.newBuilder());
+    }
   }
 
   @Nullable Replicator getReplicator(int nodeId) {
-    return replicators.get(nodeId);
+    return peers.getReplicator(nodeId);
   }
 
   boolean canPropose() {
@@ -65,28 +54,8 @@ final class Leader {
   }
 
   boolean proposeMembership(Membership membership) {
-    Set<Integer> oldVoterIds = new TreeSet<>(state.getVoterIds());
-    Set<Integer> newVoterIds = new TreeSet<>(membership.getVoterIdsList());
-    checkArgument(
-        !newVoterIds.isEmpty()
-            && Sets.symmetricDifference(oldVoterIds, newVoterIds).size() <= 1
-            && getMemberIds(membership).size()
-                == membership.getVoterIdsCount() + membership.getLearnerIdsCount(),
-        "voterIds=%s and learnerIds=%s must be distinct, keep a voter, and change at most one of"
-            + " the voters %s",
-        membership.getVoterIdsList(),
-        membership.getLearnerIdsList(),
-        oldVoterIds);
-    // Until an entry of this term commits, an earlier leader's change may still take effect.
-    if (log.getCommitIndex() < firstIndex
-        || !log.isMembershipCommitted()
-        || !canPropose()
-        || !Sets.difference(newVoterIds, oldVoterIds).stream().allMatch(this::isCaughtUp)) {
-      return false;
-    }
-    appendEntry(Entry.newBuilder().setMembership(membership));
-    updateReplicators();
-    return true;
+    planner.validateRequest(membership);
+    return canChangeMembership() && appendMembership(planner.planRequestedChange(membership));
   }
 
   long requestConfirmation() {
@@ -101,6 +70,7 @@ final class Leader {
 
   boolean startTransfer(int targetId) {
     if (transferTargetId != RaftReplica.NO_NODE
+        || targetId == state.nodeId
         || !state.getVoterIds().contains(targetId)
         || !isCaughtUp(targetId)) {
       return false;
@@ -112,62 +82,60 @@ final class Leader {
   }
 
   void handleAppendResponse(RaftMessage message) {
-    Replicator replicator = replicators.get(message.getSourceId());
+    Replicator replicator = getReplicator(message.getSourceId());
     if (replicator == null) {
       return;
     }
-    PeerStart peerStart = replicator.getPeerStart();
-    long epoch = message.getAppendResponse().getEpoch();
-    boolean currentEpoch = peerStart.isCurrentEpoch(epoch);
-    if (!peerStart.hasNonce(message.getNonce())) {
-      if (!peerStart.provesNewerStart(epoch)) {
-        replicator.requestHeartbeat();
-        return;
-      }
-      peerStart.adoptNonce(message.getNonce());
-      replicator.handleRestart();
-      if (message.getRecovering()) {
-        // No earlier start can have acknowledged an entry that is proposed only now.
-        long recoveryIndex = appendEntry(Entry.newBuilder());
-        peerStart.setRecoveryPoint(recoveryIndex, recoveryIndex);
-      }
+    membershipChanging |= message.getNonce() != replicator.getProcess().nonce();
+    if (!replicator.acceptSender(message)) {
+      return;
     }
-    if (!message.getRecovering()) {
-      peerStart.markRecovered();
+    replicator.handleResponse(message.getAppendResponse());
+    if (!peers.isAwaitingAdmission(message.getSourceId())) {
+      replicator.setAbsentTicks(0);
     }
-    replicator.handleResponse(message, currentEpoch);
     updateQuorumState();
   }
 
-  /** Advances the commit index and the confirmed round to what a majority has acknowledged. */
+  /** Advances the commit index and the confirmed round to what a quorum has acknowledged. */
   void updateQuorumState() {
-    long majorityIndex = getMajorityValue(log.getDurableIndex(), Replicator::getCountedMatchIndex);
-    if (majorityIndex >= firstIndex) {
-      log.advanceCommitIndex(majorityIndex);
+    long quorumIndex = peers.getQuorumValue(log.getDurableIndex(), Replicator::getMatchIndex);
+    if (quorumIndex >= firstIndex) {
+      log.advanceCommitIndex(quorumIndex);
     }
-    confirmedRound =
-        Math.max(
-            confirmedRound, getMajorityValue(requestedRound, Replicator::getAcknowledgedRound));
+    if (confirmedRound < requestedRound) {
+      confirmedRound =
+          Math.max(
+              confirmedRound,
+              peers.getQuorumValue(requestedRound, Replicator::getAcknowledgedRound));
+    }
   }
 
   boolean hasRecentMajorityContact() {
-    return hasMajority(Replicator::canJoinMajority);
+    return hasQuorum(Replicator::isResponsive);
   }
 
-  /** Returns whether the voters that are ahead of nodeId form a majority with this leader. */
+  /** Returns whether the voters that are ahead of nodeId form a quorum with this leader. */
   boolean isOutsideFastestQuorum(int nodeId) {
-    Replicator target = replicators.get(nodeId);
-    return target != null && hasMajority(peer -> peer.isResponsive() && peer.isAheadOf(target));
+    Replicator target = getReplicator(nodeId);
+    return target != null && hasQuorum(peer -> peer.isResponsive() && peer.isAheadOf(target));
   }
 
-  /** Returns whether so many voters are recovering that only an all-voter election can help. */
-  boolean isBlockedByRecovery() {
-    return !hasMajority(peer -> !peer.getPeerStart().isBlocked());
+  /** Returns whether so many voters have restarted that only an all-voter election can help. */
+  boolean isBlockedByRestarts() {
+    return membershipChanging && !hasQuorum(_ -> true);
+  }
+
+  /** Returns whether nodeId is responsive and nearly caught up, and counts if it is a voter. */
+  boolean isCaughtUp(int nodeId) {
+    Replicator replicator = getReplicator(nodeId);
+    return (replicator == null ? nodeId == state.nodeId : replicator.isCaughtUp())
+        && !peers.isAwaitingAdmission(nodeId);
   }
 
   long getReplicatedIndex() {
     long index = log.getCommitIndex();
-    for (Replicator replicator : replicators.values()) {
+    for (Replicator replicator : peers.getReplicators()) {
       if (replicator.isResponsive()) {
         index = Math.min(index, replicator.getMatchIndex());
       }
@@ -177,8 +145,11 @@ final class Leader {
 
   /** Returns false if this leader must step down. */
   boolean tick(boolean heartbeatDue) {
+    if (heartbeatDue || membershipChanging) {
+      advanceMembership();
+    }
     if (heartbeatDue) {
-      replicators.values().forEach(Replicator::requestPeriodicHeartbeat);
+      peers.getReplicators().forEach(Replicator::requestPeriodicHeartbeat);
       timeoutNowDue = true;
     }
     // A leader that is no voter stays until the voters hold its log, so that one of them can win.
@@ -204,66 +175,72 @@ final class Leader {
   }
 
   void flush(RaftEffects effects) {
+    if (membershipChanging) {
+      advanceMembership();
+    }
     startedRound = requestedRound;
     List<Integer> voterIds = state.getVoterIds();
-    replicators.forEach(
-        (nodeId, replicator) -> replicator.flush(effects, startedRound, voterIds.contains(nodeId)));
-    Replicator target = timeoutNowDue ? replicators.get(transferTargetId) : null;
+    for (Replicator replicator : peers.getReplicators()) {
+      replicator.flush(effects, startedRound, voterIds.contains(replicator.getTargetId()));
+    }
+    Replicator target = timeoutNowDue ? getReplicator(transferTargetId) : null;
     if (target != null && target.getMatchIndex() == log.getLastIndex()) {
       timeoutNowDue = false;
-      state.queueMessage(
-          state.createMessage(transferTargetId).setTimeoutNow(TimeoutNow.getDefaultInstance()));
+      state.queueMessage(state.createMessage(transferTargetId).setTimeoutNow(createTimeoutNow()));
     }
   }
 
+  private TimeoutNow createTimeoutNow() {
+    var timeoutNow = TimeoutNow.newBuilder();
+    for (Replicator peer : peers.getReplicators()) {
+      if (peer.getAbsentTicks() >= state.options.minElectionTicks()) {
+        timeoutNow.putAbsentTicks(peer.getTargetId(), peer.getAbsentTicks());
+      }
+    }
+    return timeoutNow.build();
+  }
+
   private boolean transferToVoterAbove(long index) {
-    for (var peer : replicators.entrySet()) {
-      if (peer.getValue().getMatchIndex() > index && startTransfer(peer.getKey())) {
+    for (Replicator peer : peers.getReplicators()) {
+      if (peer.getMatchIndex() > index && startTransfer(peer.getTargetId())) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean isCaughtUp(int nodeId) {
-    Replicator replicator = replicators.get(nodeId);
-    return replicator != null && replicator.isCaughtUp();
+  private boolean hasQuorum(Predicate<Replicator> predicate) {
+    return peers.hasQuorum(log.getMembership(), predicate);
   }
 
-  private boolean hasMajority(Predicate<Replicator> predicate) {
-    return state.hasMajority(
-        voterId -> {
-          Replicator replicator = replicators.get(voterId);
-          return replicator == null || predicate.test(replicator);
-        });
+  /** Until an entry of this term commits, an earlier leader's change may still take effect. */
+  private boolean canChangeMembership() {
+    return log.getCommitIndex() >= firstIndex
+        && log.isMembershipCommitted()
+        && transferTargetId == RaftReplica.NO_NODE;
   }
 
-  /** Returns the highest value that a majority of the voters has reached. */
-  private long getMajorityValue(long ownValue, ToLongFunction<Replicator> peerValue) {
-    Membership membership = log.getMembership();
-    long[] values = new long[membership.getVoterIdsCount()];
-    for (int i = 0; i < values.length; i++) {
-      Replicator replicator = replicators.get(membership.getVoterIds(i));
-      values[i] = replicator == null ? ownValue : peerValue.applyAsLong(replicator);
+  private void advanceMembership() {
+    if (!canChangeMembership()) {
+      return;
     }
-    Arrays.sort(values);
-    return values[(values.length - 1) / 2];
-  }
-
-  /** Keeps one replicator for each member except this node. */
-  private void updateReplicators() {
-    Set<Integer> peerIds = getMemberIds(log.getMembership());
-    peerIds.remove(state.nodeId);
-    replicators.keySet().retainAll(peerIds);
-    for (int peerId : peerIds) {
-      replicators.computeIfAbsent(
-          peerId, id -> new Replicator(state, id, new PeerStart(log, () -> ++lastEpoch)));
+    if (commitAnnouncementDue) {
+      // A process recovers when it learns that its admission is committed.
+      commitAnnouncementDue = false;
+      peers.getReplicators().forEach(Replicator::requestHeartbeat);
     }
+    membershipChanging = appendMembership(planner.planOwnChange()) || planner.hasUnnamedVoter();
   }
 
-  private static Set<Integer> getMemberIds(Membership membership) {
-    Set<Integer> memberIds = new TreeSet<>(membership.getVoterIdsList());
-    memberIds.addAll(membership.getLearnerIdsList());
-    return memberIds;
+  /** Returns false, and appends nothing, if membership is null. */
+  private boolean appendMembership(@Nullable Membership membership) {
+    if (membership == null) {
+      return false;
+    }
+    appendEntry(Entry.newBuilder().setMembership(membership));
+    peers.updateMembers();
+    membershipChanging = true;
+    commitAnnouncementDue = true;
+    return true;
   }
 }

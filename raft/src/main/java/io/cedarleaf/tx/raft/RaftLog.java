@@ -75,8 +75,12 @@ final class RaftLog {
 
   /** Returns a positive number if this log is more up to date than one that ends at position. */
   int compareWith(LogPosition position) {
-    int termOrder = Long.compare(getTermAt(lastIndex), position.getTerm());
-    return termOrder != 0 ? termOrder : Long.compare(lastIndex, position.getIndex());
+    return comparePositions(getPosition(lastIndex), position);
+  }
+
+  static int comparePositions(LogPosition first, LogPosition second) {
+    int termOrder = Long.compare(first.getTerm(), second.getTerm());
+    return termOrder != 0 ? termOrder : Long.compare(first.getIndex(), second.getIndex());
   }
 
   /**
@@ -97,6 +101,11 @@ final class RaftLog {
 
   Membership getMembershipAt(long index) {
     return memberships.floorEntry(index).getValue();
+  }
+
+  /** Returns the index of the entry or checkpoint that holds the membership at index. */
+  long getMembershipIndexAt(long index) {
+    return memberships.floorKey(index);
   }
 
   boolean isMembershipCommitted() {

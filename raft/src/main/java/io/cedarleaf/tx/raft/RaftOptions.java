@@ -9,6 +9,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param minElectionTicks the shortest election timeout, and the check-quorum period
  * @param maxElectionTicks the longest election timeout
  * @param diskStallTicks a leader whose oldest write is pending for this long gives up leadership
+ * @param demotionTicks a voter that is silent or not admitted for this long is demoted
  * @param maxMessageBytes the limit on the entries of one message; a larger entry travels alone
  * @param maxInflightMessages the limit on unacknowledged messages with entries, per follower
  * @param maxInflightBytes no entry is sent to a follower while this much is unacknowledged
@@ -20,6 +21,7 @@ public record RaftOptions(
     int minElectionTicks,
     int maxElectionTicks,
     int diskStallTicks,
+    int demotionTicks,
     int maxMessageBytes,
     int maxInflightMessages,
     long maxInflightBytes,
@@ -28,7 +30,7 @@ public record RaftOptions(
   public static final int TICK_MILLIS = 10;
 
   public static final RaftOptions DEFAULT =
-      new RaftOptions(10, 50, 80, 100, 1 << 20, 256, 4 << 20, 16 << 20, 2 << 20);
+      new RaftOptions(10, 50, 80, 100, 2_500, 1 << 20, 256, 4 << 20, 16 << 20, 2 << 20);
 
   public RaftOptions {
     checkArgument(
@@ -40,6 +42,11 @@ public record RaftOptions(
         minElectionTicks,
         maxElectionTicks);
     checkArgument(
+        demotionTicks >= minElectionTicks,
+        "demotionTicks=%s is below minElectionTicks=%s",
+        demotionTicks,
+        minElectionTicks);
+    checkArgument(
         diskStallTicks > 0
             && maxMessageBytes > 0
             && maxInflightMessages > 0
@@ -47,5 +54,19 @@ public record RaftOptions(
             && maxUncommittedBytes > 0
             && maxCachedBytes >= 0,
         "diskStallTicks and every size limit except maxCachedBytes must be positive");
+  }
+
+  public RaftOptions withDemotionTicks(int tickCount) {
+    return new RaftOptions(
+        heartbeatTicks,
+        minElectionTicks,
+        maxElectionTicks,
+        diskStallTicks,
+        tickCount,
+        maxMessageBytes,
+        maxInflightMessages,
+        maxInflightBytes,
+        maxUncommittedBytes,
+        maxCachedBytes);
   }
 }

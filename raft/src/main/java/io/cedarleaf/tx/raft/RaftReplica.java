@@ -5,16 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
-import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.raft.proto.StartNotice;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,30 +23,34 @@ public final class RaftReplica {
   private final ReplicaState state;
   private final RaftLog log;
   private final Applier applier;
-  private final TermDiscovery termDiscovery;
+  private final Admission admission;
   private final Elector elector;
-  private final Set<Integer> lostPeerIds = new TreeSet<>();
+  private boolean hasKnownLeader;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
 
   /** Starts recovering. The first voter of the membership is the preferred leader. */
   public RaftReplica(
       int group, int nodeId, RaftOptions options, RandomGenerator random, StoredState stored) {
-    state = new ReplicaState(group, nodeId, random.nextLong(), options, stored);
+    // An odd nonce differs from that of a vacant slot.
+    state = new ReplicaState(group, nodeId, random.nextLong() | 1, options, stored);
     log = state.log;
     applier = state.applier;
-    termDiscovery = new TermDiscovery(state);
-    elector = new Elector(state, termDiscovery, random);
-    termDiscovery.requestTerms(state.getVoterIds());
+    admission = state.admission;
+    elector = new Elector(state, random);
+    announceStart();
     elector.shortenElectionTimeout();
   }
 
   /** Advances time by one tick. All groups of a loop get the same, consecutive tick numbers. */
   public void tick(long tickNumber) {
+    if (isSuperseded()) {
+      return;
+    }
     state.nowTick++;
     boolean heartbeatDue = tickNumber % state.options.heartbeatTicks() == 0;
-    if (heartbeatDue) {
-      termDiscovery.requestTerms(state.getVoterIds());
+    if (heartbeatDue && !hasKnownLeader) {
+      announceStart();
     }
     if (leader == null) {
       elector.tick(heartbeatDue);
@@ -59,20 +61,32 @@ public final class RaftReplica {
   }
 
   public void receive(RaftMessage message) {
-    if (message.getLost()) {
-      lostPeerIds.add(message.getSourceId());
-    } else {
-      lostPeerIds.remove(message.getSourceId());
+    if (message.hasSupersededNotice() && message.getSupersededNotice().getNonce() == state.nonce) {
+      admission.markSuperseded();
     }
+    if (isSuperseded()) {
+      return;
+    }
+    if (admission.isSenderSuperseded(message)) {
+      if (!message.hasSupersededNotice()) {
+        state.queueSupersededNotice(message);
+      }
+      return;
+    }
+    boolean isNewProcess = state.peerHistory.recordMessage(message);
     boolean stale = message.getTerm() < getTerm();
     if (!stale && message.hasVoteRequest() && elector.isDisruptive(message)) {
       return;
     }
+    boolean isNewTerm = message.getTerm() > getTerm();
     observeTerm(message.getTerm());
-    if (message.hasTermRequest()) {
-      handleTermRequest(message);
-    } else if (message.hasTermResponse()) {
-      handleTermResponse(message);
+    if (message.hasStartNotice()) {
+      handleStartNotice(message.getSourceId(), isNewProcess);
+    } else if (isNewTerm
+        && !hasKnownLeader
+        && message.getBodyCase() == RaftMessage.BodyCase.BODY_NOT_SET) {
+      // The first pre-vote of this process had an old term.
+      elector.shortenElectionTimeout();
     } else if (!stale) {
       handleCurrentMessage(message);
     } else if (message.hasAppendRequest() || message.hasVoteRequest()) {
@@ -83,6 +97,10 @@ public final class RaftReplica {
 
   /** Emits the pending effects. Call it at the end of each turn that called any mutator. */
   public void flush(RaftEffects effects) {
+    admission.update();
+    if (isSuperseded()) {
+      return;
+    }
     RaftOptions options = state.options;
     if (leader != null) {
       leader.flush(effects);
@@ -149,8 +167,9 @@ public final class RaftReplica {
   }
 
   /**
-   * Proposes a membership that adds or removes at most one voter. Returns false if that is not
-   * possible now: another change is uncommitted, or a new voter is not yet a caught-up learner.
+   * Starts a change to the node IDs and epoch of membership, which adds or removes at most one
+   * voter. It may take two entries. Returns false if it is not possible now: another change is in
+   * progress, or a new voter is not yet a caught-up learner.
    */
   public boolean proposeMembership(Membership membership) {
     return leader != null && leader.proposeMembership(membership);
@@ -181,8 +200,7 @@ public final class RaftReplica {
    * Returns whether this replica leads and nodeId is recovered, responsive and nearly caught up.
    */
   public boolean isCaughtUp(int nodeId) {
-    Replicator replicator = getReplicator(nodeId);
-    return replicator == null ? isLeader() && nodeId == state.nodeId : replicator.isCaughtUp();
+    return leader != null && leader.isCaughtUp(nodeId);
   }
 
   /**
@@ -201,13 +219,13 @@ public final class RaftReplica {
    * repeats this at every start until {@link #isLost} has returned false.
    */
   public void reportLostData() {
-    checkState(state.recovering, "nodeId=%s has already recovered", state.nodeId);
-    state.lost = true;
+    checkState(isRecovering(), "nodeId=%s has already recovered", state.nodeId);
+    admission.markLost();
   }
 
   /** Returns whether this replica was reported lost, and has not recovered since. */
   public boolean isLost() {
-    return state.lost;
+    return admission.isLost();
   }
 
   /** Returns the voters that are lost according to their last message, this replica included. */
@@ -215,23 +233,25 @@ public final class RaftReplica {
     return state.getVoterIds().stream().filter(this::isLostNode).toList();
   }
 
-  /** Returns whether no leader can be elected because a majority of the voters is lost. */
+  /** Returns whether no leader can be elected because the lost voters could have been a quorum. */
   public boolean isBlockedByDataLoss() {
-    return getLeaderId() == NO_NODE && state.hasMajority(this::isLostNode);
+    return getLeaderId() == NO_NODE && Quorum.couldHaveCommitted(getMembership(), this::isLostNode);
   }
 
   /**
-   * Declares this replica's disk current, which ends its recovering state. Returns false, and
-   * changes nothing, if the replica is lost or its store is erased, unless acceptDataLoss is set.
+   * Declares that this replica's disk is current and that no other process has its node ID, so that
+   * it counts before it is admitted. That has no effect while it has a leader, which admits it.
+   * Returns false, and changes nothing, if the replica is lost or its store is erased, unless
+   * acceptDataLoss is set.
    */
   public boolean trustDisk(boolean acceptDataLoss) {
-    if (!state.recovering) {
+    if (!isRecovering() || getLeaderId() != NO_NODE) {
       return true;
     }
-    if ((state.lost || applier.isStoreErased()) && !acceptDataLoss) {
+    if ((isLost() || applier.isStoreErased()) && !acceptDataLoss) {
       return false;
     }
-    finishRecovery();
+    admission.markTrusted();
     elector.shortenElectionTimeout();
     advanceRole();
     return true;
@@ -291,12 +311,22 @@ public final class RaftReplica {
     applier.abortInstall();
   }
 
+  /**
+   * Reports that the store is unusable. The log and votes stay, and a snapshot is requested. The
+   * caller repeats this at every start until one is installed.
+   */
+  public void reportStoreDamaged() {
+    applier.markStoreDamaged();
+    if (follower == null || getLeaderId() == NO_NODE) {
+      stepDown();
+    }
+  }
+
   /** Returns whether this replica leads. It may not yet have applied an entry of its term. */
   public boolean isLeader() {
     return leader != null;
   }
 
-  /** Unless recovering, this is at least every term that this node acknowledged in any start. */
   public long getTerm() {
     return state.getTerm();
   }
@@ -306,14 +336,24 @@ public final class RaftReplica {
     return elector.getLeaderId();
   }
 
+  /** Returns false while this process durably holds a committed membership that names it. */
   public boolean isRecovering() {
-    return state.recovering;
+    return admission.isRecovering();
   }
 
-  /** Returns the voters whose answer this recovering replica still waits for. */
-  @VisibleForTesting
-  List<Integer> getAwaitedVoterIds() {
-    return state.recovering ? termDiscovery.getAwaitedIds() : List.of();
+  /** Returns whether another process was admitted in place of this one, which must then exit. */
+  public boolean isSuperseded() {
+    return admission.isSuperseded();
+  }
+
+  /** Returns the nonce that identifies this process in memberships. */
+  public long getNonce() {
+    return state.nonce;
+  }
+
+  /** Returns how many of the processes that {@link #getMembership} names are a quorum. */
+  public int getQuorumSize() {
+    return Quorum.getSize(getMembership());
   }
 
   /** Returns whether this leader heard from a majority within the last election timeout. */
@@ -354,8 +394,8 @@ public final class RaftReplica {
         }
       }
       case VOTE_GRANT -> elector.handleGrant(message);
-      case TIMEOUT_NOW -> elector.handleTimeoutNow();
-      case TERM_REQUEST, TERM_RESPONSE, BODY_NOT_SET -> {}
+      case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getTimeoutNow());
+      case START_NOTICE, SUPERSEDED_NOTICE, BODY_NOT_SET -> {}
     }
   }
 
@@ -364,41 +404,34 @@ public final class RaftReplica {
       return;
     }
     leader.handleAppendResponse(message);
-    if (leader.isBlockedByRecovery()) {
+    if (leader.isBlockedByRestarts()) {
       stepDown();
       elector.startPreVote();
     }
   }
 
-  private void handleTermRequest(RaftMessage message) {
-    int sourceId = message.getSourceId();
-    termDiscovery.handleRequest(message);
-    Replicator replicator = getReplicator(sourceId);
-    if (replicator != null) {
-      replicator.requestHeartbeat();
-    } else if (sourceId == getLeaderId()) {
-      // Only a recovering replica asks, so the leader has restarted.
-      elector.forgetLeader();
-      elector.shortenElectionTimeout();
+  /** Spares the other voters a heartbeat interval or an election timeout. */
+  private void announceStart() {
+    for (int voterId : state.getVoterIds()) {
+      if (voterId != state.nodeId) {
+        state.queueMessage(
+            state.createMessage(voterId).setStartNotice(StartNotice.getDefaultInstance()));
+      }
     }
   }
 
-  private void handleTermResponse(RaftMessage message) {
-    if (!termDiscovery.handleResponse(message)) {
-      return;
-    }
-    RaftMessage deferredRequest = elector.takeDeferredRequest();
-    if (deferredRequest != null) {
-      receive(deferredRequest);
-    }
-    if (state.recovering && termDiscovery.hasAnswersFrom(state.getVoterIds())) {
-      elector.shortenElectionTimeout();
+  private void handleStartNotice(int sourceId, boolean isNewProcess) {
+    Replicator replicator = getReplicator(sourceId);
+    if (replicator != null) {
+      replicator.requestHeartbeat();
+    } else if (isNewProcess) {
+      elector.handleRestart(sourceId);
     }
   }
 
   private void observeTerm(long term) {
     if (term > getTerm()) {
-      state.setHardState(term, NO_NODE);
+      state.setTerm(term);
       stepDown();
     }
   }
@@ -425,30 +458,14 @@ public final class RaftReplica {
       follower = null;
     }
     if (wonElection != null) {
-      // A recovering candidate wins only with all votes, which prove its log complete.
-      finishRecovery();
       elector.recordLeaderContact(state.nodeId);
-      leader = new Leader(state, wonElection.getUnanimousNonces());
-    } else if (state.recovering
-        && follower != null
-        && follower.hasReachedRecoveryPoint()
-        && (state.isLearner() || termDiscovery.hasAnswersFrom(state.getVoterIds()))) {
-      // A learner needs no terms, so that it can replace a voter that will never answer. A majority
-      // has committed the recovery entry, and so refuses any candidate that holds an earlier vote.
-      finishRecovery();
+      leader = new Leader(state, wonElection);
     }
-  }
-
-  private void finishRecovery() {
-    state.recovering = false;
-    state.lost = false;
-    if (follower != null) {
-      follower.requestResponse();
-    }
+    hasKnownLeader |= getLeaderId() != NO_NODE;
   }
 
   private boolean isLostNode(int nodeId) {
-    return nodeId == state.nodeId ? state.lost : lostPeerIds.contains(nodeId);
+    return nodeId == state.nodeId ? isLost() : state.peerHistory.isLost(nodeId);
   }
 
   private @Nullable Replicator getReplicator(int nodeId) {

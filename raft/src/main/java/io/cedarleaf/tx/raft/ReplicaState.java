@@ -2,11 +2,10 @@ package io.cedarleaf.tx.raft;
 
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.LogPosition;
-import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.proto.SupersededNotice;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /** The state that all roles of one replica share. */
 final class ReplicaState {
@@ -17,15 +16,11 @@ final class ReplicaState {
   final RaftOptions options;
   final RaftLog log;
   final Applier applier;
+  final Admission admission;
+  final PeerHistory peerHistory = new PeerHistory();
 
   /** The number of ticks since this start. */
   long nowTick;
-
-  /** Set from the start until this replica provably holds all that it ever acknowledged. */
-  boolean recovering = true;
-
-  /** Set from {@link RaftReplica#reportLostData} until this replica has recovered. */
-  boolean lost;
 
   /** An entry that is known to be committed, even if this replica's log lacks it. */
   LogPosition committedPosition = LogPosition.getDefaultInstance();
@@ -41,10 +36,11 @@ final class ReplicaState {
     this.options = options;
     log = new RaftLog(stored);
     applier = new Applier(log, nodeId, stored.checkpoint().getIndex());
+    admission = new Admission(nodeId, nonce, log);
     hardState = stored.hardState();
     long lastTerm = log.getTermAt(log.getLastIndex());
     if (lastTerm > getTerm()) {
-      setHardState(lastTerm, RaftReplica.NO_NODE);
+      setTerm(lastTerm);
     }
   }
 
@@ -52,15 +48,23 @@ final class ReplicaState {
     return hardState.getTerm();
   }
 
-  int getVotedFor() {
-    return hardState.getVotedFor();
+  /** Enters term, which is above the current one, without a vote. */
+  void setTerm(long term) {
+    setHardState(HardState.newBuilder().setTerm(term).setVotedFor(RaftReplica.NO_NODE).build());
   }
 
-  void setHardState(long term, int votedFor) {
-    if (term != getTerm() || votedFor != getVotedFor()) {
-      hardState = HardState.newBuilder().setTerm(term).setVotedFor(votedFor).build();
-      log.getWrites().addHardState(hardState);
+  /** Votes for a process, unless another has the vote of this term. Returns whether it has it. */
+  boolean recordVote(int candidateId, long candidateNonce) {
+    if (hardState.getVotedFor() == RaftReplica.NO_NODE) {
+      setHardState(
+          hardState.toBuilder().setVotedFor(candidateId).setVotedForNonce(candidateNonce).build());
     }
+    return hardState.getVotedFor() == candidateId && hardState.getVotedForNonce() == candidateNonce;
+  }
+
+  private void setHardState(HardState newHardState) {
+    hardState = newHardState;
+    log.getWrites().addHardState(hardState);
   }
 
   boolean isHardStateDurable() {
@@ -75,40 +79,17 @@ final class ReplicaState {
     return log.getMembership().getVoterIdsList();
   }
 
-  boolean isLearner() {
-    return log.getMembership().getLearnerIdsList().contains(nodeId);
-  }
-
   /** Returns whether a log that ends at lastPosition lacks committedPosition, and must not lead. */
   boolean lacksCommittedEntry(LogPosition lastPosition) {
-    return lastPosition.getTerm() == committedPosition.getTerm()
-        ? lastPosition.getIndex() < committedPosition.getIndex()
-        : lastPosition.getTerm() < committedPosition.getTerm();
+    return RaftLog.comparePositions(lastPosition, committedPosition) < 0;
   }
 
   boolean hasCommittedEntry() {
     return !lacksCommittedEntry(log.getPosition(log.getLastIndex()));
   }
 
-  /** Returns whether a majority of the voters satisfies predicate. */
-  boolean hasMajority(IntPredicate predicate) {
-    Membership membership = log.getMembership();
-    int matchCount = 0;
-    for (int i = 0; i < membership.getVoterIdsCount(); i++) {
-      matchCount += predicate.test(membership.getVoterIds(i)) ? 1 : 0;
-    }
-    return matchCount > membership.getVoterIdsCount() / 2;
-  }
-
   RaftMessage.Builder createMessage(int targetId) {
-    return RaftMessage.newBuilder()
-        .setGroup(group)
-        .setSourceId(nodeId)
-        .setTargetId(targetId)
-        .setTerm(getTerm())
-        .setNonce(nonce)
-        .setRecovering(recovering)
-        .setLost(lost);
+    return admission.createMessage().setGroup(group).setTargetId(targetId).setTerm(getTerm());
   }
 
   /** Sends message once the hard state is durable. Drops it if the queue is full. */
@@ -116,6 +97,13 @@ final class ReplicaState {
     if (queuedMessages.size() < MAX_QUEUED_MESSAGES) {
       queuedMessages.add(message.build());
     }
+  }
+
+  /** Tells the sender of message that another process was admitted in its place. */
+  void queueSupersededNotice(RaftMessage message) {
+    queueMessage(
+        createMessage(message.getSourceId())
+            .setSupersededNotice(SupersededNotice.newBuilder().setNonce(message.getNonce())));
   }
 
   void flushMessages(RaftEffects effects) {

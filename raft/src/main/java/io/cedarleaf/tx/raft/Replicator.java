@@ -6,12 +6,18 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The leader's pipeline to one follower or learner.
  *
  * <p>There is no retransmission timer. A heartbeat names the last entry sent, so a follower that
  * missed anything rejects it, and the leader resumes from the rejection's hint.
+ *
+ * <p>The pipeline serves one process of the peer. Nonces have no order, so it begins a new epoch
+ * when it adopts one. Another nonce that echoes this or a later epoch was running after the adopted
+ * one had started, and so is not a late message of an earlier process.
  */
 final class Replicator {
   private record InflightMessage(long lastIndex, long sizeBytes) {}
@@ -21,8 +27,13 @@ final class Replicator {
   private final RaftLog log;
   private final int targetId;
   private final LogReader reader;
-  private final PeerStart peerStart;
+  private final LongSupplier epochSource;
   private final ArrayDeque<InflightMessage> inflightMessages = new ArrayDeque<>();
+  private ReplicaProcess process;
+  // The adopted process was still running after these had started.
+  private Set<Long> earlierNonces = Set.of();
+  private long adoptionEpoch;
+  private long epoch;
   private long inflightBytes;
   private long nextIndex;
   private long matchIndex;
@@ -30,26 +41,33 @@ final class Replicator {
   private long acknowledgedRound;
   private long sendTick;
   private long contactTick;
-  private long usefulContactTick;
+  private long presenceTick;
   private boolean heartbeatDue = true;
   private boolean storeErased;
   private boolean sendingSnapshot;
   private long nextSnapshotTick;
 
-  Replicator(ReplicaState state, int targetId, PeerStart peerStart) {
+  Replicator(ReplicaState state, int targetId, ReplicaProcess process, LongSupplier epochSource) {
     this.state = state;
     this.targetId = targetId;
-    this.peerStart = peerStart;
+    this.process = process;
+    this.epochSource = epochSource;
+    epoch = epochSource.getAsLong();
+    adoptionEpoch = epoch;
     options = state.options;
     log = state.log;
     reader = new LogReader(log, targetId);
     nextIndex = log.getLastIndex() + 1;
     contactTick = state.nowTick;
-    usefulContactTick = state.nowTick;
+    presenceTick = state.nowTick;
   }
 
-  PeerStart getPeerStart() {
-    return peerStart;
+  int getTargetId() {
+    return targetId;
+  }
+
+  ReplicaProcess getProcess() {
+    return process;
   }
 
   LogReader getReader() {
@@ -60,14 +78,9 @@ final class Replicator {
     return matchIndex;
   }
 
-  /** Returns the match index as it counts toward a commit. */
-  long getCountedMatchIndex() {
-    return peerStart.isRecovered() ? matchIndex : 0;
-  }
-
-  /** Orders the peers by their counted match index, and then by ID. */
+  /** Orders the peers by their match index, and then by ID. */
   boolean isAheadOf(Replicator other) {
-    int order = Long.compare(getCountedMatchIndex(), other.getCountedMatchIndex());
+    int order = Long.compare(matchIndex, other.matchIndex);
     return order == 0 ? targetId < other.targetId : order > 0;
   }
 
@@ -79,20 +92,18 @@ final class Replicator {
     return state.nowTick - contactTick < options.minElectionTicks();
   }
 
-  /**
-   * Unlike isResponsive, false for a peer whose recovery waits for a voter that does not answer.
-   */
-  boolean canJoinMajority() {
-    return state.nowTick - usefulContactTick < options.minElectionTicks() && !peerStart.isBlocked();
+  /** Returns for how long the peer has been silent, or a voter that does not count. */
+  long getAbsentTicks() {
+    return state.nowTick - presenceTick;
+  }
+
+  void setAbsentTicks(long tickCount) {
+    presenceTick = state.nowTick - tickCount;
   }
 
   /** Returns whether the peer is healthy and has been sent the whole committed log. */
   boolean isCaughtUp() {
-    return peerStart.isRecovered()
-        && isResponsive()
-        && !needsSnapshot()
-        && matchIndex > 0
-        && nextIndex > log.getCommitIndex();
+    return isResponsive() && !needsSnapshot() && matchIndex > 0 && nextIndex > log.getCommitIndex();
   }
 
   void requestHeartbeat() {
@@ -106,28 +117,53 @@ final class Replicator {
             || state.nowTick - contactTick > options.heartbeatTicks();
   }
 
-  /** Forgets what an earlier start acknowledged: the new one may hold less. */
-  void handleRestart() {
-    matchIndex = 0;
+  /** Returns whether the sender of a response is the adopted process, or is adopted now. */
+  boolean acceptSender(RaftMessage message) {
+    long nonce = message.getNonce();
+    if (nonce == process.nonce()) {
+      if (message.getTrusted() != process.trusted()) {
+        process = ReplicaProcess.getSender(message);
+      }
+      return true;
+    }
+    if (message.getAppendResponse().getEpoch() < adoptionEpoch) {
+      requestHeartbeat();
+      return false;
+    }
+    if (earlierNonces.contains(nonce) && isResponsive() && !isNamed(nonce)) {
+      // Each ran after the other had started. Alternating between them would admit neither.
+      if (isNamed(process.nonce()) && log.isMembershipCommitted() && matchIndex > 0) {
+        state.queueSupersededNotice(message);
+      }
+      return false;
+    }
+    adoptProcess(ReplicaProcess.getSender(message), Set.of(process.nonce()));
+    return true;
   }
 
-  /** Handles a response from the peer's current start. */
-  void handleResponse(RaftMessage message, boolean currentEpoch) {
-    AppendResponse response = message.getAppendResponse();
+  /** Serves newProcess, which was running after the processes with startedNonces had started. */
+  void adoptProcess(ReplicaProcess newProcess, Set<Long> startedNonces) {
+    process = newProcess;
+    earlierNonces = startedNonces;
+    epoch = epochSource.getAsLong();
+    adoptionEpoch = epoch;
+    // It may hold less than the replaced process acknowledged.
+    matchIndex = 0;
+    acknowledgedRound = 0;
+    requestHeartbeat();
+  }
+
+  /** Handles a response from the adopted process. */
+  void handleResponse(AppendResponse response) {
     contactTick = state.nowTick;
     storeErased = response.hasSnapshotRequest();
     LogPosition committed = response.getSnapshotRequest();
     if (storeErased && log.containsEntry(committed.getIndex(), committed.getTerm())) {
       log.advanceCommitIndex(committed.getIndex());
     }
-    if (!message.getRecovering()) {
-      acknowledgedRound = Math.max(acknowledgedRound, response.getRound());
-    }
+    acknowledgedRound = Math.max(acknowledgedRound, response.getRound());
     matchIndex = Math.max(matchIndex, response.getMatchIndex());
-    if (!peerStart.isAwaitingTerms(matchIndex)) {
-      usefulContactTick = state.nowTick;
-    }
-    if (response.hasRejectionHint() && currentEpoch) {
+    if (response.hasRejectionHint() && response.getEpoch() == epoch) {
       rewindTo(response.getRejectionHint());
     }
     nextIndex = Math.max(nextIndex, matchIndex + 1);
@@ -144,7 +180,7 @@ final class Replicator {
   }
 
   void flush(RaftEffects effects, long round, boolean confirming) {
-    heartbeatDue |= (confirming && round > sentRound) || peerStart.takeRecoveryAnnouncement();
+    heartbeatDue |= confirming && round > sentRound;
     if (needsSnapshot()) {
       if (!sendingSnapshot && isResponsive() && state.nowTick >= nextSnapshotTick) {
         sendingSnapshot = true;
@@ -183,12 +219,16 @@ final class Replicator {
 
   private void rewindTo(LogPosition hint) {
     // Rejections of the other requests in flight carry the old epoch, and are ignored.
-    peerStart.advanceEpoch();
+    epoch = epochSource.getAsLong();
     nextIndex = Math.max(matchIndex, log.findMatchCandidate(hint.getIndex(), hint.getTerm())) + 1;
     while (!inflightMessages.isEmpty() && inflightMessages.getLast().lastIndex() >= nextIndex) {
       inflightBytes -= inflightMessages.removeLast().sizeBytes();
     }
     heartbeatDue |= !needsSnapshot();
+  }
+
+  private boolean isNamed(long nonce) {
+    return Memberships.getNonce(log.getMembership(), targetId) == nonce;
   }
 
   private boolean needsSnapshot() {
@@ -197,14 +237,12 @@ final class Replicator {
 
   private AppendRequest.Builder createRequest(long round) {
     long previousIndex = Math.max(nextIndex - 1, log.getBaseIndex());
-    var request =
-        AppendRequest.newBuilder()
-            .setPreviousIndex(previousIndex)
-            .setPreviousTerm(log.getTermAt(previousIndex))
-            .setCommitIndex(log.getCommitIndex())
-            .setRound(round);
-    peerStart.fillAppendRequest(request);
-    return request;
+    return AppendRequest.newBuilder()
+        .setPreviousIndex(previousIndex)
+        .setPreviousTerm(log.getTermAt(previousIndex))
+        .setCommitIndex(log.getCommitIndex())
+        .setRound(round)
+        .setEpoch(epoch);
   }
 
   private void sendRequest(RaftEffects effects, AppendRequest.Builder request) {

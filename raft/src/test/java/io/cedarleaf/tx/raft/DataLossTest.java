@@ -11,10 +11,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Replicas that are known to lack entries, by a lost mark or by a reported committed entry. */
 final class DataLossTest {
   @ParameterizedTest(name = "{1} of {0}")
-  @CsvSource({"1, 1", "2, 2", "3, 2", "3, 3", "5, 3"})
+  @CsvSource({"1, 1", "2, 2", "3, 2", "3, 3", "4, 2", "5, 3"})
   void electsNoLeaderIfTheLostVotersCouldHaveBeenAQuorum(int voterCount, int lostCount) {
     TestCluster cluster = TestCluster.startCluster(voterCount);
-    cluster.blockedMessages = message -> message.getTargetId() >= lostCount;
+    cluster.blockedMessages = message -> message.getTargetId() > voterCount / 2;
     cluster.commitValue();
     List<Integer> lostIds = restartAsLost(cluster, lostCount);
     cluster.healNetwork();
@@ -63,6 +63,36 @@ final class DataLossTest {
     node.restartWith(node.disk);
     assertThat(node.replica.trustDisk(/* acceptDataLoss= */ false)).isFalse();
     assertThat(node.replica.isRecovering()).isTrue();
+  }
+
+  @Test
+  void repairsADamagedLeaderWithTheNewestLogAfterAPowerCut() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    long index = cluster.commitValue();
+    TestNode node = cluster.getNode(0);
+    cluster.runTicks(20);
+    cluster.nodes.forEach(each -> each.writeCheckpoint(0));
+    cluster.isolateNode(node.id);
+    node.propose();
+    cluster.drainIo();
+    node.damageStore();
+    assertThat(node.isLeader()).isFalse();
+
+    cluster.healNetwork();
+    cluster.nodes.forEach(each -> each.restartWith(each.disk));
+    cluster.awaitConvergence(index);
+  }
+
+  @Test
+  void electsNoOlderLogWithTheVoteOfADamagedReplica() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    cluster.isolateNode(2);
+    cluster.commitValue();
+    cluster.getNode(0).damageStore();
+    cluster.getNode(1).restartWith(cluster.getNode(1).disk.createLost());
+    cluster.healNetwork();
+    cluster.runTicks(300);
+    assertThat(cluster.getLeader()).isNull();
   }
 
   /** The disk predates the group's growth, and the later entries of that term are lost. */

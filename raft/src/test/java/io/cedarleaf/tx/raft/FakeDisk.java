@@ -14,6 +14,7 @@ final class FakeDisk {
 
   Checkpoint checkpoint;
   boolean markedLost;
+  boolean markedDamaged;
   private final Checkpoint emptyCheckpoint;
   private final List<Entry> entries = new ArrayList<>();
   private HardState hardState;
@@ -42,6 +43,7 @@ final class FakeDisk {
     FakeDisk copy = createEmpty();
     copy.checkpoint = checkpoint;
     copy.markedLost = markedLost;
+    copy.markedDamaged = markedDamaged;
     copy.entries.addAll(entries);
     copy.hardState = hardState;
     copy.baseIndex = baseIndex;

@@ -61,7 +61,6 @@ final class RecoveryTest {
     cluster.healNetwork();
     cluster.runTicks(500);
     assertThat(cluster.getLeader()).isNull();
-    assertThat(nodeB.replica.getAwaitedVoterIds()).containsExactly(nodeA.id);
 
     nodeA.start();
     cluster.awaitConvergence(index);
@@ -80,19 +79,34 @@ final class RecoveryTest {
   }
 
   @Test
+  void endsAnUnfinishedAllVoterMembershipWithATrustedMajority() {
+    cluster.blockedMessages =
+        message -> message.hasAppendRequest() && message.getTargetId() == nodeC.id;
+    cluster.nodes.forEach(node -> node.restartWith(node.disk));
+    cluster.drainIo();
+    nodeC.stop();
+    for (TestNode node : List.of(nodeA, nodeB)) {
+      cluster.runTicks(300);
+      assertThat(cluster.getLeader()).isNull();
+      node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    }
+    cluster.commitValue();
+    cluster.runUntil(() -> !nodeA.replica.isRecovering() && !nodeB.replica.isRecovering());
+  }
+
+  @Test
   void doesNotCountTheVoteOfARecoveringReplica() {
     cluster.isolateNode(nodeC.id);
     cluster.commitValue();
-    allowOnlyTermMessages(cluster, nodeA.id);
+    cluster.isolateNode(nodeA.id);
     nodeB.restartWith(nodeB.disk.createEmpty());
     cluster.runTicks(500);
-    assertThat(nodeB.replica.getAwaitedVoterIds()).isEmpty();
     assertThat(cluster.getLeader()).isNull();
   }
 
   @Test
   void staysRecoveringUntilTheOthersCommitANewEntry() {
-    allowOnlyTermMessages(cluster, nodeC.id);
+    cluster.isolateNode(nodeC.id);
     nodeB.restartWith(nodeB.disk.createEmpty());
     cluster.runTicks(30);
     assertThat(nodeB.replica.getLastIndex()).isEqualTo(nodeA.replica.getLastIndex());
@@ -141,29 +155,14 @@ final class RecoveryTest {
   }
 
   @Test
-  void ignoresTheRecoveryPointOfAnEarlierStart() {
-    cluster.blockedMessages = message -> message.getAppendRequest().hasRecoveryPoint();
+  void ignoresTheAdmissionOfAnEarlierStart() {
+    cluster.commitValue();
+    cluster.runTicks(20);
+    nodeB.writeCheckpoint(0);
+    cluster.isolateNode(nodeB.id);
     nodeB.restartWith(nodeB.disk);
-    cluster.drainIo();
-    RaftMessage lateMessage = cluster.heldMessages.getLast();
-    allowOnlyTermMessages(cluster, nodeB.id);
-    nodeB.restartWith(nodeB.disk);
-    cluster.drainIo();
-
-    cluster.deliverMessage(lateMessage);
+    cluster.runTicks(20);
     assertThat(nodeB.replica.isRecovering()).isTrue();
-  }
-
-  @Test
-  void ignoresTermsReportedToAnEarlierStart() {
-    cluster.blockedMessages = RaftMessage::hasTermResponse;
-    nodeB.restartWith(nodeB.disk);
-    cluster.drainIo();
-    assertThat(cluster.heldMessages).hasSize(2);
-    nodeB.restartWith(nodeB.disk);
-
-    cluster.heldMessages.forEach(cluster::deliverMessage);
-    assertThat(nodeB.replica.getAwaitedVoterIds()).containsExactly(nodeA.id, nodeC.id);
   }
 
   @Test
@@ -198,31 +197,6 @@ final class RecoveryTest {
   }
 
   @Test
-  void learnsTheTermOfEveryVoterBeforeItRecovers() {
-    TestCluster fiveNodes = TestCluster.startCluster(5);
-    TestNode voter = fiveNodes.getNode(1);
-    TestNode candidate = fiveNodes.getNode(4);
-    fiveNodes.blockedMessages = message -> message.getSourceId() == candidate.id;
-    fiveNodes.getNode(0).runTurn(raft -> raft.transferLeadership(candidate.id));
-    fiveNodes.drainIo();
-    fiveNodes.heldMessages.stream()
-        .filter(held -> held.hasVoteRequest() && held.getTargetId() == voter.id)
-        .forEach(fiveNodes::deliverMessage);
-    fiveNodes.isolateNode(candidate.id);
-    fiveNodes.drainIo();
-    long votedTerm = voter.replica.getTerm();
-    assertThat(votedTerm).isGreaterThan(fiveNodes.getNode(0).replica.getTerm());
-
-    voter.restartWith(voter.disk.createEmpty());
-    fiveNodes.runTicks(100);
-    assertThat(voter.replica.isRecovering()).isTrue();
-
-    fiveNodes.healNetwork();
-    fiveNodes.runUntil(() -> !voter.replica.isRecovering());
-    assertThat(voter.replica.getTerm()).isGreaterThanOrEqualTo(votedTerm);
-  }
-
-  @Test
   void recoversASingleVoterAlone() {
     TestCluster oneNode = TestCluster.startCluster(1);
     long index = oneNode.commitValue();
@@ -246,18 +220,11 @@ final class RecoveryTest {
 
     fourNodes.runUntil(
         () -> fourNodes.getLeader() != null && fourNodes.getLeader().id != removedNode.id);
-    assertThat(fourNodes.getLeader().replica.getMembership()).isEqualTo(reduced);
+    assertThat(fourNodes.getLeader().replica.getMembership().getVoterIdsList())
+        .isEqualTo(reduced.getVoterIdsList());
   }
 
   private static boolean isRealVoteRequest(RaftMessage message) {
     return message.hasVoteRequest() && !message.getVoteRequest().getPreVote();
-  }
-
-  private static void allowOnlyTermMessages(TestCluster cluster, int nodeId) {
-    cluster.blockedMessages =
-        message ->
-            TestCluster.involvesNode(message, nodeId)
-                && !message.hasTermRequest()
-                && !message.hasTermResponse();
   }
 }

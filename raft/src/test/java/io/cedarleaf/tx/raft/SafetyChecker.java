@@ -3,7 +3,6 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Verify.verify;
 
 import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +23,6 @@ final class SafetyChecker {
   private final Map<Position, EntryHistory> writtenEntries = new HashMap<>();
   private final List<Commit> commits = new ArrayList<>();
   private final Map<Long, Long> stateHashes = new HashMap<>();
-  private final Map<Integer, Long> acknowledgedTerms = new HashMap<>();
 
   void countEvent(String name) {
     eventCounts.merge(name, 1L, Long::sum);
@@ -38,21 +36,26 @@ final class SafetyChecker {
     return commits.size();
   }
 
-  void observeMessage(RaftMessage message) {
-    if (message.hasAppendResponse()) {
-      acknowledgedTerms.merge(message.getSourceId(), message.getTerm(), Math::max);
+  /** The timestamp oracle's rule: the named processes without a higher term confirm a leader. */
+  void checkTermQuorum(RaftReplica leader, List<TestNode> nodes) {
+    long confirmingCount =
+        nodes.stream()
+            .filter(node -> node.isRunning() && node.replica.getTerm() <= leader.getTerm())
+            .filter(
+                node ->
+                    leader.getMembership().getVoterNoncesList().contains(node.replica.getNonce()))
+            .count();
+    if (confirmingCount >= leader.getQuorumSize()) {
+      verify(
+          leader.getTerm() == getNewestLeaderTerm(),
+          "a quorum has not left term=%s, although term=%s has a leader",
+          leader.getTerm(),
+          getNewestLeaderTerm());
     }
   }
 
-  void checkReplica(int nodeId, RaftReplica replica) {
+  void checkReplica(RaftReplica replica) {
     long term = replica.getTerm();
-    long acknowledgedTerm = acknowledgedTerms.getOrDefault(nodeId, 0L);
-    verify(
-        replica.isRecovering() || term >= acknowledgedTerm,
-        "nodeId=%s recovered at term=%s, below acknowledgedTerm=%s",
-        nodeId,
-        term,
-        acknowledgedTerm);
     if (replica.isLeader()) {
       RaftReplica previousLeader = leadersByTerm.put(term, replica);
       verify(
@@ -73,6 +76,12 @@ final class SafetyChecker {
     EntryHistory previous =
         writtenEntries.put(new Position(entry.getIndex(), entry.getTerm()), history);
     verify(previous == null || previous.equals(history), "%s differs from %s", history, previous);
+    if (previous == null && entry.getMembership().getRequiresAllVoters()) {
+      countEvent("all-voter membership");
+    }
+    if (previous == null && entry.getMembership().getDemotedIdsCount() > 0) {
+      countEvent("membership with a demoted voter");
+    }
   }
 
   void checkAppliedState(long index, long stateHash) {

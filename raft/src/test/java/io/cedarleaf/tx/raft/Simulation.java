@@ -5,18 +5,21 @@ import static com.google.common.base.Verify.verify;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** One seeded run of one group: a safety phase under faults, then a liveness phase without them. */
 final class Simulation {
   private record Event(long dueTick, long order, Runnable action) {}
+
+  private record Link(TestNode source, TestNode target) {}
 
   private static final int FAULT_TICKS = 1_000;
   private static final int LIVENESS_TICKS = 1_000;
@@ -24,6 +27,10 @@ final class Simulation {
   private final SplittableRandom random;
   private final TestCluster cluster;
   private final boolean changesMembership;
+  private final boolean demotesVoters;
+  // Every lost disk is empty and marked, and their number has no limit.
+  private final boolean marksLostDisks;
+  private final boolean startsTwins;
   private final int maxLostDiskCount;
   private final double lossRate;
   private final double lateRate;
@@ -33,17 +40,25 @@ final class Simulation {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::dueTick).thenComparingLong(Event::order));
   private final List<List<FakeDisk>> diskCopies = new ArrayList<>();
-  // The nodes that started with an old or empty disk and have not recovered since.
-  private final Set<Integer> lostDiskIds = new TreeSet<>();
-  private final boolean[][] blockedLinks;
+  // For each node with a twin or an old, empty or damaged disk: the index that it has to apply.
+  private final Map<Integer, Long> lostDisks = new TreeMap<>();
+  private final Set<Integer> twinnedIds = new TreeSet<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private boolean exceededLostDiskCount;
   private boolean faulty = true;
 
   Simulation(long seed) {
     random = new SplittableRandom(seed);
     changesMembership = random.nextInt(4) == 0;
-    int voterCount = changesMembership ? 3 : chooseFrom(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
+    int voterCount =
+        changesMembership
+            ? chooseFrom(List.of(1, 3, 3, 3))
+            : chooseFrom(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
     int nodeCount = changesMembership ? 5 : voterCount;
-    maxLostDiskCount = voterCount / 2;
+    demotesVoters = random.nextBoolean();
+    marksLostDisks = random.nextInt(6) == 0;
+    startsTwins = !marksLostDisks && random.nextBoolean();
+    maxLostDiskCount = Math.min(voterCount / 2, demotesVoters ? 1 : 2);
     lossRate = chooseFrom(List.of(0.0, 0.02, 0.2));
     lateRate = chooseFrom(List.of(0.0, 0.02, 0.2));
     faultRate = chooseFrom(List.of(0.02, 0.08, 0.2));
@@ -55,13 +70,13 @@ final class Simulation {
             12,
             20,
             25,
+            demotesVoters ? chooseFrom(List.of(12, 12, 40)) : Integer.MAX_VALUE,
             chooseFrom(List.of(1, 64, 1024)),
             chooseFrom(List.of(2, 16)),
             1024,
             512,
             chooseFrom(List.of(0, 256)));
     cluster = new TestCluster(nodeCount, voterCount, options, random.nextLong());
-    blockedLinks = new boolean[nodeCount][nodeCount];
     cluster.nodes.forEach(
         node -> diskCopies.add(new ArrayList<>(List.of(node.disk.createEmpty()))));
   }
@@ -79,7 +94,11 @@ final class Simulation {
     long faultCommitIndex = cluster.checker.getCommitIndex();
     cluster.checker.eventCounts.put("commit under faults", faultCommitIndex);
     for (int i = 0; !hasConverged(faultCommitIndex + 1); i++) {
-      verify(i < LIVENESS_TICKS, "no convergence within %s ticks of healing", LIVENESS_TICKS);
+      verify(
+          i < LIVENESS_TICKS,
+          "no convergence within %s ticks of healing: %s",
+          LIVENESS_TICKS,
+          cluster.nodes);
       runTick();
     }
     return cluster.checker.eventCounts;
@@ -88,15 +107,29 @@ final class Simulation {
   private boolean hasConverged(long index) {
     TestNode leader = cluster.getLeader();
     if (leader == null) {
-      return false;
+      return exceededLostDiskCount
+          && cluster.nodes.stream().anyMatch(node -> node.replica.isBlockedByDataLoss());
     }
     Membership membership = leader.replica.getMembership();
-    return cluster.nodes.stream()
-        .filter(
-            node ->
-                membership.getVoterIdsList().contains(node.id)
-                    || membership.getLearnerIdsList().contains(node.id))
-        .allMatch(node -> !node.replica.isRecovering() && node.replica.getAppliedIndex() >= index);
+    return membership.getDemotedIdsCount() == 0
+        && membership.getVoterIdsList().stream().allMatch(id -> hasRecovered(id, index))
+        && membership.getLearnerIdsList().stream()
+            .allMatch(
+                id ->
+                    cluster.findNodes(id).stream()
+                        .anyMatch(node -> node.replica.getAppliedIndex() >= index));
+  }
+
+  private boolean hasRecovered(int nodeId, long index) {
+    TestNode node = cluster.getNode(nodeId);
+    return !hasTwin(node)
+        && node.isRunning()
+        && !node.replica.isRecovering()
+        && node.replica.getAppliedIndex() >= index;
+  }
+
+  private boolean hasTwin(TestNode node) {
+    return cluster.findNodes(node.id).size() > 1;
   }
 
   private void runTick() {
@@ -117,10 +150,41 @@ final class Simulation {
         }
       }
     }
-    if (lostDiskIds.removeIf(
-        id -> cluster.getNode(id).isRunning() && !cluster.getNode(id).replica.isRecovering())) {
+    for (TestNode node : List.copyOf(cluster.nodes)) {
+      if (node.isRunning() && node.replica.isSuperseded()) {
+        verify(twinnedIds.contains(node.id), "nodeId=%s is superseded without a twin", node.id);
+        cluster.checker.countEvent("superseded");
+        endProcess(node);
+      } else if (node.isLeader()) {
+        cluster.checker.checkTermQuorum(node.replica, cluster.nodes);
+      }
+    }
+    if (lostDisks.entrySet().removeIf(lost -> hasRecovered(lost.getKey(), lost.getValue()))) {
       cluster.checker.countEvent("recovery from a lost disk");
     }
+  }
+
+  /** Removes node for good if it has a twin, and restarts it otherwise. */
+  private void endProcess(TestNode node) {
+    node.stop();
+    if (!hasTwin(node)) {
+      node.start();
+      return;
+    }
+    TestNode secondNode = cluster.findNodes(node.id).getLast();
+    cluster.nodes.remove(secondNode);
+    if (!secondNode.equals(node)) {
+      cluster.nodes.set(node.id, secondNode);
+    }
+    // The other twin lacks the votes and entries of this one until it applies a new entry.
+    long lastIndex =
+        cluster.nodes.stream()
+            .mapToLong(
+                other ->
+                    other.isRunning() ? other.replica.getLastIndex() : other.disk.getLastIndex())
+            .max()
+            .orElseThrow();
+    lostDisks.put(node.id, lastIndex + 1);
   }
 
   private void runClient(TestNode node) {
@@ -135,6 +199,10 @@ final class Simulation {
     if (node.isLeader() && faulty && changesMembership && random.nextInt(10) == 0) {
       changeMembership(node);
     }
+    if (node.isLeader() && hasTwin(node) && random.nextInt(20) == 0) {
+      // A leader sends nothing to its own node ID, so only another leader meets its twin.
+      node.runTurn(raft -> raft.transferLeadership(chooseFrom(cluster.nodes).id));
+    }
     if (random.nextInt(40) == 0) {
       node.writeCheckpoint(chooseFrom(List.of(0, 5, 1_000)));
     }
@@ -148,12 +216,11 @@ final class Simulation {
       RaftMessage message = cluster.sentMessages.removeFirst();
       do {
         if (!faulty || random.nextDouble() >= lossRate) {
+          TestNode source = cluster.nodesByNonce.get(message.getNonce());
           scheduleEvent(
-              () -> {
-                if (!blockedLinks[message.getSourceId()][message.getTargetId()]) {
-                  cluster.deliverMessage(message);
-                }
-              });
+              () ->
+                  findReachableNodes(source, message.getTargetId())
+                      .forEach(target -> target.runTurn(raft -> raft.receive(message))));
         }
       } while (faulty && random.nextDouble() < lateRate);
     }
@@ -163,10 +230,16 @@ final class Simulation {
     }
   }
 
+  private List<TestNode> findReachableNodes(TestNode source, int targetId) {
+    return cluster.findNodes(targetId).stream()
+        .filter(target -> !blockedLinks.contains(new Link(source, target)))
+        .toList();
+  }
+
   private void streamSnapshot(TestCluster.SnapshotOffer offer) {
-    TestNode target = cluster.getNode(offer.targetId());
+    TestNode target = chooseFrom(cluster.findNodes(offer.targetId()));
     boolean idle = target.pendingSnapshot == null;
-    if (!blockedLinks[offer.source().id][target.id]) {
+    if (!blockedLinks.contains(new Link(offer.source(), target))) {
       target.offerSnapshot(offer.source().id, offer.term(), offer.snapshot());
     }
     RaftReplica installer = idle && target.pendingSnapshot != null ? target.replica : null;
@@ -190,17 +263,12 @@ final class Simulation {
   }
 
   private void injectFault(TestNode node) {
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(18)) {
       case 0 -> node.stopDuringWrite();
       case 1, 2 -> loseDisk(node);
       case 3 -> diskCopies.get(node.id).add(node.disk.createCopy());
-      case 4 -> {
-        for (int peerId = 0; peerId < blockedLinks.length; peerId++) {
-          blockedLinks[node.id][peerId] = true;
-          blockedLinks[peerId][node.id] = true;
-        }
-      }
-      case 5 -> blockedLinks[node.id][chooseFrom(cluster.nodes).id] = true;
+      case 4 -> partitionNodes(List.of(node));
+      case 5 -> blockedLinks.add(new Link(node, chooseFrom(cluster.nodes)));
       case 6 -> node.diskStalled = true;
       case 7 ->
           cluster.nodes.forEach(
@@ -218,18 +286,68 @@ final class Simulation {
         }
       }
       case 9 -> {
-        if (!lostDiskIds.contains(node.id)) {
+        // Trusting a demoted voter also asserts that the silent voters never return.
+        if (!lostDisks.containsKey(node.id) && !startsTwins && !demotesVoters) {
           node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
         }
       }
+      case 10 -> partitionNodes(cluster.nodes.stream().filter(_ -> random.nextBoolean()).toList());
+      case 11 -> {
+        if (hasTwin(node)) {
+          endProcess(node);
+        }
+      }
+      case 12 -> damageStore(node);
       default -> repairAll();
     }
   }
 
+  private void partitionNodes(List<TestNode> side) {
+    for (TestNode source : cluster.nodes) {
+      for (TestNode target : cluster.nodes) {
+        if (side.contains(source) != side.contains(target)) {
+          blockedLinks.add(new Link(source, target));
+        }
+      }
+    }
+  }
+
+  private boolean canLoseDisk(TestNode node) {
+    return lostDisks.containsKey(node.id) || lostDisks.size() < maxLostDiskCount;
+  }
+
   private void loseDisk(TestNode node) {
-    if (lostDiskIds.contains(node.id) || lostDiskIds.size() < maxLostDiskCount) {
-      lostDiskIds.add(node.id);
-      node.restartWith(chooseFrom(diskCopies.get(node.id)).createCopy());
+    if (!canLoseDisk(node) && !(marksLostDisks && random.nextInt(4) == 0)) {
+      return;
+    }
+    // A new process has recovered as soon as it says so.
+    lostDisks.put(node.id, 0L);
+    FakeDisk oldDisk = chooseFrom(diskCopies.get(node.id)).createCopy();
+    if (marksLostDisks) {
+      exceededLostDiskCount |= lostDisks.size() > Math.min(maxLostDiskCount, 1);
+      node.restartWith(node.disk.createLost());
+    } else if (startsTwins && !hasTwin(node) && random.nextInt(4) > 0) {
+      twinnedIds.add(node.id);
+      cluster.checker.countEvent("twin");
+      TestNode twin =
+          cluster.startTwin(node, random.nextBoolean() ? node.disk.createCopy() : oldDisk);
+      if (random.nextBoolean()) {
+        partitionNodes(List.of(random.nextBoolean() ? node : twin, chooseFrom(cluster.nodes)));
+      }
+    } else {
+      node.restartWith(oldDisk);
+    }
+  }
+
+  private void damageStore(TestNode node) {
+    if (lostDisks.isEmpty()
+        && maxLostDiskCount == 1
+        && !marksLostDisks
+        && node.isRunning()
+        && node.pendingSnapshot == null) {
+      cluster.checker.countEvent("damaged store");
+      lostDisks.put(node.id, Math.max(1, cluster.checker.getCommitIndex()));
+      node.damageStore();
     }
   }
 
@@ -238,23 +356,29 @@ final class Simulation {
     Integer nodeId = chooseFrom(cluster.nodes).id;
     List<Integer> voterIds = new ArrayList<>(leader.replica.getMembership().getVoterIdsList());
     List<Integer> learnerIds = new ArrayList<>(leader.replica.getMembership().getLearnerIdsList());
+    List<Integer> demotedIds = new ArrayList<>(leader.replica.getMembership().getDemotedIdsList());
     if (learnerIds.remove(/* element */ nodeId)) {
       voterIds.add(nodeId);
-    } else if (!voterIds.remove(/* element */ nodeId)) {
+    } else if (!voterIds.remove(/* element */ nodeId) && !demotedIds.remove(/* element */ nodeId)) {
       learnerIds.add(nodeId);
     }
-    var membership = Membership.newBuilder().addAllVoterIds(voterIds).addAllLearnerIds(learnerIds);
+    var membership =
+        Membership.newBuilder()
+            .addAllVoterIds(voterIds)
+            .addAllLearnerIds(learnerIds)
+            .addAllDemotedIds(demotedIds);
     leader.runTurn(
         raft -> {
-          if (voterIds.size() >= 3 && raft.proposeMembership(membership.build())) {
+          if (voterIds.size() >= Math.min(2, raft.getMembership().getVoterIdsCount())
+              && raft.proposeMembership(membership.build())) {
             cluster.checker.countEvent("membership change");
           }
         });
   }
 
   private void repairAll() {
+    blockedLinks.clear();
     for (TestNode node : cluster.nodes) {
-      Arrays.fill(blockedLinks[node.id], false);
       node.diskStalled = false;
       if (!node.isRunning()) {
         node.start();

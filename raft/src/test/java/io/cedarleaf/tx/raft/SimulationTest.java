@@ -23,7 +23,12 @@ final class SimulationTest {
     System.out.println(new TreeMap<>(eventCounts));
     assertThat(eventCounts)
         .containsKeys(
+            "all-voter membership",
             "confirmation",
+            "damaged store",
+            "membership with a demoted voter",
+            "superseded",
+            "twin",
             "fetch",
             "membership change",
             "power cut",

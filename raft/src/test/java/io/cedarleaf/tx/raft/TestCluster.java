@@ -9,7 +9,10 @@ import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -40,6 +43,13 @@ final class TestCluster {
 
   final List<RaftMessage> deliveredMessages = new ArrayList<>();
   Predicate<RaftMessage> blockedMessages = message -> false;
+
+  /**
+   * These nodes and the others cannot reach each other. Unlike blockedMessages, it separates twins.
+   */
+  Set<TestNode> partitionedNodes = Set.of();
+
+  final Map<Long, TestNode> nodesByNonce = new HashMap<>();
   long tickNumber;
   private long valueCount;
 
@@ -67,6 +77,12 @@ final class TestCluster {
     return message.getSourceId() == nodeId || message.getTargetId() == nodeId;
   }
 
+  /** Returns whether message carries a membership entry that satisfies predicate. */
+  static boolean carriesMembership(RaftMessage message, Predicate<Membership> predicate) {
+    return message.getAppendRequest().getEntriesList().stream()
+        .anyMatch(entry -> entry.hasMembership() && predicate.test(entry.getMembership()));
+  }
+
   TestNode getNode(int id) {
     return nodes.get(id);
   }
@@ -89,10 +105,29 @@ final class TestCluster {
 
   void healNetwork() {
     blockedMessages = message -> false;
+    partitionedNodes = Set.of();
+  }
+
+  /** Starts a second process with the ID of node. Messages to that ID reach both. */
+  TestNode startTwin(TestNode node, FakeDisk disk) {
+    var twin = new TestNode(node.id, this, Membership.getDefaultInstance());
+    nodes.add(twin);
+    twin.restartWith(disk);
+    return twin;
+  }
+
+  /** Returns the node with nodeId and its twins. */
+  List<TestNode> findNodes(int nodeId) {
+    return nodes.stream().filter(node -> node.id == nodeId).toList();
   }
 
   void deliverMessage(RaftMessage message) {
-    getNode(message.getTargetId()).runTurn(raft -> raft.receive(message));
+    TestNode source = nodesByNonce.getOrDefault(message.getNonce(), getNode(message.getSourceId()));
+    for (TestNode target : findNodes(message.getTargetId())) {
+      if (partitionedNodes.contains(source) == partitionedNodes.contains(target)) {
+        target.runTurn(raft -> raft.receive(message));
+      }
+    }
   }
 
   void tickNodes() {

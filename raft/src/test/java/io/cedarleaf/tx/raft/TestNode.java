@@ -48,10 +48,25 @@ final class TestNode implements RaftEffects {
     return isRunning() && replica.isLeader();
   }
 
+  /** Returns the nonce that this node's newest membership names for voterId. */
+  long getNamedNonce(int voterId) {
+    return Memberships.getNonce(replica.getMembership(), voterId);
+  }
+
+  void damageStore() {
+    disk.markedDamaged = true;
+    disk.eraseStore();
+    runTurn(RaftReplica::reportStoreDamaged);
+  }
+
   void start() {
     replica =
         new RaftReplica(0, id, cluster.options, cluster.random.split(), disk.getStoredState());
     stateHash = disk.checkpoint.stateHash();
+    cluster.nodesByNonce.put(replica.getNonce(), this);
+    if (disk.markedDamaged) {
+      replica.reportStoreDamaged();
+    }
     if (disk.markedLost) {
       replica.reportLostData();
     }
@@ -150,6 +165,7 @@ final class TestNode implements RaftEffects {
 
   void finishInstall() {
     disk.checkpoint = pendingSnapshot;
+    disk.markedDamaged = false;
     stateHash = pendingSnapshot.stateHash();
     pendingSnapshot = null;
     checker.countEvent("snapshot installed");
@@ -164,7 +180,6 @@ final class TestNode implements RaftEffects {
 
   @Override
   public void sendMessage(RaftMessage message) {
-    checker.observeMessage(message);
     cluster.sentMessages.add(message);
   }
 
@@ -185,8 +200,37 @@ final class TestNode implements RaftEffects {
         new TestCluster.SnapshotOffer(this, replica, targetId, term, disk.checkpoint));
   }
 
+  @Override
+  public String toString() {
+    if (!isRunning()) {
+      return "\nid=%d stopped".formatted(id);
+    }
+    Membership membership = replica.getMembership();
+    return ("\nid=%d nonce=%.4s term=%d leaderId=%d recovering=%b lost=%b last=%d@%d commit=%d applied=%d"
+            + " voters=%s requiresAll=%b demoted=%s learners=%s")
+        .formatted(
+            id,
+            Long.toHexString(replica.getNonce()),
+            replica.getTerm(),
+            replica.getLeaderId(),
+            replica.isRecovering(),
+            replica.isLost(),
+            replica.getLastIndex(),
+            replica.getTermAt(replica.getLastIndex()),
+            replica.getCommitIndex(),
+            replica.getAppliedIndex(),
+            membership.getVoterIdsList().stream()
+                .map(
+                    voterId ->
+                        "%d:%.4s".formatted(voterId, Long.toHexString(getNamedNonce(voterId))))
+                .toList(),
+            membership.getRequiresAllVoters(),
+            membership.getDemotedIdsList(),
+            membership.getLearnerIdsList());
+  }
+
   private void finishTurn() {
-    checker.checkReplica(id, replica);
+    checker.checkReplica(replica);
     for (Entry entry = replica.pollCommittedEntry();
         entry != null;
         entry = replica.pollCommittedEntry()) {
@@ -198,7 +242,7 @@ final class TestNode implements RaftEffects {
         && confirmations.getFirst().round() <= replica.getConfirmedRound()) {
       checker.checkConfirmation(replica.getTerm(), confirmations.removeFirst().newestLeaderTerm());
     }
-    disk.markedLost = replica.isLost();
     replica.flush(this);
+    disk.markedLost = replica.isLost();
   }
 }

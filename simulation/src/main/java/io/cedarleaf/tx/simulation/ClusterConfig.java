@@ -163,6 +163,7 @@ public record ClusterConfig(
             raft.minElectionTicks(),
             raft.maxElectionTicks(),
             raft.diskStallTicks(),
+            raft.demotionTicks(),
             chooseValue(random, 200, 2_000, raft.maxMessageBytes()),
             chooseValue(random, 4, 16, raft.maxInflightMessages()),
             chooseValue(random, 4_000, 4 << 20),

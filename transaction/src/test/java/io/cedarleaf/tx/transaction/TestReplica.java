@@ -105,13 +105,18 @@ final class TestReplica implements ReplicatedLog {
   }
 
   @Override
-  public List<Integer> getVoterIds() {
-    return voterIds;
+  public long getNonce() {
+    return recovering ? -1 - node.getNodeId() : 1 + node.getNodeId();
   }
 
   @Override
-  public boolean isRecovering() {
-    return recovering;
+  public List<Long> getVoterNonces() {
+    return voterIds.stream().map(voterId -> 1L + voterId).toList();
+  }
+
+  @Override
+  public int getQuorumSize() {
+    return voterIds.size() / 2 + 1;
   }
 
   @Override

@@ -180,7 +180,8 @@ public record ClusterStatus(
         leader.map(Map.Entry::getValue).orElse(ReplicaStatus.getDefaultInstance());
     List<Integer> nodeIds =
         placement.hasMove() && leader.isPresent()
-            ? status.getVoterIdsList()
+            ? Stream.concat(status.getVoterIdsList().stream(), status.getDemotedIdsList().stream())
+                .toList()
             : placement.getNodeIdsList();
     Predicate<ReplicaStatus> healthy =
         replica ->
@@ -196,6 +197,7 @@ public record ClusterStatus(
             .filter(
                 entry -> healthy.test(entry.getValue()) && !drainingIds.contains(entry.getKey()))
             .map(Map.Entry::getKey)
+            .filter(id -> !status.getDemotedIdsList().contains(id))
             .toList(),
         nodeIds.stream().filter(id -> !replicas.containsKey(id)).sorted().toList(),
         replicas.entrySet().stream()

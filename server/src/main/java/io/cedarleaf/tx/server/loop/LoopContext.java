@@ -129,6 +129,8 @@ final class LoopContext implements StorageEnvironment {
     }
     try {
       task.run();
+    } catch (SupersededException error) {
+      fail("was superseded", error);
     } catch (RuntimeException | Error error) {
       fail("had an internal error", error);
     }

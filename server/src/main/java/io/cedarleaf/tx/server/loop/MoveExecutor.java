@@ -57,7 +57,7 @@ final class MoveExecutor {
     RaftReplica raft = replica.getRaft();
     Membership membership = raft.getMembership();
     List<Integer> voterIds = membership.getVoterIdsList();
-    List<Integer> missingIds = subtractIds(move.getTargetNodeIdsList(), voterIds);
+    List<Integer> missingIds = listLearnerIds(membership, move, voterIds);
     List<Integer> surplusIds = subtractIds(voterIds, move.getTargetNodeIdsList());
     if (membership.getEpoch() < move.getEpoch()) {
       proposeVoters(replica, move, voterIds);
@@ -65,6 +65,8 @@ final class MoveExecutor {
       promoteLearner(replica, move, missingIds);
     } else if (!surplusIds.isEmpty()) {
       removeVoter(replica, move, surplusIds);
+    } else if (!move.getTargetNodeIdsList().containsAll(membership.getDemotedIdsList())) {
+      removeDemotedVoters(replica, move);
     } else if (raft.getAppliedMetadata().getMembership().equals(membership)) {
       sendResult(replica, move);
     }
@@ -84,6 +86,10 @@ final class MoveExecutor {
   /** Removes an unresponsive voter at any time, but a healthy one only if all targets are too. */
   private void removeVoter(ReplicaDriver replica, Move move, List<Integer> surplusIds) {
     RaftReplica raft = replica.getRaft();
+    if (replica.getVoterIds().size() <= Math.min(2, move.getTargetNodeIdsCount())) {
+      // The other targets are demoted, and a sole voter's disk could not be checked.
+      return;
+    }
     Optional<Integer> removedId =
         surplusIds.stream().filter(id -> !raft.isCaughtUp(id)).findFirst();
     if (removedId.isEmpty()) {
@@ -109,14 +115,30 @@ final class MoveExecutor {
   /** Proposes voterIds, with the other targets as learners, if a majority of them is healthy. */
   private void proposeVoters(ReplicaDriver replica, Move move, List<Integer> voterIds) {
     RaftReplica raft = replica.getRaft();
-    Membership membership =
-        Membership.newBuilder()
-            .setEpoch(move.getEpoch())
-            .addAllVoterIds(voterIds)
-            .addAllLearnerIds(subtractIds(move.getTargetNodeIdsList(), voterIds))
-            .build();
-    if (voterIds.stream().filter(raft::isCaughtUp).count() > voterIds.size() / 2
-        && raft.proposeMembership(membership)) {
+    if (voterIds.stream().filter(raft::isCaughtUp).count() > voterIds.size() / 2) {
+      proposeMembership(
+          replica,
+          Membership.newBuilder()
+              .setEpoch(move.getEpoch())
+              .addAllVoterIds(voterIds)
+              .addAllLearnerIds(listLearnerIds(raft.getMembership(), move, voterIds))
+              .addAllDemotedIds(raft.getMembership().getDemotedIdsList()));
+    }
+  }
+
+  /** This step is the last, so that a replaced voter that returns earlier is still readmitted. */
+  private void removeDemotedVoters(ReplicaDriver replica, Move move) {
+    Membership membership = replica.getRaft().getMembership();
+    List<Integer> demotedIds =
+        membership.getDemotedIdsList().stream()
+            .filter(move.getTargetNodeIdsList()::contains)
+            .toList();
+    proposeMembership(
+        replica, membership.toBuilder().clearDemotedIds().addAllDemotedIds(demotedIds));
+  }
+
+  private void proposeMembership(ReplicaDriver replica, Membership.Builder membership) {
+    if (replica.getRaft().proposeMembership(membership.build())) {
       context.countEvent(LoopEvent.MEMBERSHIP_PROPOSED);
       replica.markRaftChanged();
     }
@@ -140,6 +162,13 @@ final class MoveExecutor {
     for (int nodeId : Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map))) {
       environment.sendMessage(nodeId, message);
     }
+  }
+
+  /** A demoted target is no learner: Raft readmits it by itself. */
+  private static List<Integer> listLearnerIds(
+      Membership current, Move move, List<Integer> voterIds) {
+    return subtractIds(
+        subtractIds(move.getTargetNodeIdsList(), voterIds), current.getDemotedIdsList());
   }
 
   private static List<Integer> subtractIds(List<Integer> nodeIds, List<Integer> excludedIds) {

@@ -65,8 +65,12 @@ final class Outbox {
 
   void send(RaftMessage message, boolean isUrgent) {
     Link link = getLink(message.getTargetId());
-    reserveSpace(link, message, isUrgent ? link.sentNanos : getIntervalEndNanos(link))
-        .addRaftMessages(message);
+    Frame.Builder frame =
+        reserveSpace(link, message, isUrgent ? link.sentNanos : getIntervalEndNanos(link));
+    frame.addRaftMessages(message);
+    if (message.hasSupersededNotice()) {
+      frame.setToEachProcess(true);
+    }
   }
 
   void send(int nodeId, TransactionMessage message) {

@@ -55,6 +55,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private long leadingTerm = NOT_LEADING;
   private long checkpointIndex;
   private long durableIndex;
+  private int demotedCount;
   private boolean proposalRequested;
   private boolean dirty;
   private boolean closed;
@@ -80,6 +81,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     checkpointIndex = checkpoint.getIndex();
     durableIndex = raft.getLastIndex();
+    demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
   }
 
@@ -121,10 +123,25 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     return closed;
   }
 
-  /** Returns the voters and learners of the newest membership in the log. */
+  /** Returns all nodes of the newest membership in the log. */
   Iterable<Integer> getMemberIds() {
     Membership membership = raft.getMembership();
-    return Iterables.concat(membership.getVoterIdsList(), membership.getLearnerIdsList());
+    return Iterables.concat(
+        membership.getVoterIdsList(),
+        membership.getLearnerIdsList(),
+        membership.getDemotedIdsList());
+  }
+
+  List<Integer> getVoterIds() {
+    return raft.getMembership().getVoterIdsList();
+  }
+
+  boolean isLearner(int nodeId) {
+    return raft.getMembership().getLearnerIdsList().contains(nodeId);
+  }
+
+  boolean isRecovering() {
+    return raft.isRecovering();
   }
 
   /** Ends all applies, proposals, log writes and messages, before the replica is deleted. */
@@ -147,7 +164,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             .setLastIndex(raft.getLastIndex())
             .setCommitIndex(raft.getCommitIndex())
             .setAppliedIndex(raft.getAppliedIndex())
-            .addAllVoterIds(getVoterIds());
+            .addAllVoterIds(getVoterIds())
+            .addAllDemotedIds(raft.getMembership().getDemotedIdsList());
     if (isRunning()) {
       stateMachine.fillStatus(status);
     }
@@ -222,7 +240,15 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     if (closed) {
       return;
     }
+    boolean wasRecovering = raft.isRecovering();
     raft.flush(this);
+    if (raft.isSuperseded()) {
+      context.countEvent(LoopEvent.PROCESS_SUPERSEDED);
+      throw new SupersededException(context.getNodeId(), group);
+    }
+    if (wasRecovering && !raft.isRecovering()) {
+      context.countEvent(LoopEvent.VOTER_ADMITTED);
+    }
     dirty = false;
     if (confirmations.hasConfirmedCallback()) {
       markDirty();
@@ -267,13 +293,18 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   }
 
   @Override
-  public List<Integer> getVoterIds() {
-    return raft.getMembership().getVoterIdsList();
+  public long getNonce() {
+    return raft.getNonce();
   }
 
   @Override
-  public boolean isRecovering() {
-    return raft.isRecovering();
+  public List<Long> getVoterNonces() {
+    return raft.getMembership().getVoterNoncesList();
+  }
+
+  @Override
+  public int getQuorumSize() {
+    return raft.getQuorumSize();
   }
 
   @Override
@@ -336,6 +367,13 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     host.sendSnapshot(this, targetId, term);
   }
 
+  private void countDemotion(Membership applied) {
+    if (leadingTerm != NOT_LEADING && applied.getDemotedIdsCount() > demotedCount) {
+      context.countEvent(LoopEvent.VOTER_DEMOTED);
+    }
+    demotedCount = applied.getDemotedIdsCount();
+  }
+
   private boolean applyEntries() {
     while (isRunning() && raft.getAppliedIndex() < raft.getCommitIndex()) {
       if (disk.isStoreBacklogFull()) {
@@ -348,6 +386,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
       }
       if (entry.hasData()) {
         stateMachine.applyEntry(entry.getIndex(), entry.getData());
+      } else if (entry.hasMembership()) {
+        countDemotion(entry.getMembership());
       }
       if (leadingTerm == NOT_LEADING && raft.isLeader() && entry.getTerm() == raft.getTerm()) {
         leadingTerm = entry.getTerm();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * is copied once from the socket buffer into its own array, which its byte fields then alias.
  */
 abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int WIRE_VERSION = 1;
+  static final int WIRE_VERSION = 2;
 
   /** Leaves room for the envelope of a message of the largest size. */
   static final int MAX_FRAME_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);

@@ -72,10 +72,12 @@ public final class PeerLink {
           MessageChannel.MAX_FRAME_BYTES);
       return false;
     }
-    if (acceptedChannel != null
-        && acceptedChannel.isEstablished()
-        && (hello.getTargetNodeId() < hello.getSourceNodeId() || !connected)) {
-      return acceptedChannel.writeFrame(frame);
+    if (acceptedChannel != null && acceptedChannel.isEstablished()) {
+      if (frame.getToEachProcess() && connected) {
+        acceptedChannel.writeFrame(frame);
+      } else if (hello.getTargetNodeId() < hello.getSourceNodeId() || !connected) {
+        return acceptedChannel.writeFrame(frame);
+      }
     }
     if (connection == null) {
       if (System.nanoTime() - nextConnectNanos < 0) {

@@ -308,6 +308,35 @@ class TransportTest {
     }
   }
 
+  /** Node 1 has two processes: one has connected to node 0, and the other holds the address. */
+  @Test
+  void sendsAMarkedFrameToBothProcessesOfANode() throws Exception {
+    Hello hello = HELLO.toBuilder().setSourceLoopIndex(1).build();
+    sendFrame(createLink(sender, port, hello), createFrame(1));
+    Receiver loop = receivers.get(1);
+    Receiver successorLoop = receivers.get(0);
+    try (var successor = new PeerServer(PeerDescription.getDefaultInstance(), PeerSecurity.NONE)) {
+      int successorPort = successor.bind(new InetSocketAddress(LOOPBACK, 0)).getPort();
+      successor.publishMap(MAP, 1);
+      successor.acceptFrames(List.of(successorLoop));
+      PeerLink link =
+          createLink(
+              loop.eventLoop,
+              successorPort,
+              HELLO.toBuilder().setSourceNodeId(0).setTargetNodeId(1).build());
+      loop.eventLoop.submit(() -> link.sendFrame(createFrame(2))).get();
+      successorLoop.frames.take();
+      FrameChannel acceptedChannel = loop.channels.take();
+      loop.eventLoop.submit(() -> link.adoptChannel(acceptedChannel)).get();
+
+      Frame frame = createFrame(3).toBuilder().setToEachProcess(true).build();
+      loop.eventLoop.submit(() -> link.sendFrame(frame)).get();
+
+      assertThat(successorLoop.frames.take()).isEqualTo(frame);
+      assertThat(returnedFrames.take()).isEqualTo(frame);
+    }
+  }
+
   @Test
   void describesItself() throws Exception {
     assertThat(server.describePeer("127.0.0.1:" + port).get().getClusterMap()).isEqualTo(MAP);
@@ -320,11 +349,15 @@ class TransportTest {
   }
 
   private PeerLink createLink(int targetPort) {
+    return createLink(sender, targetPort, HELLO);
+  }
+
+  private PeerLink createLink(EventLoop eventLoop, int targetPort, Hello hello) {
     return new PeerLink(
-        sender,
+        eventLoop,
         "127.0.0.1:" + targetPort,
         PeerSecurity.NONE,
-        HELLO,
+        hello,
         () -> timeouts,
         (frame, _) -> returnedFrames.add(frame));
   }

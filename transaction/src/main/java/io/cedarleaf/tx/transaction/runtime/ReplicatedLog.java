@@ -9,9 +9,14 @@ public interface ReplicatedLog {
   /** Returns the leader's node ID, or -1 if it is unknown. */
   int getLeaderId();
 
-  List<Integer> getVoterIds();
+  /** Returns the nonce that identifies this process. */
+  long getNonce();
 
-  boolean isRecovering();
+  /** Returns the nonces of the processes that the newest membership names as voters. */
+  List<Long> getVoterNonces();
+
+  /** Returns how many of those processes are a quorum. */
+  int getQuorumSize();
 
   /** Returns whether this leader heard from a majority within the last election timeout. */
   boolean hasRecentMajorityContact();

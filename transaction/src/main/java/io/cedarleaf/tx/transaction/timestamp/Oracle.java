@@ -34,7 +34,6 @@ public final class Oracle implements GroupReplica {
   private final ReplicatedLog log;
   private final ShardStore store;
 
-  private boolean restored;
   private long ceiling;
 
   private boolean leading;
@@ -51,12 +50,10 @@ public final class Oracle implements GroupReplica {
 
   @Override
   public void restore(Runnable callback) {
-    restored = false;
     store.loadStateRows(
         rows -> {
           ceiling = 0;
           rows.stream().filter(row -> row.table() == TABLE).forEach(r -> applyEntry(0, r.value()));
-          restored = true;
           callback.run();
         });
   }
@@ -103,10 +100,7 @@ public final class Oracle implements GroupReplica {
 
   @Override
   public void handleCall(Call call, Responder responder) {
-    var reply =
-        TickReply.newBuilder()
-            .setLeaderId(log.getLeaderId())
-            .setRecovering(!restored || log.isRecovering());
+    var reply = TickReply.newBuilder().setLeaderId(log.getLeaderId()).setNonce(log.getNonce());
     if (leading) {
       long usedMicros = call.getUsedTimestamp() / Timestamps.TICK_SPACING;
       if (usedMicros * Timestamps.TICK_SPACING > lastTick) {
@@ -116,7 +110,10 @@ public final class Oracle implements GroupReplica {
       long tick = getNextTick();
       if (tick <= ceiling) {
         lastTick = tick;
-        reply.setTick(tick).addAllVoterIds(log.getVoterIds());
+        reply
+            .setTick(tick)
+            .addAllVoterNonces(log.getVoterNonces())
+            .setQuorumSize(log.getQuorumSize());
       }
     }
     responder.sendReply(Reply.newBuilder().setTick(reply));

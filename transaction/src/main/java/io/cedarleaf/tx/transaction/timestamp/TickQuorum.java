@@ -3,37 +3,47 @@ package io.cedarleaf.tx.transaction.timestamp;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.TickReply;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Collects the replies of the oracle's replicas to one request, until they confirm a tick. */
 final class TickQuorum {
-  /** The lowest term that each replica that is not recovering has reported. */
-  private final Map<Integer, Long> terms = new HashMap<>();
+  private record Answer(int nodeId, long nonce, long term) {}
+
+  /** The answer with the lowest term from each process, by nonce. */
+  private final Map<Long, Answer> answers = new LinkedHashMap<>();
 
   private Reply leaderReply = Reply.getDefaultInstance();
+  private int leaderId;
 
-  /** Returns the majority that confirms {@link #getTick}, or an empty list if there is none yet. */
+  /** Returns the leader and the quorum that confirms {@link #getTick}, or else an empty list. */
   List<Integer> addReply(int sourceNodeId, Reply reply) {
-    if (!reply.hasTick() || reply.getTick().getRecovering()) {
+    if (!reply.hasTick()) {
       return List.of();
     }
-    terms.merge(sourceNodeId, reply.getTerm(), Math::min);
+    var answer = new Answer(sourceNodeId, reply.getTick().getNonce(), reply.getTerm());
+    answers.merge(
+        answer.nonce(), answer, (first, second) -> first.term() <= second.term() ? first : second);
     // The newest tick names the newest voters; those of an earlier reply may since have left.
     if (reply.getTick().getTick() > getTick()) {
       leaderReply = reply;
+      leaderId = sourceNodeId;
     }
     // A newer leader needs a majority at a higher term, so none existed when the request was sent.
     TickReply issued = leaderReply.getTick();
     List<Integer> confirmingIds = new ArrayList<>();
-    for (int voterId : issued.getVoterIdsList()) {
-      if (terms.getOrDefault(voterId, Long.MAX_VALUE) <= leaderReply.getTerm()) {
-        confirmingIds.add(voterId);
+    for (Answer candidate : answers.values()) {
+      if (issued.getVoterNoncesList().contains(candidate.nonce())
+          && candidate.term() <= leaderReply.getTerm()) {
+        confirmingIds.add(candidate.nodeId());
       }
     }
-    if (confirmingIds.size() <= issued.getVoterIdsCount() / 2) {
+    if (getTick() == 0 || confirmingIds.size() < issued.getQuorumSize()) {
       return List.of();
+    }
+    if (!confirmingIds.contains(leaderId)) {
+      confirmingIds.add(leaderId);
     }
     return confirmingIds;
   }

@@ -1,0 +1,72 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.proto.Membership;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+
+/** Reads and edits the voter slots of a membership. */
+final class Memberships {
+  static final long VACANT = 0;
+
+  private Memberships() {}
+
+  static long getSlotNonce(Membership membership, int slotIndex) {
+    return slotIndex < membership.getVoterNoncesCount()
+        ? membership.getVoterNonces(slotIndex)
+        : VACANT;
+  }
+
+  /** Returns the nonce in the slot of nodeId, or VACANT if nodeId is no voter. */
+  static long getNonce(Membership membership, int nodeId) {
+    for (int i = 0; i < membership.getVoterIdsCount(); i++) {
+      if (membership.getVoterIds(i) == nodeId) {
+        return getSlotNonce(membership, i);
+      }
+    }
+    return VACANT;
+  }
+
+  static Set<Integer> getMemberIds(Membership membership) {
+    Set<Integer> memberIds = new TreeSet<>(membership.getVoterIdsList());
+    memberIds.addAll(membership.getLearnerIdsList());
+    memberIds.addAll(membership.getDemotedIdsList());
+    return memberIds;
+  }
+
+  /** Returns membership with the nonce that noncesById gives for each voter. */
+  static Membership assignNonces(Membership membership, IntToLongFunction noncesById) {
+    Membership.Builder result = membership.toBuilder().clearVoterNonces();
+    membership.getVoterIdsList().forEach(id -> result.addVoterNonces(noncesById.applyAsLong(id)));
+    return result.build();
+  }
+
+  static Membership assignNonce(Membership membership, int voterId, long nonce) {
+    return assignNonces(membership, id -> id == voterId ? nonce : getNonce(membership, id));
+  }
+
+  /** Returns the node IDs of membership with voterId demoted, and no nonces. */
+  static Membership demoteVoter(Membership membership, int voterId) {
+    return membership.toBuilder()
+        .clearVoterNonces()
+        .clearVoterIds()
+        .addAllVoterIds(removeId(membership.getVoterIdsList(), voterId))
+        .addDemotedIds(voterId)
+        .build();
+  }
+
+  /** Returns the node IDs of membership with demotedId as a voter, and no nonces. */
+  static Membership restoreVoter(Membership membership, int demotedId) {
+    return membership.toBuilder()
+        .clearVoterNonces()
+        .clearDemotedIds()
+        .addAllDemotedIds(removeId(membership.getDemotedIdsList(), demotedId))
+        .addVoterIds(demotedId)
+        .build();
+  }
+
+  private static List<Integer> removeId(List<Integer> nodeIds, int removedId) {
+    return nodeIds.stream().filter(id -> id != removedId).toList();
+  }
+}

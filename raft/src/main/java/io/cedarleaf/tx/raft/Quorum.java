@@ -1,0 +1,72 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.proto.Membership;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+
+/** Decides which processes suffice for an election, a commit or a confirmation. */
+final class Quorum {
+  private final IntFunction<ReplicaProcess> processesById;
+
+  /** processesById gives the process whose answers the caller holds for a node ID. */
+  Quorum(IntFunction<ReplicaProcess> processesById) {
+    this.processesById = processesById;
+  }
+
+  static int getSize(Membership membership) {
+    int voterCount = membership.getVoterIdsCount();
+    return membership.getRequiresAllVoters() ? voterCount : voterCount / 2 + 1;
+  }
+
+  /**
+   * Returns whether the voters that satisfy predicate may be the only holders of a committed entry.
+   * Half of four voters may: the others need not know of a later change to three voters.
+   */
+  static boolean couldHaveCommitted(Membership membership, IntPredicate predicate) {
+    int voterCount = membership.getVoterIdsCount();
+    long matchCount = membership.getVoterIdsList().stream().filter(predicate::test).count();
+    return matchCount >= (voterCount <= 2 ? voterCount : Math.ceilDiv(voterCount, 2));
+  }
+
+  /** Returns whether the process of nodeId counts toward a quorum of membership. */
+  boolean isCounted(Membership membership, int nodeId) {
+    ReplicaProcess process = processesById.apply(nodeId);
+    long namedNonce = Memberships.getNonce(membership, nodeId);
+    return process.trusted() || (namedNonce != Memberships.VACANT && namedNonce == process.nonce());
+  }
+
+  boolean isReached(Membership membership, IntPredicate predicate) {
+    return getReachedValue(membership, id -> predicate.test(id) ? 1 : 0) > 0;
+  }
+
+  /** Returns the highest of valuesById that a quorum of membership has reached, or 0. */
+  long getReachedValue(Membership membership, IntToLongFunction valuesById) {
+    IntToLongFunction countedValues =
+        id -> isCounted(membership, id) ? valuesById.applyAsLong(id) : 0;
+    if (!membership.getRequiresAllVoters()) {
+      return getMajorityValue(membership, countedValues);
+    }
+    // If a voter is gone for good, an operator can still continue with a trusted majority.
+    return Math.max(
+        membership.getVoterIdsList().stream().mapToLong(countedValues::applyAsLong).min().orElse(0),
+        getMajorityValue(
+            membership, id -> processesById.apply(id).trusted() ? valuesById.applyAsLong(id) : 0));
+  }
+
+  private static long getMajorityValue(Membership membership, IntToLongFunction countedValues) {
+    int voterCount = membership.getVoterIdsCount();
+    long[] values = new long[voterCount | 1];
+    for (int i = 0; i < voterCount; i++) {
+      values[i] = countedValues.applyAsLong(membership.getVoterIds(i));
+    }
+    // Half of an even number of voters hold every commit, so a trusted demoted voter can join them.
+    for (int i = 0; voterCount < values.length && i < membership.getDemotedIdsCount(); i++) {
+      values[voterCount] =
+          Math.max(values[voterCount], countedValues.applyAsLong(membership.getDemotedIds(i)));
+    }
+    Arrays.sort(values);
+    return values[values.length / 2];
+  }
+}

@@ -1,0 +1,149 @@
+package io.cedarleaf.tx.raft;
+
+import static io.cedarleaf.tx.raft.TestCluster.carriesMembership;
+import static io.cedarleaf.tx.raft.TestCluster.involvesNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.raft.proto.Membership;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Demotion and readmission of an absent voter. Node 0 leads at the start of each test. */
+final class DemotionTest {
+  private static final int DEMOTION_TICKS = RaftOptions.DEFAULT.demotionTicks() + 20;
+
+  private final TestCluster cluster = TestCluster.startCluster(3);
+  private final TestNode nodeA = cluster.getNode(0);
+  private final TestNode nodeB = cluster.getNode(1);
+  private final TestNode nodeC = cluster.getNode(2);
+
+  @Test
+  void recoversFromRestartsAndALostDiskWhileAVoterIsDown() {
+    FakeDisk oldDisk = nodeB.disk.createCopy();
+    nodeC.stop();
+    cluster.runTicks(DEMOTION_TICKS);
+    assertThat(nodeA.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
+
+    List<Runnable> faults =
+        List.of(
+            () -> nodeB.restartWith(nodeB.disk),
+            () -> nodeA.restartWith(nodeA.disk),
+            () -> List.of(nodeA, nodeB).forEach(node -> node.restartWith(node.disk)),
+            () -> nodeB.restartWith(oldDisk),
+            () -> nodeA.restartWith(nodeA.disk.createLost()));
+    for (Runnable fault : faults) {
+      long index = cluster.commitValue();
+      fault.run();
+      cluster.drainIo();
+      assertThat(List.of(nodeA, nodeB))
+          .allMatch(node -> !node.replica.isRecovering() && node.replica.getAppliedIndex() > index);
+    }
+
+    nodeC.start();
+    cluster.awaitConvergence(cluster.commitValue());
+    assertThat(nodeA.replica.getMembership().getVoterIdsList()).hasSize(3);
+  }
+
+  @Test
+  void demotesFiveVotersDownToTwoAndNoFurther() {
+    TestCluster fiveNodes = TestCluster.startCluster(5);
+    for (int nodeId = 4; nodeId > 0; nodeId--) {
+      fiveNodes.getNode(nodeId).stop();
+      fiveNodes.runTicks(DEMOTION_TICKS);
+    }
+    assertThat(fiveNodes.getNode(0).replica.getMembership().getVoterIdsList())
+        .containsExactly(0, 1);
+
+    fiveNodes.nodes.subList(1, 5).forEach(TestNode::start);
+    fiveNodes.awaitConvergence(fiveNodes.commitValue());
+  }
+
+  @Test
+  void keepsTheDemotionDeadlineAcrossATransfer() {
+    nodeC.stop();
+    cluster.runTicks(DEMOTION_TICKS / 2);
+    nodeA.runTurn(raft -> raft.transferLeadership(nodeB.id));
+    cluster.runTicks(DEMOTION_TICKS / 2);
+    assertThat(nodeB.isLeader()).isTrue();
+    assertThat(nodeB.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
+  }
+
+  /** Node A alone holds the first entry of the demotion, and only node C keeps a later commit. */
+  @Test
+  void asksAVacantSlotInAnAllVoterElection() {
+    FakeDisk oldDisk = nodeB.disk.createCopy();
+    cluster.blockedMessages =
+        message -> involvesNode(message, nodeC.id) || carriesMembership(message, _ -> true);
+    long lastIndex = nodeA.replica.getLastIndex();
+    cluster.runTicks(DEMOTION_TICKS - 100);
+    cluster.runUntil(() -> nodeA.replica.getLastIndex() > lastIndex);
+    cluster.isolateNode(nodeA.id);
+    cluster.runTicks(200);
+    long index = cluster.commitValue();
+
+    cluster.isolateNode(nodeC.id);
+    nodeB.restartWith(oldDisk);
+    cluster.runTicks(300);
+    assertThat(cluster.getLeader()).isNull();
+    cluster.healNetwork();
+    cluster.awaitConvergence(index);
+  }
+
+  /** Otherwise node B would still count two voters, and could elect with an old disk of node A. */
+  @Test
+  void countsAReturningVoterOnlyAfterBothOthersHoldItsSlot() {
+    demoteNodeC();
+    cluster.isolateNode(nodeB.id);
+    cluster.runUntil(() -> nodeA.replica.getMembership().getVoterIdsCount() == 3);
+    long index = nodeA.propose();
+    cluster.runTicks(20);
+    assertThat(nodeC.disk.getLastIndex()).isEqualTo(index);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+  }
+
+  @Test
+  void retiresAThirdVoterBeforeARequestedRemoval() {
+    cluster.isolateNode(nodeA.id);
+    Membership reduced = Membership.newBuilder().addAllVoterIds(List.of(0, 1)).build();
+    nodeA.runTurn(raft -> raft.proposeMembership(reduced));
+    cluster.runTicks(20);
+    assertThat(nodeA.replica.getMembership().getVoterIdsList()).hasSize(3);
+
+    cluster.healNetwork();
+    cluster.runUntil(() -> nodeB.replica.getMembership().getVoterIdsCount() == 2);
+  }
+
+  @Test
+  void retiresNoProcessThatTheOthersCouldNotCommitWithout() {
+    nodeC.stop();
+    cluster.runTicks(100);
+    TestNode twin = cluster.startTwin(nodeB, nodeB.disk.createEmpty());
+    cluster.partitionedNodes = Set.of(nodeB);
+    cluster.drainIo();
+    twin.stop();
+    cluster.healNetwork();
+    cluster.commitValue();
+  }
+
+  @Test
+  void continuesWithATrustedDemotedVoterAfterASecondLoss() {
+    demoteNodeC();
+    long index = cluster.commitValue();
+    nodeA.stop();
+    cluster.healNetwork();
+    cluster.runTicks(300);
+    assertThat(cluster.getLeader()).isNull();
+    assertThat(nodeC.replica.isRecovering()).isTrue();
+
+    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+    cluster.runUntil(() -> !nodeC.replica.isRecovering());
+  }
+
+  private void demoteNodeC() {
+    cluster.isolateNode(nodeC.id);
+    cluster.runTicks(DEMOTION_TICKS);
+    assertThat(nodeB.replica.getMembership().getVoterIdsList()).containsExactly(0, 1);
+  }
+}

@@ -1,0 +1,199 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A twin is a second process with the same node ID. Node 0 leads at the start of each test. */
+final class TwinTest {
+  private final TestCluster cluster = TestCluster.startCluster(3);
+  private final TestNode nodeA = cluster.getNode(0);
+  private final TestNode nodeB = cluster.getNode(1);
+  private final TestNode nodeC = cluster.getNode(2);
+
+  @Test
+  void commitsOnOneSideOfAPartitionBetweenTwins() {
+    TestNode twin = replaceProcess(nodeB, nodeB.disk.createEmpty());
+    cluster.partitionedNodes = Set.of(nodeA, nodeB);
+    cluster.blockedMessages = RaftMessage::hasSupersededNotice;
+    long index = nodeA.propose();
+    cluster.runTicks(200);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+
+    assertThat(cluster.getLeader()).isIn(twin, nodeC);
+    cluster.commitValue();
+  }
+
+  @Test
+  void doesNotCountItselfWithAClonedDisk() {
+    cluster.commitValue();
+    TestNode twin = cluster.startTwin(nodeB, nodeB.disk.createCopy());
+    cluster.partitionedNodes = Set.of(twin, nodeC);
+    cluster.runTicks(300);
+    assertThat(cluster.getLeader()).isSameAs(nodeA);
+    cluster.commitValue();
+  }
+
+  /** With a single entry, node A and the twin would commit it, while nodes B and C elect. */
+  @Test
+  void admitsATwinOnlyAfterTheOthersHaveRetiredItsPredecessor() {
+    TestNode twin = cluster.startTwin(nodeB, nodeB.disk.createCopy());
+    cluster.partitionedNodes = Set.of(nodeA, twin);
+    cluster.runTicks(200);
+    assertThat(twin.replica.isRecovering()).isTrue();
+    assertThat(cluster.getLeader()).isIn(nodeB, nodeC);
+    cluster.commitValue();
+  }
+
+  @Test
+  void changesNoSlotBeforeACommitInItsOwnTerm() {
+    cluster.blockedMessages =
+        message -> message.hasAppendResponse() && message.getTargetId() == nodeC.id;
+    nodeA.runTurn(raft -> raft.transferLeadership(nodeC.id));
+    cluster.drainIo();
+    long oldNonce = nodeB.replica.getNonce();
+    cluster.isolateNode(nodeA.id);
+    nodeB.restartWith(nodeB.disk);
+    cluster.runTicks(20);
+    assertThat(nodeC.isLeader()).isTrue();
+    assertThat(nodeC.getNamedNonce(nodeB.id)).isEqualTo(oldNonce);
+  }
+
+  @Test
+  void votesForOneTwinInATermEvenAfterARestart() {
+    nodeA.runTurn(raft -> raft.transferLeadership(nodeB.id));
+    cluster.blockedMessages =
+        message -> message.hasAppendRequest() && message.getSourceId() == nodeB.id;
+    cluster.drainIo();
+    RaftMessage request =
+        cluster.deliveredMessages.reversed().stream()
+            .filter(sent -> sent.hasVoteRequest() && sent.getTargetId() == nodeC.id)
+            .findFirst()
+            .orElseThrow();
+    nodeC.restartWith(nodeC.disk);
+
+    cluster.deliverMessage(
+        request.toBuilder().setNonce(request.getNonce() + 2).clearAdmissionIndex().build());
+    nodeC.completeWrite();
+    assertThat(cluster.sentMessages).noneMatch(RaftMessage::hasVoteGrant);
+    cluster.deliverMessage(request);
+    assertThat(cluster.sentMessages).anyMatch(RaftMessage::hasVoteGrant);
+  }
+
+  /** Nodes B and C are a majority of the old membership, and the other two of the new one. */
+  @Test
+  void needsAllVotersUntilTheEntryOfAnAllVoterElectionCommits() {
+    cluster.partitionedNodes = Set.of(nodeB);
+    cluster.blockedMessages =
+        message -> message.hasAppendRequest() && message.getTargetId() == nodeC.id;
+    TestNode twin = cluster.startTwin(nodeB, nodeB.disk.createCopy());
+    nodeA.restartWith(nodeA.disk);
+    cluster.drainIo();
+    long index = nodeA.propose();
+    long round = nodeA.requestConfirmation();
+    cluster.drainIo();
+    assertThat(twin.disk.getLastIndex()).isEqualTo(index);
+    assertThat(nodeA.replica.getQuorumSize()).isEqualTo(3);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+    assertThat(nodeA.replica.getConfirmedRound()).isLessThan(round);
+
+    cluster.healNetwork();
+    cluster.partitionedNodes = Set.of(nodeB, nodeC);
+    cluster.runTicks(300);
+    assertThat(List.of(nodeA, twin)).noneMatch(TestNode::isLeader);
+    cluster.commitValue();
+  }
+
+  @Test
+  void winsAnAllVoterElectionOnlyWithTheProcessesOfItsPreVote() {
+    cluster.blockedMessages =
+        message ->
+            message.getTargetId() == nodeC.id
+                && message.hasVoteRequest()
+                && !message.getVoteRequest().getPreVote();
+    cluster.nodes.forEach(node -> node.restartWith(node.disk));
+    cluster.drainIo();
+    cluster.healNetwork();
+    nodeC.restartWith(nodeC.disk);
+    cluster.drainIo();
+    assertThat(nodeC.replica.getTerm()).isEqualTo(nodeA.replica.getTerm());
+    assertThat(cluster.getLeader()).isNull();
+
+    cluster.awaitConvergence(cluster.commitValue());
+  }
+
+  @Test
+  void tellsAReplacedProcessThatItIsSuperseded() {
+    TestNode twin = replaceProcess(nodeB, nodeB.disk.createCopy());
+    // No replica remembers the first process after this.
+    twin.restartWith(twin.disk);
+    cluster.drainIo();
+    long lastIndex = nodeA.replica.getLastIndex();
+    cluster.healNetwork();
+
+    cluster.runUntil(nodeB.replica::isSuperseded);
+    cluster.runTicks(100);
+    assertThat(twin.replica.isSuperseded()).isFalse();
+    assertThat(nodeA.replica.getLastIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  void keepsOneOfTwoTwinsThatBothAnswer() {
+    TestCluster twoNodes = TestCluster.startCluster(2);
+    TestNode node = twoNodes.getNode(1);
+    TestNode twin = twoNodes.startTwin(node, node.disk.createCopy());
+    twoNodes.runTicks(200);
+    assertThat(List.of(node, twin))
+        .filteredOn(process -> process.replica.isSuperseded())
+        .hasSize(1);
+    twoNodes.commitValue();
+  }
+
+  @Test
+  void retiresNobodyForALateResponse() {
+    nodeB.restartWith(nodeB.disk);
+    cluster.deliveredMessages.clear();
+    cluster.drainIo();
+    List<RaftMessage> lateMessages =
+        cluster.deliveredMessages.stream().filter(sent -> sent.getSourceId() == nodeB.id).toList();
+    for (int count = 0; count < 2; count++) {
+      nodeB.restartWith(nodeB.disk);
+      cluster.drainIo();
+    }
+    long lastIndex = nodeA.replica.getLastIndex();
+
+    lateMessages.forEach(cluster::deliverMessage);
+    cluster.runTicks(20);
+    assertThat(nodeA.replica.getLastIndex()).isEqualTo(lastIndex);
+    assertThat(nodeB.replica.isSuperseded()).isFalse();
+  }
+
+  @Test
+  void startsFromALogAndVoteWithoutNonces() {
+    var upgraded = new TestCluster(4, 3, RaftOptions.DEFAULT, 1);
+    upgraded.sentMessages.clear();
+    var membership = Membership.newBuilder().addAllVoterIds(List.of(0, 1, 2, 3)).setEpoch(7);
+    Entry entry = Entry.newBuilder().setIndex(1).setTerm(3).setMembership(membership).build();
+    HardState vote = HardState.newBuilder().setTerm(3).setVotedFor(1).build();
+    for (TestNode node : upgraded.nodes) {
+      node.disk.storeWrite(new LogWrite(1, vote, null, List.of(entry)), Integer.MAX_VALUE);
+      node.restartWith(node.disk);
+    }
+    upgraded.awaitConvergence(upgraded.commitValue());
+    assertThat(upgraded.getLeader().replica.getMembership().getEpoch()).isEqualTo(7);
+  }
+
+  /** Cuts node off, and returns the twin that is admitted in its place. */
+  private TestNode replaceProcess(TestNode node, FakeDisk disk) {
+    cluster.partitionedNodes = Set.of(node);
+    TestNode twin = cluster.startTwin(node, disk);
+    cluster.runUntil(() -> !twin.replica.isRecovering());
+    return twin;
+  }
+}

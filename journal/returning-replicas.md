@@ -1,5 +1,7 @@
 # Returning replicas
 
+Term discovery and recovery points were later replaced: see [named-voters.md](named-voters.md).
+
 ## Problem
 
 Raft assumes that a disk keeps what it synced. A and B commit while C is cut off; B returns with an old

@@ -88,8 +88,8 @@ final class DataLossTest {
     TestCluster cluster = TestCluster.startCluster(3);
     cluster.isolateNode(2);
     cluster.commitValue();
-    cluster.getNode(0).damageStore();
-    cluster.getNode(1).restartWith(cluster.getNode(1).disk.createLost());
+    cluster.getNode(1).damageStore();
+    cluster.getNode(0).restartWith(cluster.getNode(0).disk.createLost());
     cluster.healNetwork();
     cluster.runTicks(300);
     assertThat(cluster.getLeader()).isNull();

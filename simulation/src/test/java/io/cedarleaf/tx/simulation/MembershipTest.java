@@ -103,6 +103,41 @@ class MembershipTest {
   }
 
   @Test
+  void survivesRestartsWhileANodeIsDown() {
+    startCluster(3, 0);
+    cluster.getNode(0).kill();
+    cluster.runFor(SECOND.multipliedBy(30));
+    for (int nodeId = 1; nodeId < 3; nodeId++) {
+      cluster.getNode(nodeId).cutPower();
+      cluster.getNode(nodeId).start();
+      writeValues(4);
+    }
+
+    cluster.getNode(0).start();
+    cluster.waitUntilReady();
+    cluster.getNode(1).kill();
+    writeValues(4);
+  }
+
+  @Test
+  void rebuildsAndDecommissionsADemotedNode() {
+    startCluster(3, 1);
+    cluster.getNode(0).destroy();
+    cluster.runFor(SECOND.multipliedBy(30));
+    SimulatedNode survivor = cluster.getNode(1);
+    assertThat(survivor.getReplicaStatuses())
+        .allMatch(replica -> replica.getDemotedIdsList().equals(List.of(0)));
+
+    operator.joinSpareNodes();
+    operator.waitUntilSettled();
+    decommissionNode(0);
+    assertThat(survivor.getReplicaStatuses())
+        .allMatch(replica -> replica.getVoterIdsCount() == 3 && replica.getDemotedIdsCount() == 0);
+    survivor.kill();
+    writeValues(4);
+  }
+
+  @Test
   void waitsForTheRebuildDelay() {
     startCluster(4, 0);
     changeSettings(MoveSettings.newBuilder().setRebuildDelayMillis(20_000));

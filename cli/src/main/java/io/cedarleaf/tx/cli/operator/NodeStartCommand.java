@@ -3,6 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import io.cedarleaf.tx.server.Node;
 import io.cedarleaf.tx.server.cluster.DecommissionedException;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.loop.SupersededException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Spec;
     description = "Run one node in the foreground. SIGTERM hands leadership over, then stops it.")
 final class NodeStartCommand implements Callable<Integer> {
   static final int DECOMMISSIONED_EXIT_CODE = 3;
+  static final int SUPERSEDED_EXIT_CODE = 80;
   private static final int FATAL_EXIT_CODE = 70;
 
   @Spec private CommandSpec command;
@@ -71,11 +73,17 @@ final class NodeStartCommand implements Callable<Integer> {
 
   /** Skips the shutdown hook: a node in an undefined state must not send or write anything. */
   private static void haltProcess(Throwable error) {
+    int exitCode = FATAL_EXIT_CODE;
     try {
       Logger logger = LoggerFactory.getLogger(NodeStartCommand.class);
-      logger.error("Halting the node after a fatal error: {}", error.toString(), error);
+      if (error.getCause() instanceof SupersededException superseded) {
+        exitCode = SUPERSEDED_EXIT_CODE;
+        logger.error("Halting the node. {}", superseded.getMessage());
+      } else {
+        logger.error("Halting the node after a fatal error: {}", error.toString(), error);
+      }
     } finally {
-      Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+      Runtime.getRuntime().halt(exitCode);
     }
   }
 }

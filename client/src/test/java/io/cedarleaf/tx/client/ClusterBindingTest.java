@@ -86,5 +86,6 @@ class ClusterBindingTest {
   private void replaceNode(String endpoint) {
     cluster.clusterIds.put(endpoint, "id-b");
     cluster.listener.onDisconnected(endpoint, "connection reset");
+    cluster.advanceMillis(1_000); // The next call then probes the endpoint.
   }
 }

@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.cli.faults;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cedarleaf.tx.server.proto.Frame;
@@ -28,23 +31,42 @@ import org.slf4j.LoggerFactory;
  * partition ends, as TCP would retransmit it.
  */
 final class PeerProxies implements AutoCloseable {
+  /** The address to which a twin must resolve the host of its peers, which identifies it. */
+  static final String TWIN_HOST = "127.0.0.2";
+
   private static final Logger logger = LoggerFactory.getLogger(PeerProxies.class);
   private static final int MAX_HELLO_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int BACKLOG = 1_024;
 
+  /** A second process under nodeId, which listens on address. */
+  private record Twin(int nodeId, String address) {}
+
   private final List<ServerSocket> listeners = new ArrayList<>();
+  private final List<String> targetAddresses;
+  private final List<ServerSocket> twinListeners = new ArrayList<>();
+  private @Nullable Twin twin;
   private BiPredicate<Integer, Integer> blockedLinks = (_, _) -> false;
   private volatile @Nullable Predicate<TransactionMessage> dropFilter;
 
   /** Starts a proxy on a free port for each of targetAddresses, which are indexed by node ID. */
   PeerProxies(List<String> targetAddresses) throws IOException {
-    for (String address : targetAddresses) {
-      int targetId = listeners.size();
-      var listener = new ServerSocket(0, BACKLOG, InetAddress.ofLiteral("127.0.0.1"));
-      listeners.add(listener);
-      startThread(() -> acceptConnections(listener, targetId, HostAndPort.fromString(address)));
+    this.targetAddresses = List.copyOf(targetAddresses);
+    for (int targetId = 0; targetId < targetAddresses.size(); targetId++) {
+      listeners.add(startListener("127.0.0.1", 0, targetId));
     }
+  }
+
+  /**
+   * Sends new connections for nodeId to address, unless the link to that twin is blocked. Returns
+   * the ID that stands for the twin in {@link #blockLinks}.
+   */
+  int addTwin(int nodeId, String address) throws IOException {
+    for (int targetId = 0; targetId < listeners.size(); targetId++) {
+      twinListeners.add(startListener(TWIN_HOST, listeners.get(targetId).getLocalPort(), targetId));
+    }
+    twin = new Twin(nodeId, address);
+    return getTwinId();
   }
 
   List<String> getAddresses() {
@@ -70,27 +92,38 @@ final class PeerProxies implements AutoCloseable {
   @Override
   public void close() throws IOException {
     healPartition();
-    for (ServerSocket listener : listeners) {
+    for (ServerSocket listener : Iterables.concat(listeners, twinListeners)) {
       listener.close();
     }
   }
 
-  private void acceptConnections(ServerSocket listener, int targetId, HostAndPort address)
-      throws IOException {
+  private int getTwinId() {
+    return targetAddresses.size();
+  }
+
+  private ServerSocket startListener(String host, int port, int targetId) throws IOException {
+    var listener = new ServerSocket(port, BACKLOG, InetAddress.ofLiteral(host));
+    startThread(() -> acceptConnections(listener, targetId));
+    return listener;
+  }
+
+  private void acceptConnections(ServerSocket listener, int targetId) throws IOException {
     while (!listener.isClosed()) {
       Socket source = listener.accept();
-      startThread(() -> relayConnection(source, targetId, address));
+      startThread(() -> relayConnection(source, targetId));
     }
   }
 
-  private void relayConnection(Socket source, int targetId, HostAndPort address)
-      throws IOException, InterruptedException {
+  private void relayConnection(Socket source, int nodeId) throws IOException, InterruptedException {
     try (source) {
       var input = new DataInputStream(source.getInputStream());
       byte[] helloBytes = input.readNBytes(Math.clamp(input.readInt(), 0, MAX_HELLO_BYTES));
       Hello hello = Hello.parseFrom(helloBytes);
-      // A node that has no cluster map yet does not name itself, and is never blocked.
-      int sourceId = hello.getClusterId().isEmpty() ? -1 : hello.getSourceNodeId();
+      int sourceId = getSourceId(source, hello);
+      String twinAddress = findTwinAddress(sourceId, nodeId);
+      int targetId = twinAddress == null ? nodeId : getTwinId();
+      var address =
+          HostAndPort.fromString(requireNonNullElse(twinAddress, targetAddresses.get(nodeId)));
       if (waitWhileBlocked(sourceId, targetId)) {
         return; // On a real network this connection would not have been established.
       }
@@ -104,6 +137,20 @@ final class PeerProxies implements AutoCloseable {
         relayMessages(input, target, sourceId, targetId);
       }
     }
+  }
+
+  private int getSourceId(Socket source, Hello hello) {
+    if (source.getLocalAddress().getHostAddress().equals(TWIN_HOST)) {
+      return getTwinId();
+    }
+    // A node that has no cluster map yet does not name itself, and is never blocked.
+    return hello.getClusterId().isEmpty() ? -1 : hello.getSourceNodeId();
+  }
+
+  private synchronized @Nullable String findTwinAddress(int sourceId, int nodeId) {
+    return twin != null && twin.nodeId() == nodeId && !blockedLinks.test(sourceId, getTwinId())
+        ? twin.address()
+        : null;
   }
 
   /** Passes the reply to the hello in any case, so that the open direction keeps a connection. */

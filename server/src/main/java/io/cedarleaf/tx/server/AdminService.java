@@ -91,7 +91,11 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
 
   @Override
   public void trustDisk(TrustDiskRequest request, StreamObserver<NodeStatus> observer) {
-    runOnLoops("declared this node's disk current", NodeLoop::trustDisk, observer);
+    boolean acceptDataLoss = request.getAcceptDataLoss();
+    runOnLoops(
+        "declared this node's disk current, with accept_data_loss=" + acceptDataLoss,
+        loop -> loop.trustDisk(acceptDataLoss),
+        observer);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
@@ -18,15 +19,15 @@ import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
 import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
-import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
-import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one NodeLoop on a Netty event loop, with the real clock, sockets and disk. */
@@ -84,12 +86,12 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   /** Recovers the log and the store in directory, and starts the loop. Call close on a failure. */
-  CompletableFuture<Void> start(Path directory, RocksResources resources) {
+  CompletableFuture<Void> start(Path directory, Path markDirectory, RocksResources resources) {
     var result = new CompletableFuture<Void>();
     eventLoop.execute(
         () -> {
           try {
-            loop = openLoop(directory, resources);
+            loop = openLoop(directory, markDirectory, resources);
             loop.start();
             result.complete(null);
           } catch (IOException | RuntimeException | Error e) {
@@ -266,15 +268,24 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     }
   }
 
-  private NodeLoop openLoop(Path directory, RocksResources resources) throws IOException {
+  private NodeLoop openLoop(Path directory, Path markDirectory, RocksResources resources)
+      throws IOException {
     var logDirectory = new DiskDirectory(directory.resolve("log"));
-    if (maps.getMap().getMetadata().getNodeIdsCount() == 1) {
-      // NodeLoop discards a corrupt log. Without a peer to rebuild from, corruption must throw.
-      WriteAheadLog.open(logDirectory, options.log(), this).close();
-    }
-    RocksStore store = RocksStore.open(directory.resolve("store"), resources);
+    List<Integer> groups =
+        IntStream.rangeClosed(0, Sharding.getMetadataGroup(maps.getMap()))
+            .filter(identity::ownsGroup)
+            .boxed()
+            .toList();
+    var store = new RepairableStore(directory.resolve("store"), resources, groups);
     try {
-      return new NodeLoop(identity, maps.getMap(), options, this, logDirectory, store);
+      return new NodeLoop(
+          identity,
+          maps.getMap(),
+          options,
+          this,
+          logDirectory,
+          store,
+          new DiskDirectory(markDirectory));
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;

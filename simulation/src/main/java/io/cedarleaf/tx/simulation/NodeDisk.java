@@ -7,13 +7,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The data directory of a node: one log and one store per loop, and a map, at first of version 0.
+ * The data directory of a node: one log and one store per loop, the marks of its replicas, and a
+ * map, at first of version 0.
  */
-public record NodeDisk(List<MemoryDirectory> logs, List<MemoryStore> stores, ClusterMap map) {
+public record NodeDisk(
+    List<MemoryDirectory> logs, List<MemoryStore> stores, MemoryDirectory marks, ClusterMap map) {
   static NodeDisk createEmpty(int loopCount) {
     return new NodeDisk(
         Stream.generate(MemoryDirectory::new).limit(loopCount).toList(),
         Stream.generate(MemoryStore::new).limit(loopCount).toList(),
+        new MemoryDirectory(),
         ClusterMap.getDefaultInstance());
   }
 
@@ -21,11 +24,12 @@ public record NodeDisk(List<MemoryDirectory> logs, List<MemoryStore> stores, Clu
     return new NodeDisk(
         logs.stream().map(MemoryDirectory::copy).toList(),
         stores.stream().map(MemoryStore::copy).toList(),
+        marks.copy(),
         map);
   }
 
   NodeDisk withMap(ClusterMap replacement) {
-    return new NodeDisk(logs, stores, replacement);
+    return new NodeDisk(logs, stores, marks, replacement);
   }
 
   void setFull(boolean full) {

@@ -138,6 +138,7 @@ public final class SimulatedNode {
   public void cutPower() {
     kill();
     disk.logs().forEach(log -> log.crash(random));
+    disk.marks().crash(random);
   }
 
   /** Hands leadership over, and then ends the process. */
@@ -196,6 +197,11 @@ public final class SimulatedNode {
     disk.logs().get(random.nextInt(disk.logs().size())).corruptBlock(random);
   }
 
+  /** Returns the disk itself, so that a test can damage a chosen part. */
+  NodeDisk getDisk() {
+    return disk;
+  }
+
   /** Returns a copy of the disk as it is now, for {@link #replaceDisk}. */
   public NodeDisk copyDisk() {
     return disk.copy();
@@ -214,8 +220,8 @@ public final class SimulatedNode {
     replaceDisk(NodeDisk.createEmpty(disk.logs().size()));
   }
 
-  public void trustDisk() {
-    runOnProcess(current -> current.getLoops().forEach(NodeLoop::trustDisk));
+  public void trustDisk(boolean acceptDataLoss) {
+    runOnProcess(current -> current.getLoops().forEach(loop -> loop.trustDisk(acceptDataLoss)));
   }
 
   /** Returns the statuses in group order, or none if the node is not running. */

@@ -51,7 +51,8 @@ final class SimulatedProcess {
               cluster.getConfig().options(),
               environment,
               disk.logs().get(index),
-              disk.stores().get(index)));
+              disk.stores().get(index),
+              disk.marks()));
     }
     loops.forEach(NodeLoop::start);
   }

@@ -31,7 +31,7 @@ class LostGroupTest {
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.findLeader(0)).isEmpty();
 
-    cluster.getMembers().forEach(SimulatedNode::trustDisk);
+    cluster.getMembers().forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
     cluster.waitUntilReady();
     cluster.getMembers().forEach(SimulatedNode::cutPower);
     cluster.getMembers().forEach(SimulatedNode::start);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.storage.blob.BlobStore;
+import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Write;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,7 +42,8 @@ final class AsyncStore {
     T run(View view) throws IOException;
   }
 
-  private record Load<T>(Query<T> query, Consumer<T> callback) {
+  /** If query finds damage, damageCallback runs in place of callback. */
+  private record Load<T>(Query<T> query, Consumer<T> callback, Runnable damageCallback) {
     Runnable run(View view) throws IOException {
       T result = query.run(view);
       return () -> callback.accept(result);
@@ -70,6 +73,7 @@ final class AsyncStore {
   /** The head is being written. Guarded by itself. */
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
 
+  private final List<Runnable> collectionCallbacks = new ArrayList<>();
   private Batch openBatch = new Batch();
   private List<Runnable> readyCallbacks = new ArrayList<>();
   private boolean submitRequested;
@@ -115,16 +119,16 @@ final class AsyncStore {
         new Load<>(
             query,
             result -> {
-              pendingPointLoadCount--;
-              pointLoadFinished = true;
+              finishPointLoad();
               callback.accept(result);
-            }));
+            },
+            this::finishPointLoad));
     requestSubmit();
   }
 
   /** Runs a query that may read many rows, on workers that point loads do not depend on. */
   <T> void loadRange(Query<T> query, Consumer<T> callback) {
-    openBatch.rangeLoads.add(new Load<>(query, callback));
+    openBatch.rangeLoads.add(new Load<>(query, callback, () -> {}));
     requestSubmit();
   }
 
@@ -175,6 +179,26 @@ final class AsyncStore {
     requestSubmit();
   }
 
+  void reclaimSpace(Consumer<Boolean> callback) {
+    long retirementCount = store.getRetirementCount();
+    store.setReclaiming(true);
+    flush(
+        () ->
+            collectionCallbacks.add(
+                () -> {
+                  store.setReclaiming(false);
+                  flush(() -> callback.accept(store.getRetirementCount() > retirementCount));
+                }));
+  }
+
+  Map<Integer, String> pollDamage() {
+    return store.pollDamage();
+  }
+
+  void repairFiles() {
+    flushWorker.submitTask(store::repairFiles);
+  }
+
   boolean isCollectionPending() {
     return store.isCollectionPending();
   }
@@ -194,6 +218,11 @@ final class AsyncStore {
     store.close();
   }
 
+  private void finishPointLoad() {
+    pendingPointLoadCount--;
+    pointLoadFinished = true;
+  }
+
   private void startBlobCollection() {
     if (!collectingBlobs) {
       collectingBlobs = true;
@@ -210,6 +239,9 @@ final class AsyncStore {
                 collectingBlobs = unfinished;
                 if (unfinished) {
                   environment.schedule(COLLECTION_STEP_DELAY_NANOS, this::submitCollectionStep);
+                } else {
+                  collectionCallbacks.forEach(Runnable::run);
+                  collectionCallbacks.clear();
                 }
               });
         });
@@ -279,7 +311,12 @@ final class AsyncStore {
     var completions = new ArrayList<Runnable>(loads.size());
     try (View view = store.openPrefixView()) {
       for (Load<?> load : loads) {
-        completions.add(load.run(view));
+        try {
+          completions.add(load.run(view));
+        } catch (DamageException damage) {
+          store.reportDamage(damage);
+          completions.add(load.damageCallback());
+        }
       }
     }
     environment.execute(() -> completions.forEach(Runnable::run));

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -44,7 +45,7 @@ final class GroupExport implements ReplicaStore.Export {
     checkState(!reading && !closed, "export has reading=%s and closed=%s", reading, closed);
     reading = true;
     store.loadRange(
-        _ -> readRows(maxBytes),
+        _ -> readRowsOrRelease(maxBytes),
         chunk -> {
           reading = false;
           if (closed) {
@@ -86,6 +87,16 @@ final class GroupExport implements ReplicaStore.Export {
           return true;
         },
         _ -> {});
+  }
+
+  /** After damage no callback runs, so nothing else would release the snapshot. */
+  private ByteString readRowsOrRelease(int maxBytes) {
+    try {
+      return readRows(maxBytes);
+    } catch (DamageException damage) {
+      requireNonNull(snapshot).close();
+      throw damage;
+    }
   }
 
   private ByteString readRows(int maxBytes) {

@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.storage;
 
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** The stores of all replicas of one event loop. Call all methods but close on that loop. */
 public final class LoopStore implements AutoCloseable {
@@ -26,6 +28,29 @@ public final class LoopStore implements AutoCloseable {
   /** Returns whether a flush may free disk space, even if nothing was written since the last. */
   public boolean isCollectionPending() {
     return store.isCollectionPending();
+  }
+
+  /**
+   * Rewrites blob files that hold any garbage, as far as the free space permits. Passes to callback
+   * whether that has freed a file. One call at a time.
+   */
+  public void reclaimSpace(Consumer<Boolean> callback) {
+    store.reclaimSpace(callback);
+  }
+
+  /**
+   * Returns the cause for each group that was found damaged since the previous call, or still lacks
+   * its rows. The callback of a load that finds damage never runs.
+   */
+  public Map<Integer, String> pollDamage() {
+    return store.pollDamage();
+  }
+
+  /**
+   * Replaces RocksDB's files, one of which is damaged. pollDamage then names the groups it cost.
+   */
+  public void repairFiles() {
+    store.repairFiles();
   }
 
   /** Returns the size of the writes that the key-value store has not yet accepted. */

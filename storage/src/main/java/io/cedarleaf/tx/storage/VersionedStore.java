@@ -20,7 +20,6 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
-import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.Write;
 import io.cedarleaf.tx.storage.proto.Append;
@@ -29,7 +28,6 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import io.cedarleaf.tx.storage.proto.SliceDigest;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -256,19 +254,7 @@ final class VersionedStore implements ReplicaStore {
     collector = new GarbageCollector(keys, store, environment);
     filter = new FinalRecordFilter();
     filterLoaded = true;
-    // Every iterator pays for range tombstones, so a table without rows of the group gets none.
-    store.submitBarrier(
-        keyValueStore -> {
-          var deletes = new ArrayList<Write>();
-          try (View view = keyValueStore.openSnapshot(keys.createEnd())) {
-            for (Table table : Table.values()) {
-              if (view.getCursor(table).seek(keys.createStart()) != null) {
-                deletes.add(new Write.DeleteRange(table, keys.createStart(), keys.createEnd()));
-              }
-            }
-          }
-          keyValueStore.write(deletes);
-        });
+    store.submitBarrier(rows -> rows.deleteRows(keys.createStart(), keys.createEnd()));
   }
 
   @Override

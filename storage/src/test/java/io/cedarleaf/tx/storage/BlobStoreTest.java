@@ -165,6 +165,28 @@ class BlobStoreTest {
     assertThat(readRows()).isEmpty();
   }
 
+  /** The flush stands for a thread that waited for the lock while the background sync failed. */
+  @Test
+  void neverRepeatsAFailedSync() {
+    for (int count = 0; count < 10; count++) {
+      replaceRandomRow(10);
+    }
+    directory.failNextSync();
+    environment.runUntilIdle();
+    assertThat(environment.getFatalErrors()).hasSize(1);
+    assertThatThrownBy(store::flush).hasMessageContaining("injected");
+    assertThat(disk.getRowCount(Table.DATA)).isZero();
+  }
+
+  @Test
+  void neverRepeatsAFailedDrain() {
+    store.write(List.of(new Write.Put(Table.METADATA, createKey(1), ByteString.EMPTY)));
+    disk.setFull(true);
+    assertThatThrownBy(store::flush).hasMessageContaining("No space");
+    disk.setFull(false);
+    assertThatThrownBy(store::flush).hasMessageContaining("No space");
+  }
+
   @Test
   void reportsDamagedAndMissingFiles() throws IOException {
     fillRows(10);
@@ -173,11 +195,28 @@ class BlobStoreTest {
     assertThatThrownBy(this::readRows)
         .hasCauseInstanceOf(CorruptBlobException.class)
         .hasMessageContaining("checksum mismatch");
-    directory.openFile(name).write(directory.openFile(name).getSize() - 4, ByteBuffer.allocate(4));
-    assertThatThrownBy(store::collectBlobs).isInstanceOf(CorruptBlobException.class);
+    damageIndex(name);
+    collectUntilIdle();
+    assertThat(store.pollDamage()).containsOnlyKeys(0);
+    assertThat(directory.listFiles()).contains(name);
     directory.deleteFile(name);
     store = new BlobStore(disk, new BackgroundTasks(environment));
     assertThatThrownBy(this::readRows).hasMessageContaining(name + " is missing");
+  }
+
+  @Test
+  void replacesAFileWhoseIndexIsDamagedWithoutLoss() throws IOException {
+    fillRows(10);
+    String name = directory.listFiles().getFirst();
+    damageIndex(name);
+    collectUntilIdle();
+    assertThat(store.pollDamage()).isEmpty();
+    assertThat(directory.listFiles()).doesNotContain(name);
+    assertThat(readRows()).isEqualTo(liveRows);
+  }
+
+  private void damageIndex(String name) throws IOException {
+    directory.openFile(name).write(directory.openFile(name).getSize() - 4, ByteBuffer.allocate(4));
   }
 
   /** Adds a row. If that makes more than rowCount, deletes another and returns it. */

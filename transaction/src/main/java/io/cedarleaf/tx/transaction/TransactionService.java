@@ -6,6 +6,8 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
+import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -17,6 +19,7 @@ import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import io.cedarleaf.tx.transaction.timestamp.Oracle;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,6 +33,7 @@ public final class TransactionService {
   private final TickClient ticks;
   private final Gateway gateway;
   private final Map<Integer, GroupReplica> replicas = new LinkedHashMap<>();
+  private final BitSet groupsWithDataLoss = new BitSet();
 
   public TransactionService(Environment environment, ClusterMap map, TransactionOptions options) {
     this.context = new LoopContext(environment, map, options);
@@ -51,6 +55,12 @@ public final class TransactionService {
   /** Forgets the state machine of group, which must not be leading. */
   public void removeReplica(int group) {
     replicas.remove(group);
+    groupsWithDataLoss.clear(group);
+  }
+
+  /** While blocked is true, callers are told that data loss keeps group without a leader. */
+  public void setBlockedByDataLoss(int group, boolean blocked) {
+    groupsWithDataLoss.set(group, blocked);
   }
 
   /** Adopts a newer map with the same shard count. */
@@ -76,6 +86,10 @@ public final class TransactionService {
               message.getLoopIndex(),
               message.getCallId(),
               replica == null ? 0 : replica.getTerm());
+      if (groupsWithDataLoss.get(group)
+          && (message.getCall().hasProbe() || message.getCall().hasGetTick())) {
+        responder.sendReply(Reply.newBuilder().setDataLoss(Empty.getDefaultInstance()));
+      }
       if (message.getCall().hasRelayTick()) {
         ticks.relayTick(message.getCall(), responder);
       } else if (replica == null) {
@@ -83,6 +97,8 @@ public final class TransactionService {
       } else {
         replica.handleCall(message.getCall(), responder);
       }
+    } else if (message.getReply().hasDataLoss()) {
+      context.dataLossReports.addReport(group, context.getNowNanos());
     } else if (group == Sharding.getMetadataGroup(context.map)) {
       ticks.receiveReply(sourceNodeId, message.getCallId(), message.getReply());
     } else {

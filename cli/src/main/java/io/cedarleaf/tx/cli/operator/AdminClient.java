@@ -113,9 +113,13 @@ public final class AdminClient {
                 .getNodeStatus(NodeStatusRequest.getDefaultInstance()));
   }
 
-  public NodeStatus trustDisk(String endpoint) {
+  public NodeStatus trustDisk(String endpoint, boolean acceptDataLoss) {
     return callNode(
-        endpoint, channel -> createStub(channel).trustDisk(TrustDiskRequest.getDefaultInstance()));
+        endpoint,
+        channel ->
+            createStub(channel)
+                .trustDisk(
+                    TrustDiskRequest.newBuilder().setAcceptDataLoss(acceptDataLoss).build()));
   }
 
   NodeStatus setDraining(String endpoint, boolean draining) {

@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 /** Describes the problems of a cluster, each with its remedy. */
 final class ClusterProblems {
   private static final int MAX_NODE_PROBLEM_COUNT = 10;
+  private static final String DATA_LOSS_REMEDY =
+      "restore a backup, or run 'cedartx node trust-disk --accept-data-loss'.";
 
   private ClusterProblems() {}
 
@@ -47,6 +49,19 @@ final class ClusterProblems {
                 problems.add(
                     "Not serving: %s. %s"
                         .formatted(formatGroups(stalled, groups.size() - 1), explanation)));
+    List<GroupSummary> repairingGroups =
+        groups.stream().filter(g -> g.leaderId() != null && !g.damagedNodeIds().isEmpty()).toList();
+    if (!repairingGroups.isEmpty()) {
+      problems.add(
+          "Repairing from healthy replicas: %s. Nodes %s have lost data; their logs say why."
+              .formatted(
+                  formatGroups(repairingGroups, groups.size() - 1),
+                  repairingGroups.stream()
+                      .flatMap(group -> group.damagedNodeIds().stream())
+                      .distinct()
+                      .sorted()
+                      .toList()));
+    }
     List<GroupSummary> restoringGroups = groups.stream().filter(GroupSummary::restoring).toList();
     if (!restoringGroups.isEmpty()) {
       problems.add(
@@ -61,6 +76,17 @@ final class ClusterProblems {
     List<Integer> down = group.downNodeIds();
     if (2 * down.size() >= group.nodeIds().size()) {
       return "A majority of the replicas is down. Restart nodes %s.".formatted(down);
+    }
+    List<Integer> damaged = group.damagedNodeIds();
+    if (!damaged.isEmpty() && !down.isEmpty()) {
+      return ("The replicas on nodes %s have lost data or are damaged. Restart nodes %s. If they are gone for good, "
+              + DATA_LOSS_REMEDY)
+          .formatted(damaged, down);
+    }
+    if (2 * damaged.size() > group.nodeIds().size()) {
+      return ("There is no trustworthy replica: those on nodes %s have lost data or are damaged. If this lasts, "
+              + DATA_LOSS_REMEDY)
+          .formatted(damaged);
     }
     if (down.isEmpty() || group.recoveringNodeIds().isEmpty()) {
       return "An election is in progress. If this lasts, check that the nodes can reach each"

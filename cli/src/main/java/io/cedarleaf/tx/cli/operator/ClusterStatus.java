@@ -68,6 +68,7 @@ public record ClusterStatus(
    * @param nodeIds the voters according to the leader, or else to the map
    * @param targetNodeIds the voters after the running move; empty if none runs
    * @param healthyNodeIds the replicas that have recovered, keep up, and are not about to stop
+   * @param damagedNodeIds the replicas that have lost data or are damaged, and await their repair
    * @param restoring a restore from a backup has begun on this shard and has not finished
    */
   public record GroupSummary(
@@ -78,6 +79,7 @@ public record ClusterStatus(
       List<Integer> healthyNodeIds,
       List<Integer> downNodeIds,
       List<Integer> recoveringNodeIds,
+      List<Integer> damagedNodeIds,
       long commitIndex,
       long validatedIntentCount,
       long stagedIntentCount,
@@ -168,6 +170,10 @@ public record ClusterStatus(
         ClusterProblems.findProblems(nodes, groups));
   }
 
+  static boolean isLostOrDamaged(ReplicaStatus replica) {
+    return replica.getLost() || !replica.getDamage().isEmpty();
+  }
+
   private static GroupSummary summarizeGroup(
       ClusterMap map, int group, Map<Integer, ReplicaStatus> replicas, Set<Integer> drainingIds) {
     GroupPlacement placement = Sharding.getPlacement(map, group);
@@ -186,6 +192,7 @@ public record ClusterStatus(
     Predicate<ReplicaStatus> healthy =
         replica ->
             !replica.getRecovering()
+                && !isLostOrDamaged(replica)
                 && replica.getLeaderId() >= 0
                 && status.getCommitIndex() - replica.getAppliedIndex() <= MAX_HEALTHY_LAG;
     return new GroupSummary(
@@ -203,6 +210,10 @@ public record ClusterStatus(
         replicas.entrySet().stream()
             .filter(entry -> entry.getValue().getRecovering() && nodeIds.contains(entry.getKey()))
             .map(Map.Entry::getKey)
+            .toList(),
+        nodeIds.stream()
+            .filter(id -> replicas.containsKey(id) && isLostOrDamaged(replicas.get(id)))
+            .sorted()
             .toList(),
         status.getCommitIndex(),
         status.getValidatedIntentCount(),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "trust-disk",
@@ -17,11 +18,16 @@ import picocli.CommandLine.Mixin;
         "Declare the disk of a recovering node current, so that it votes again although another"
             + " replica is gone. Loses commits if the disk is old or empty.")
 final class TrustDiskCommand implements Callable<Integer> {
-  private record Result(int nodeId, List<Integer> trustedGroups) {}
+  private record Result(int nodeId, List<Integer> trustedGroups, List<Integer> refusedGroups) {}
 
   @Mixin private EndpointOptions endpoints;
   @Mixin private OutputOptions output;
   @Mixin private ConfirmationOptions confirmation;
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Also trust replicas that are known to have lost data or to be damaged.")
+  private boolean acceptDataLoss;
 
   @Override
   public Integer call() {
@@ -32,30 +38,55 @@ final class TrustDiskCommand implements Callable<Integer> {
     String endpoint = endpoints.getEndpoints().getFirst();
     var admin = new AdminClient(endpoints);
     NodeStatus status = admin.fetchNodeStatus(endpoint);
-    List<ReplicaStatus> recovering =
-        status.getReplicasList().stream().filter(ReplicaStatus::getRecovering).toList();
+    List<ReplicaStatus> damaged =
+        status.getReplicasList().stream().filter(ClusterStatus::isLostOrDamaged).toList();
+    List<ReplicaStatus> trusted =
+        status.getReplicasList().stream()
+            .filter(replica -> damaged.contains(replica) ? acceptDataLoss : replica.getRecovering())
+            .toList();
     var result =
-        new Result(status.getNodeId(), recovering.stream().map(ReplicaStatus::getGroup).toList());
-    if (recovering.isEmpty()) {
-      output.printResult(
-          result, "Node %d has no recovering replica; nothing changed.".formatted(result.nodeId()));
-      return 0;
+        new Result(
+            status.getNodeId(),
+            listGroups(trusted),
+            acceptDataLoss ? List.of() : listGroups(damaged));
+    String text =
+        "Node %d has no recovering replica to trust; nothing changed.".formatted(result.nodeId());
+    if (!trusted.isEmpty()) {
+      printWarning(result.nodeId(), trusted);
+      confirmation.requireConfirmation();
+      admin.trustDisk(endpoint, acceptDataLoss);
+      text = "Declared the disk of node %d current.".formatted(result.nodeId());
     }
+    if (!result.refusedGroups().isEmpty()) {
+      text +=
+          (" Refused its replicas of groups %s, which have lost data or are damaged. Start the other"
+                  + " replicas, restore a backup, or pass --accept-data-loss.")
+              .formatted(result.refusedGroups());
+    }
+    output.printResult(result, text);
+    return result.refusedGroups().isEmpty() ? 0 : 1;
+  }
+
+  private static List<Integer> listGroups(List<ReplicaStatus> replicas) {
+    return replicas.stream().map(ReplicaStatus::getGroup).toList();
+  }
+
+  private void printWarning(int nodeId, List<ReplicaStatus> trusted) {
     output
         .getErr()
         .printf(
             """
-            Node %d has %d recovering replicas, %d of them with an empty log.
+            Node %d has %d recovering replicas, %d of them empty, damaged or known to have lost data.
             If it only restarted, with its disk intact, trusting the disk loses nothing.
             If its disk was wiped, replaced or restored from a copy, commits that only this node
             and the missing node held are lost for good, and transactions can be left half applied.
             """,
-            result.nodeId(),
-            recovering.size(),
-            recovering.stream().filter(replica -> replica.getLastIndex() == 0).count());
-    confirmation.requireConfirmation();
-    admin.trustDisk(endpoint);
-    output.printResult(result, "Declared the disk of node %d current.".formatted(result.nodeId()));
-    return 0;
+            nodeId,
+            trusted.size(),
+            trusted.stream()
+                .filter(
+                    replica ->
+                        replica.getLastIndex() == 0 || ClusterStatus.isLostOrDamaged(replica))
+                .count());
   }
 }

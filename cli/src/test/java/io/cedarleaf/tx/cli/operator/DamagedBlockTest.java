@@ -1,25 +1,30 @@
 package io.cedarleaf.tx.cli.operator;
 
 import static io.cedarleaf.tx.cli.operator.TestCluster.formatPut;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.cedarleaf.tx.api.Sharding;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
+@Timeout(180)
 class DamagedBlockTest {
-  private static final int NOTE_COUNT = 24;
-  private static final int LOOP_COUNT = 2;
+  private static final int NOTE_COUNT = 600;
+  private static final int SHARD_COUNT = 12;
 
   @TempDir Path directory;
   private TestCluster cluster;
+  private int restartCount;
 
   @AfterEach
   void killCluster() throws Exception {
@@ -27,94 +32,95 @@ class DamagedBlockTest {
   }
 
   @Test
-  @Timeout(180)
-  void rebuildsTheLoopAtTheStartAfterTheHalt() throws Exception {
-    cluster = new TestCluster(directory, 3, 6);
+  void repairsABlobOnEveryNodeWithoutAnExitAndThenTheFilesOfRocksDb() throws Exception {
+    cluster = new TestCluster(directory, 3, SHARD_COUNT);
     cluster.start();
-    for (int index = 0; index < NOTE_COUNT; index++) {
-      String put = formatPut("note/" + index, createValue(index), "absent");
-      assertThat(cluster.commit(0, "save-" + index, put).status()).isEqualTo(200);
-    }
-    assertNotesAreIntact();
-    NodeProcess node = cluster.processes.getNode(1);
-    // The first flush starts after 30 s, and a stop waits for its end.
-    for (int loopIndex = 0; loopIndex < LOOP_COUNT; loopIndex++) {
-      while (listTableFiles(node.getDataDirectory().resolve("loop-" + loopIndex)).isEmpty()) {
-        Thread.sleep(100);
-      }
-    }
-    node.requestStop();
-    node.waitForStop();
-    for (int loopIndex = 0; loopIndex < LOOP_COUNT; loopIndex++) {
-      assertThat(damageValues(node.getDataDirectory().resolve("loop-" + loopIndex))).isPositive();
-    }
+    String[] puts =
+        IntStream.range(0, NOTE_COUNT)
+            .mapToObj(index -> formatPut("note/" + index, createValue(index), "absent"))
+            .toArray(String[]::new);
+    assertThat(cluster.commit(0, "save", puts).status()).isEqualTo(200);
 
-    // The node reads the values once it leads their shards again.
-    cluster.processes.startNode(1);
-    while (node.isRunning()) {
-      assertNotesAreIntact();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      getFiles(nodeId).waitForFlush(0);
     }
-    assertThat(node.getLogFile()).content().contains("has a damaged block", "Halting the node");
+    // Loop 0 holds the even shards. Each node gets another one, if possible one that it leads.
+    ClusterStatus status = cluster.processes.fetchStatus();
+    int firstLeaderId = status.shards().getFirst().leaderId();
+    long blobBytes = getBlobBytes(firstLeaderId);
+    var nodeIds = new ArrayList<>(List.of(0, 1, 2));
+    for (int shard = 0; !nodeIds.isEmpty(); shard += 2) {
+      int nodeId =
+          nodeIds.remove(
+              /* index */ Math.max(0, nodeIds.indexOf(status.shards().get(shard).leaderId())));
+      getFiles(nodeId).damageText(".values", createValue(findNote(shard)));
+    }
+    waitForRepair();
+    // A disk that was 85% full has not run out of space.
+    assertThat(85 * getBlobBytes(firstLeaderId)).isLessThan(100 * blobBytes);
+    assertThat(cluster.processes.getNode(firstLeaderId).getLogFile())
+        .content()
+        .contains("group 0 is damaged");
+    assertThat(restartCount).isZero();
 
-    // Each loop finds its own damage, so the node may halt once more.
-    node.kill();
-    cluster.processes.startNode(1);
-    while (countRebuilds(node) < LOOP_COUNT) {
-      assertNotesAreIntact();
-      if (!node.isRunning()) {
-        cluster.processes.startNode(1);
-      }
-    }
-    cluster.processes.waitUntil(
-        status -> status.problems().isEmpty() && status.nodes().get(1).leaderCount() >= 2,
-        LocalCluster.START_TIMEOUT);
+    cluster.processes.kill();
+    getFiles(1).damageText("CURRENT", "MANIFEST");
+    waitForRepair();
+    assertThat(cluster.send(0, "POST", "/v1/transactions/save/status", "").text())
+        .contains("COMMITTED");
+  }
+
+  private void waitForRepair() throws Exception {
     assertNotesAreIntact();
-    assertThat(node.isRunning()).isTrue();
+    cluster.processes.waitUntil(status -> status.problems().isEmpty(), LocalCluster.START_TIMEOUT);
+    assertNotesAreIntact();
   }
 
   private void assertNotesAreIntact() throws Exception {
-    for (int index = 0; index < NOTE_COUNT; index++) {
-      String body = "{\"keys\": [{\"partition\": \"note/" + index + "\"}]}";
-      TestCluster.Reply reply;
-      do {
-        reply = cluster.send(0, "POST", "/v1/read", body);
-      } while (reply.status() == 503);
-      assertThat(reply.getField("/records/0/value")).isEqualTo(createValue(index));
-    }
-  }
-
-  private static long countRebuilds(NodeProcess node) throws IOException {
-    return Files.readAllLines(node.getLogFile()).stream()
-        .filter(line -> line.contains("rebuilding it from the peers"))
-        .count();
-  }
-
-  /** Returns text that compression leaves as it is. */
-  private static String createValue(int index) {
-    return Hashing.sha512().hashInt(index).toString();
-  }
-
-  private static List<Path> listTableFiles(Path loopDirectory) throws IOException {
-    try (var files = Files.list(loopDirectory.resolve("store"))) {
-      return files.filter(file -> file.toString().matches(".*[.](sst|values)")).toList();
-    }
-  }
-
-  /** Flips a bit in each stored value, and returns their count. */
-  private static int damageValues(Path loopDirectory) throws IOException {
-    int damagedCount = 0;
-    for (Path file : listTableFiles(loopDirectory)) {
-      byte[] bytes = Files.readAllBytes(file);
-      String text = new String(bytes, ISO_8859_1);
-      for (int index = 0; index < NOTE_COUNT; index++) {
-        int offset = text.indexOf(createValue(index).substring(8, 20));
-        if (offset >= 0) {
-          bytes[offset] ^= 1;
-          damagedCount++;
-        }
+    String body =
+        IntStream.range(0, NOTE_COUNT)
+            .mapToObj(index -> "{\"partition\": \"note/" + index + "\"}")
+            .collect(Collectors.joining(",", "{\"keys\": [", "]}"));
+    TestCluster.Reply reply = null;
+    while (reply == null || reply.status() == 503) {
+      restartExitedNodes();
+      try {
+        reply = cluster.send(2, "POST", "/v1/read", body);
+      } catch (IOException nodeIsDown) {
+        Thread.sleep(100);
       }
-      Files.write(file, bytes);
     }
-    return damagedCount;
+    JsonNode records = reply.parseJson().get("records");
+    for (int index = 0; index < NOTE_COUNT; index++) {
+      assertThat(records.get(index).path("value").asString("")).isEqualTo(createValue(index));
+    }
+  }
+
+  private void restartExitedNodes() throws IOException {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      if (!cluster.processes.getNode(nodeId).isRunning()) {
+        cluster.processes.startNode(nodeId);
+        restartCount++;
+      }
+    }
+  }
+
+  private long getBlobBytes(int nodeId) throws IOException {
+    return getFiles(nodeId).listFiles(".values").stream().mapToLong(f -> f.toFile().length()).sum();
+  }
+
+  private NodeFiles getFiles(int nodeId) {
+    return new NodeFiles(cluster.processes.getNode(nodeId));
+  }
+
+  private static int findNote(int shard) {
+    return IntStream.range(0, NOTE_COUNT)
+        .filter(index -> Sharding.getShard("note/" + index, SHARD_COUNT) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String createValue(int index) {
+    return Hashing.sha512().hashInt(index).toString().repeat(16);
   }
 }

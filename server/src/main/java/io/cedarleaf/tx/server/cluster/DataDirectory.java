@@ -4,8 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import java.io.Closeable;
@@ -24,7 +22,6 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
-  private static final String DAMAGE_FILE = "damaged";
   private static final int FORMAT_VERSION = 1;
 
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
@@ -88,31 +85,9 @@ public final class DataDirectory implements Closeable {
     return loopPath;
   }
 
-  /** Records durably that a loop's files are damaged in a way that opening them does not reveal. */
-  public void markLoopDamaged(int loopIndex, String cause) throws IOException {
-    syncPath(Files.writeString(getLoopPath(loopIndex).resolve(DAMAGE_FILE), cause + "\n"));
-    syncPath(getLoopPath(loopIndex));
-  }
-
-  public boolean isLoopDamaged(int loopIndex) {
-    return Files.exists(getLoopPath(loopIndex).resolve(DAMAGE_FILE));
-  }
-
-  /**
-   * Renames a loop's directory so that the loop starts empty, and returns the new name. Deletes the
-   * loop's previous quarantine, which bounds the space that they take.
-   */
-  public Path quarantineLoopDirectory(int loopIndex) throws IOException {
-    String prefix = "loop-" + loopIndex + ".corrupt-";
-    try (var previous = Files.newDirectoryStream(path, prefix + "*")) {
-      for (Path quarantine : previous) {
-        MoreFiles.deleteRecursively(quarantine, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
-    }
-    Path target = path.resolve(prefix + System.currentTimeMillis());
-    Files.move(getLoopPath(loopIndex), target, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(path);
-    return target;
+  /** Returns the directory that records which replicas have lost data. */
+  public Path getMarkPath() {
+    return path.resolve("marks");
   }
 
   @Override

@@ -42,6 +42,10 @@ final class LogRetention {
     flushedIndex = flushingIndex;
   }
 
+  long getTruncatedIndex() {
+    return truncatedIndex;
+  }
+
   long getFlushedIndex() {
     return flushedIndex;
   }

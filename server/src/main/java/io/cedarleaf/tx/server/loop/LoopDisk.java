@@ -3,10 +3,10 @@ package io.cedarleaf.tx.server.loop;
 import io.cedarleaf.tx.raft.LogWrite;
 import io.cedarleaf.tx.raft.StoredState;
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.LoopStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
-import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.RecoveredLog;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
@@ -34,11 +34,11 @@ final class LoopDisk implements AutoCloseable {
   /** The logs of all loops together are limited to this fraction of the file system. */
   private static final int LOG_CAPACITY_DIVISOR = 8;
 
-  private static final String QUARANTINE_SUFFIX = ".corrupt";
-
   private final LoopContext context;
   private final WriteAheadLog log;
   private final LoopStore store;
+  private final ReplicaMarks marks;
+  private final InstallSpace installSpace;
   private final long maxLogBytes;
   private final ArrayDeque<Long> syncStartNanos = new ArrayDeque<>();
   private List<Runnable> durabilityCallbacks = new ArrayList<>();
@@ -47,16 +47,19 @@ final class LoopDisk implements AutoCloseable {
   private long healthyFromNanos;
   private long loadWaitTicks;
 
-  /**
-   * Blocks while the log is recovered. A corrupt log is set aside. That leaves the equivalent of an
-   * old disk, from which each replica recovers through its peers; the store's checkpoints hold only
-   * committed entries and stay valid.
-   */
-  LoopDisk(LoopContext context, LogDirectory directory, KeyValueStore keyValueStore)
+  /** Blocks while the log is recovered. */
+  LoopDisk(
+      LoopContext context,
+      LogDirectory directory,
+      KeyValueStore keyValueStore,
+      LogDirectory markDirectory)
       throws IOException {
     this.context = context;
-    this.log = openLog(context, directory);
-    this.store = new LoopStore(keyValueStore, context);
+    marks = new ReplicaMarks(context, markDirectory);
+    log = WriteAheadLog.open(directory, context.getOptions().log(), context);
+    log.getRecoveryProblem().ifPresent(this::reportLogDamage);
+    store = new LoopStore(keyValueStore, context);
+    installSpace = new InstallSpace(store, keyValueStore);
     long capacityBytes = directory.getCapacityBytes();
     long shareBytes = capacityBytes / LOG_CAPACITY_DIVISOR / context.getIdentity().loopCount();
     maxLogBytes =
@@ -75,6 +78,19 @@ final class LoopDisk implements AutoCloseable {
     return store;
   }
 
+  ReplicaMarks getMarks() {
+    return marks;
+  }
+
+  InstallSpace getInstallSpace() {
+    return installSpace;
+  }
+
+  void reportLogDamage(String problem) {
+    logger.warn("Found damage in the log: {}", problem);
+    context.countEvent(LoopEvent.LOG_CORRUPTION_FOUND);
+  }
+
   /** Returns the retention option of that name, or less on a small disk. */
   long getMaxLogBytes() {
     return maxLogBytes;
@@ -89,9 +105,10 @@ final class LoopDisk implements AutoCloseable {
   StoredState recoverGroup(int group, SnapshotMetadata checkpoint) {
     RecoveredLog recovered = log.recoverGroup(group, checkpoint);
     List<Entry> entries = recovered.entries();
-    if (entries.isEmpty() || entries.getFirst().getIndex() > checkpoint.getIndex()) {
+    LogPosition start = recovered.start();
+    if (entries.isEmpty() || entries.getFirst().getIndex() > start.getIndex()) {
       return new StoredState(
-          recovered.hardState(), checkpoint, checkpoint.getIndex(), checkpoint.getTerm(), entries);
+          recovered.hardState(), checkpoint, start.getIndex(), start.getTerm(), entries);
     }
     Entry first = entries.getFirst();
     return first.getIndex() == 1
@@ -110,7 +127,7 @@ final class LoopDisk implements AutoCloseable {
       log.saveHardState(group, write.hardState());
     }
     if (write.reset() != null) {
-      log.resetGroup(group);
+      log.resetGroup(group, write.reset().getIndex(), write.reset().getTerm());
     }
     if (!write.entries().isEmpty()) {
       log.appendEntries(group, write.entries());
@@ -166,37 +183,9 @@ final class LoopDisk implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    marks.close();
     try (store) {
       log.close();
     }
-  }
-
-  private static WriteAheadLog openLog(LoopContext context, LogDirectory directory)
-      throws IOException {
-    WriteAheadLog.Options options = context.getOptions().log();
-    try {
-      return WriteAheadLog.open(directory, options, context);
-    } catch (CorruptLogException exception) {
-      logger.warn(
-          "Setting aside the corrupt log in {}; its replicas will be rebuilt from their peers: {}",
-          directory,
-          exception.getMessage());
-      context.countEvent(LoopEvent.LOG_CORRUPTION_FOUND);
-      quarantineLog(directory);
-      return WriteAheadLog.open(directory, options, context);
-    }
-  }
-
-  /** Keeps only the most recent corrupt log, which bounds the space that they take. */
-  private static void quarantineLog(LogDirectory directory) throws IOException {
-    for (String name : directory.listFiles()) {
-      if (name.endsWith(QUARANTINE_SUFFIX)) {
-        directory.deleteFile(name);
-      }
-    }
-    for (String name : directory.listFiles()) {
-      directory.renameFile(name, name + QUARANTINE_SUFFIX);
-    }
-    directory.sync();
   }
 }

@@ -14,7 +14,7 @@ public record LoopIdentity(int nodeId, int loopIndex, int loopCount, long incarn
     return Math.floorMod(group, loopCount);
   }
 
-  boolean ownsGroup(int group) {
+  public boolean ownsGroup(int group) {
     return getLoopIndexOf(group) == loopIndex;
   }
 

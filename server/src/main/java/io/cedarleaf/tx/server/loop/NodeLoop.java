@@ -69,8 +69,8 @@ public final class NodeLoop implements AutoCloseable {
   private long nextTickNanos;
 
   /**
-   * Recovers the log, which blocks. If the log is corrupt, its replicas are rebuilt from their
-   * peers. Takes ownership of store unless it throws.
+   * Recovers the log, which blocks. Takes ownership of store unless it throws. All loops of a node
+   * share markDirectory, which must outlive the loss of their own directories.
    */
   public NodeLoop(
       LoopIdentity identity,
@@ -78,11 +78,12 @@ public final class NodeLoop implements AutoCloseable {
       LoopOptions options,
       LoopEnvironment environment,
       LogDirectory logDirectory,
-      KeyValueStore store)
+      KeyValueStore store,
+      LogDirectory markDirectory)
       throws IOException {
     this.identity = identity;
     context = new LoopContext(identity, map, options, environment, this::endTurn);
-    disk = new LoopDisk(context, logDirectory, store);
+    disk = new LoopDisk(context, logDirectory, store, markDirectory);
     frameBudget = new FrameBudget(context);
     outbox = new Outbox(context, environment, frameBudget);
     var pacer = new ReplicationPacer(context, frameBudget);
@@ -194,9 +195,12 @@ public final class NodeLoop implements AutoCloseable {
     return started && replicaSet.isReady() && (!runsMapAgent() || mapAgent.hasCurrentMap());
   }
 
-  /** Declares the disk of every recovering replica current. */
-  public void trustDisk() {
-    replicaSet.trustDisk();
+  /**
+   * Declares every recovering replica's disk current; a lost or damaged one only with
+   * acceptDataLoss.
+   */
+  public void trustDisk(boolean acceptDataLoss) {
+    context.runTask(() -> replicaSet.trustDisk(acceptDataLoss));
   }
 
   /** Starts a transfer of the leadership of group. Returns false if that is not possible now. */
@@ -235,6 +239,7 @@ public final class NodeLoop implements AutoCloseable {
     tickNumber++;
     for (ReplicaDriver replica : replicasByGroup.values()) {
       replica.getRaft().tick(tickNumber);
+      transactions.setBlockedByDataLoss(replica.getGroup(), replica.isBlockedByDataLoss());
       replica.markRaftChanged();
     }
     transactions.tick();

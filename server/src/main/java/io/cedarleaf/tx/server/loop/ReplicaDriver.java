@@ -12,12 +12,16 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects the Raft replica, the state machine and the store of one group. */
 final class ReplicaDriver implements ReplicatedLog, RaftEffects {
@@ -35,11 +39,17 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     /** The state machine is loading the store's checkpoint. */
     RESTORING,
     RUNNING,
+    /** The store is damaged. Its rows stay untouched until a verified snapshot is offered. */
+    DAMAGED,
     /** The store holds no checkpoint, because an install is running or was aborted. */
     ERASED
   }
 
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaDriver.class);
   private static final long NOT_LEADING = -1;
+
+  /** How long a damaged leader keeps sending its log to its successor. */
+  private static final long HANDOVER_NANOS = Duration.ofMillis(200).toNanos();
 
   private final int group;
   private final LoopContext context;
@@ -52,6 +62,10 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private final PeerReports peerReports = new PeerReports();
   private final ConfirmationQueue confirmations;
   private Phase phase = Phase.RESTORING;
+
+  /** The cause, from the report of damage until a snapshot has replaced the store; else empty. */
+  private String damage = "";
+
   private long leadingTerm = NOT_LEADING;
   private long checkpointIndex;
   private long durableIndex;
@@ -112,11 +126,43 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   /** Returns the highest index that is both applied and durable here. */
   long getCompletedIndex() {
-    return phase == Phase.ERASED ? 0 : Math.min(durableIndex, raft.getAppliedIndex());
+    return phase == Phase.ERASED || isDamaged()
+        ? 0
+        : Math.min(durableIndex, raft.getAppliedIndex());
   }
 
   boolean isRunning() {
     return phase == Phase.RUNNING && !closed;
+  }
+
+  boolean isErased() {
+    return phase == Phase.ERASED;
+  }
+
+  boolean isDamaged() {
+    return !damage.isEmpty();
+  }
+
+  boolean isBlockedByDataLoss() {
+    return raft.isBlockedByDataLoss() || (isDamaged() && getLeaderId() == RaftReplica.NO_NODE);
+  }
+
+  /** Stops using the store, and asks the leader for a snapshot. The log and the votes stay. */
+  void reportDamage(String cause) {
+    if (closed || phase == Phase.DAMAGED || phase == Phase.ERASED) {
+      return;
+    }
+    logger.warn("The replica of group {} is damaged, and waits for a snapshot: {}", group, cause);
+    context.countEvent(LoopEvent.REPLICA_DAMAGED);
+    phase = Phase.DAMAGED;
+    damage = cause;
+    disk.getMarks().addMark(group, Kind.DAMAGED, () -> {});
+    if (getVoterIds().stream().anyMatch(raft::transferLeadership)) {
+      markRaftChanged();
+      context.schedule(HANDOVER_NANOS, this::requestSnapshot);
+    } else {
+      requestSnapshot();
+    }
   }
 
   boolean isClosed() {
@@ -161,6 +207,9 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             .setTerm(raft.getTerm())
             .setLeaderId(raft.getLeaderId())
             .setRecovering(raft.isRecovering())
+            .setLost(raft.isLost())
+            .setDamage(damage)
+            .setBlockedByDataLoss(isBlockedByDataLoss())
             .setLastIndex(raft.getLastIndex())
             .setCommitIndex(raft.getCommitIndex())
             .setAppliedIndex(raft.getAppliedIndex())
@@ -181,8 +230,10 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     phase = Phase.RESTORING;
     stateMachine.restore(
         () -> {
-          phase = Phase.RUNNING;
-          markDirty();
+          if (phase == Phase.RESTORING) {
+            phase = Phase.RUNNING;
+            markDirty();
+          }
         });
   }
 
@@ -264,16 +315,28 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     }
   }
 
-  /** Erases the store for a snapshot that Raft has accepted. */
-  void eraseStore() {
+  /**
+   * Erases the store for a snapshot that Raft has accepted. Chunks may follow once callback runs.
+   */
+  void eraseStore(Runnable callback) {
     phase = Phase.ERASED;
     checkpointIndex = 0;
     retention.reset(0, context.getNowNanos());
-    store.deleteAllRows();
+    disk.getMarks()
+        .addMark(
+            group,
+            Kind.ERASED,
+            () -> {
+              if (!closed) {
+                store.deleteAllRows();
+                callback.run();
+              }
+            });
   }
 
   /** Continues from a snapshot that the store holds durably. */
   void finishInstall(SnapshotMetadata metadata) {
+    damage = "";
     checkpointIndex = metadata.getIndex();
     durableIndex = metadata.getIndex();
     retention.reset(metadata.getIndex(), context.getNowNanos());
@@ -358,6 +421,9 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             fetch.maxBytes(),
             entries -> {
               raft.reportFetched(fetch, entries);
+              if (entries.isEmpty()) {
+                handleDamagedEntry(fetch.firstIndex());
+              }
               markRaftChanged();
             });
   }
@@ -372,6 +438,22 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
       context.countEvent(LoopEvent.VOTER_DEMOTED);
     }
     demotedCount = applied.getDemotedIdsCount();
+  }
+
+  private void requestSnapshot() {
+    if (phase == Phase.DAMAGED) {
+      raft.reportStoreDamaged();
+      markRaftChanged();
+    }
+  }
+
+  /** Raft sends a snapshot in place of an applied entry. Any other needs a snapshot from a peer. */
+  private void handleDamagedEntry(long index) {
+    String problem = "the log entry at index=%d of group=%d is damaged".formatted(index, group);
+    disk.reportLogDamage(problem);
+    if (index > raft.getAppliedIndex()) {
+      reportDamage(problem);
+    }
   }
 
   private boolean applyEntries() {

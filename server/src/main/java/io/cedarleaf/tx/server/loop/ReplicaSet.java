@@ -7,7 +7,9 @@ import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.storage.ReplicaStore;
+import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.List;
@@ -17,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates and deletes the replicas of one loop, as the stored map says.
@@ -36,6 +40,8 @@ final class ReplicaSet {
     void reportLoaded();
   }
 
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaSet.class);
+
   private final LoopContext context;
   private final LoopDisk disk;
   private final SnapshotReceiver snapshotReceiver;
@@ -43,6 +49,12 @@ final class ReplicaSet {
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final Set<Integer> loadingGroups = new TreeSet<>();
   private final Set<Integer> deletingGroups = new TreeSet<>();
+
+  /** The loadingGroups whose damaged store an operator has accepted. */
+  private final Set<Integer> trustedGroups = new TreeSet<>();
+
+  /** The stores of loadingGroups whose checkpoint is being read. */
+  private final Map<Integer, ReplicaStore> loadingStores = new TreeMap<>();
 
   /** The stores of deletingGroups that still have their rows. */
   private final Map<Integer, ReplicaStore> obsoleteStores = new TreeMap<>();
@@ -70,6 +82,7 @@ final class ReplicaSet {
       }
     }
     followMap();
+    pollDamageWhileLoading();
   }
 
   void followMap() {
@@ -81,10 +94,16 @@ final class ReplicaSet {
     reportIfLoaded();
   }
 
+  void tick() {
+    disk.getStore().pollDamage().forEach(this::handleDamage);
+    disk.getMarks().removeEndedMarks(replicasByGroup);
+    deleteObsoleteStores();
+  }
+
   /**
    * Deletes rows, and once that is durable the log, whose presence marks an unfinished deletion.
    */
-  void tick() {
+  private void deleteObsoleteStores() {
     if (flushing || obsoleteStores.isEmpty()) {
       return;
     }
@@ -116,17 +135,57 @@ final class ReplicaSet {
                         && replica.getLeaderId() != RaftReplica.NO_NODE);
   }
 
-  /** Declares the disk of every recovering replica current. */
-  void trustDisk() {
-    for (ReplicaDriver replica : replicasByGroup.values()) {
-      if (replica.isRecovering()) {
-        if (isStaying(replica.getGroup())) {
-          // The operator accepts that the entry at the map's committed position may be lost.
-          replica.getRaft().reportCommittedEntry(0, 0);
-        }
-        replica.getRaft().trustDisk(/* acceptDataLoss= */ true);
-        replica.markRaftChanged();
+  /**
+   * Declares the disk of every recovering replica current. Lost and damaged replicas are included
+   * only with acceptDataLoss; a damaged one then restarts from whatever its store still holds.
+   */
+  void trustDisk(boolean acceptDataLoss) {
+    for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
+      int group = replica.getGroup();
+      if (!acceptDataLoss
+          && (replica.isDamaged() || replica.isErased() || replica.getRaft().isLost())) {
+        continue;
       }
+      if (!replica.isDamaged()) {
+        trustReplica(replica);
+      } else if (replica.getLeaderId() == RaftReplica.NO_NODE
+          && !snapshotReceiver.isInstalling(group)) {
+        closeReplica(replica);
+        disk.getMarks().removeMark(group, Kind.DAMAGED);
+        trustedGroups.add(group);
+        followPlacement(group);
+      }
+    }
+  }
+
+  private void trustReplica(ReplicaDriver replica) {
+    if (replica.isRecovering()) {
+      if (isStaying(replica.getGroup())) {
+        // The operator accepts that the entry at the map's committed position may be lost.
+        replica.getRaft().reportCommittedEntry(0, 0);
+      }
+      replica.getRaft().trustDisk(/* acceptDataLoss= */ true);
+      replica.markRaftChanged();
+    }
+  }
+
+  /** The loop does not tick until every checkpoint is loaded. */
+  private void pollDamageWhileLoading() {
+    if (!loadingStores.isEmpty()) {
+      context.schedule(NodeLoop.TICK_NANOS, this::pollDamageWhileLoading);
+      disk.getStore().pollDamage().forEach(this::handleDamage);
+    }
+  }
+
+  private void handleDamage(int group, String cause) {
+    ReplicaDriver replica = replicasByGroup.get(group);
+    ReplicaStore loadingStore = loadingStores.get(group);
+    if (replica != null) {
+      replica.reportDamage(cause);
+    } else if (loadingStore != null) {
+      finishLoad(group, loadingStore, Optional.empty(), Optional.of(cause));
+    } else if (!loadingGroups.contains(group) && !deletingGroups.contains(group)) {
+      deleteLater(group, disk.getStore().openReplica(group));
     }
   }
 
@@ -135,7 +194,8 @@ final class ReplicaSet {
     if (replica == null) {
       if (isListed(group) && !deletingGroups.contains(group) && loadingGroups.add(group)) {
         ReplicaStore store = disk.getStore().openReplica(group);
-        store.loadCheckpoint(checkpoint -> finishLoad(group, store, checkpoint));
+        loadingStores.put(group, store);
+        store.loadCheckpoint(checkpoint -> finishLoad(group, store, checkpoint, Optional.empty()));
       }
     } else if (isListed(group)) {
       GroupPlacement placement = Sharding.getPlacement(context.getMap(), group);
@@ -144,14 +204,51 @@ final class ReplicaSet {
           .reportCommittedEntry(placement.getCommittedIndex(), placement.getCommittedTerm());
       replica.markRaftChanged();
     } else {
-      replicasByGroup.remove(group);
-      replica.close();
-      host.removeStateMachine(group);
+      closeReplica(replica);
       deleteLater(group, replica.getStore());
     }
   }
 
-  private void finishLoad(int group, ReplicaStore store, Optional<SnapshotMetadata> checkpoint) {
+  private void closeReplica(ReplicaDriver replica) {
+    replicasByGroup.remove(replica.getGroup());
+    replica.close();
+    host.removeStateMachine(replica.getGroup());
+  }
+
+  /** A loss is durably marked before the replica starts, which discards the evidence of it. */
+  private void finishLoad(
+      int group,
+      ReplicaStore store,
+      Optional<SnapshotMetadata> checkpoint,
+      Optional<String> damage) {
+    if (!loadingStores.remove(group, store)) {
+      return;
+    }
+    boolean isLost =
+        disk.getLog().hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
+    if (isLost && isSoleReplica(group)) {
+      context.reportFatalError(
+          new CorruptLogException(
+              "%s, and group=%d has no other replica to repair it from; restore a backup"
+                  .formatted(
+                      disk.getLog().getRecoveryProblem().orElse("the log lacks entries"), group)));
+      return;
+    }
+    Runnable start = () -> startReplica(group, store, checkpoint, damage);
+    if (isLost) {
+      logger.warn("The replica of group {} has lost data, and waits for its peers", group);
+      context.countEvent(LoopEvent.REPLICA_LOST);
+      disk.getMarks().addMark(group, Kind.LOST, start);
+    } else {
+      start.run();
+    }
+  }
+
+  private void startReplica(
+      int group,
+      ReplicaStore store,
+      Optional<SnapshotMetadata> checkpoint,
+      Optional<String> damage) {
     loadingGroups.remove(group);
     // After a move these are not the group's first voters. The replica cannot lead before it holds
     // the map's committed position, and by then a membership entry has replaced them.
@@ -170,12 +267,30 @@ final class ReplicaSet {
             checkpoint.orElse(emptyCheckpoint),
             log -> host.addStateMachine(group, log, store));
     replicasByGroup.put(group, replica);
-    replica.restoreStateMachine();
+    restoreReplica(replica, damage);
     if (!voterIds.contains(context.getNodeId())) {
       context.countEvent(LoopEvent.REPLICA_ADDED);
     }
     followPlacement(group);
+    if (trustedGroups.remove(group)) {
+      trustReplica(replica);
+    }
     reportIfLoaded();
+  }
+
+  private void restoreReplica(ReplicaDriver replica, Optional<String> damage) {
+    if (disk.getMarks().hasMark(replica.getGroup(), Kind.LOST)) {
+      replica.getRaft().reportLostData();
+    }
+    if (damage.isPresent() || disk.getMarks().hasMark(replica.getGroup(), Kind.DAMAGED)) {
+      replica.reportDamage(damage.orElse("damage was found before the node restarted"));
+    } else if (replica.getCheckpointIndex() >= replica.getRetention().getTruncatedIndex()) {
+      replica.restoreStateMachine();
+    } else if (disk.getMarks().hasMark(replica.getGroup(), Kind.ERASED)) {
+      replica.eraseStore(() -> {});
+    } else {
+      replica.reportDamage("the store lacks entries that the log has released");
+    }
   }
 
   private void reportIfLoaded() {
@@ -191,12 +306,22 @@ final class ReplicaSet {
 
   private void finishDeletion(int group) {
     deletingGroups.remove(group);
+    for (Kind kind : Kind.values()) {
+      disk.getMarks().removeMark(group, kind);
+    }
     context.countEvent(LoopEvent.REPLICA_DELETED);
     followPlacement(group);
   }
 
   private boolean isListed(int group) {
     return Sharding.getReplicaNodes(context.getMap(), group).contains(context.getNodeId());
+  }
+
+  /** The learner or new voter of an unfinished move may lack commits. */
+  private boolean isSoleReplica(int group) {
+    return Sharding.getPlacement(context.getMap(), group)
+        .getNodeIdsList()
+        .equals(List.of(context.getNodeId()));
   }
 
   private boolean isStaying(int group) {

@@ -42,10 +42,14 @@ final class SnapshotReceiver {
       install.receive(message);
     } else if (result != null && result.transferId() == transferId) {
       sendStatus(group, sourceId, transferId, 0, result.status());
+    } else if (install == null
+        && message.hasOffer()
+        && needsVerification(replica, message.getOffer())) {
+      sendStatus(group, sourceId, transferId, 0, SnapshotStatus.VERIFICATION_REQUIRED);
     } else if (install == null && message.hasOffer() && acceptOffer(replica, sourceId, message)) {
-      replica.eraseStore();
-      install = new Install(replica, sourceId, transferId, message.getOffer().getMetadata());
+      install = new Install(replica, sourceId, transferId, message.getOffer());
       installsByGroup.put(group, install);
+      replica.eraseStore(install::reportErased);
       install.receive(message);
     } else {
       sendStatus(group, sourceId, transferId, 0, SnapshotStatus.REFUSED);
@@ -68,6 +72,11 @@ final class SnapshotReceiver {
     if (!installsByGroup.isEmpty()) {
       List.copyOf(installsByGroup.values()).forEach(Install::resumeInstall);
     }
+  }
+
+  /** A sender that finds damage halfway would otherwise have cost the group a second copy. */
+  private static boolean needsVerification(ReplicaDriver replica, SnapshotOffer offer) {
+    return !offer.hasVerifiedBytes() && (replica.isDamaged() || replica.getCompletedIndex() > 0);
   }
 
   private boolean acceptOffer(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
@@ -98,17 +107,21 @@ final class SnapshotReceiver {
     private final int sourceId;
     private final long transferId;
     private final SnapshotMetadata metadata;
+    private final long sizeBytes;
     private final Map<Long, ByteString> chunksBySequence = new HashMap<>();
     private long nextSequence = 1;
     private long lastMessageNanos;
+    private boolean erased;
+    private boolean hasSpace;
     private boolean finishing;
     private boolean hasPriority;
 
-    Install(ReplicaDriver replica, int sourceId, long transferId, SnapshotMetadata metadata) {
+    Install(ReplicaDriver replica, int sourceId, long transferId, SnapshotOffer offer) {
       this.replica = replica;
       this.sourceId = sourceId;
       this.transferId = transferId;
-      this.metadata = metadata;
+      metadata = offer.getMetadata();
+      sizeBytes = offer.getVerifiedBytes();
     }
 
     void receive(SnapshotMessage message) {
@@ -119,6 +132,11 @@ final class SnapshotReceiver {
       }
       installChunks();
       reportStatus(SnapshotStatus.RECEIVING);
+    }
+
+    void reportErased() {
+      erased = true;
+      disk.getInstallSpace().reportErasure();
     }
 
     void resumeInstall() {
@@ -143,7 +161,10 @@ final class SnapshotReceiver {
     /** Returns whether nextSequence has advanced. */
     private boolean installChunks() {
       long firstSequence = nextSequence;
-      while (!finishing && !disk.isStoreBacklogFull()) {
+      hasSpace =
+          hasSpace
+              || (erased && disk.getInstallSpace().tryReserveSpace(replica.getGroup(), sizeBytes));
+      while (hasSpace && !finishing && !disk.isStoreBacklogFull()) {
         ByteString chunk = chunksBySequence.remove(nextSequence);
         if (chunk == null) {
           break;
@@ -165,6 +186,7 @@ final class SnapshotReceiver {
 
     private void finishInstall(SnapshotStatus status, LoopEvent event) {
       installsByGroup.remove(replica.getGroup());
+      disk.getInstallSpace().releaseSpace(replica.getGroup());
       lastResultsByGroup.put(replica.getGroup(), new Result(transferId, status));
       context.countEvent(event);
       reportStatus(status);

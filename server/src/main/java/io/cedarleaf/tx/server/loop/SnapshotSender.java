@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the snapshots of one loop, a few at a time. A transfer has a window of unacknowledged
@@ -31,12 +32,15 @@ final class SnapshotSender {
 
   private record Request(ReplicaDriver replica, int targetId, long term) {
     boolean isCurrent() {
-      return replica.getRaft().isLeader() && replica.getTerm() == term && !replica.isClosed();
+      return replica.getRaft().isLeader()
+          && replica.getTerm() == term
+          && !replica.isClosed()
+          && !replica.isDamaged();
     }
 
     /** A voter is never throttled: its group lacks a replica until it has caught up. */
     boolean isThrottled() {
-      return !replica.getVoterIds().contains(targetId);
+      return replica.isLearner(targetId);
     }
 
     void reportResult(boolean installed) {
@@ -90,7 +94,7 @@ final class SnapshotSender {
 
   /** Releases the storage snapshots of running transfers. */
   void close() {
-    transfers.forEach(transfer -> transfer.export.close());
+    transfers.forEach(Transfer::closeExports);
   }
 
   /** Returns one throttled transfer's share of the node's limit, in bytes per second. */
@@ -116,6 +120,7 @@ final class SnapshotSender {
     private long lastResendNanos = lastStatusNanos;
     private long nextReadNanos = startNanos;
     private boolean accepted;
+    private ReplicaStore.@Nullable Export verification;
 
     Transfer(Request request) {
       this.request = request;
@@ -139,6 +144,7 @@ final class SnapshotSender {
     void receiveStatus(SnapshotMessage message) {
       switch (message.getStatus()) {
         case RECEIVING -> handleAcknowledgment(message.getSequence());
+        case VERIFICATION_REQUIRED -> startVerification();
         case INSTALLED -> finishTransfer(true);
         case REFUSED, UNRECOGNIZED -> finishTransfer(false);
       }
@@ -157,6 +163,41 @@ final class SnapshotSender {
         context.countEvent(LoopEvent.SNAPSHOT_CHUNK_RESENT);
         outbox.send(request.targetId(), oldest);
       }
+    }
+
+    void closeExports() {
+      export.close();
+      if (verification != null) {
+        verification.close();
+      }
+    }
+
+    private void startVerification() {
+      lastStatusNanos = context.getNowNanos();
+      if (verification == null) {
+        verification = request.replica().getStore().openExport();
+        verifyChunks(verification, 0);
+      }
+    }
+
+    /** Reads rows to their end, and then repeats the offer as verified. */
+    private void verifyChunks(ReplicaStore.Export rows, long verifiedBytes) {
+      rows.readChunk(
+          context.getOptions().snapshotChunkBytes(),
+          chunk -> {
+            lastProgressNanos = context.getNowNanos();
+            if (!chunk.isEmpty()) {
+              verifyChunks(rows, verifiedBytes + chunk.size());
+              return;
+            }
+            rows.close();
+            if (!accepted) {
+              SnapshotMessage.Builder offer = unacknowledged.remove().toBuilder();
+              offer.getOfferBuilder().setVerifiedBytes(verifiedBytes);
+              unacknowledged.add(offer.build());
+              outbox.send(request.targetId(), unacknowledged.element());
+            }
+          });
     }
 
     /** After the transfer, the receiver gets twice its duration to catch up from the log. */
@@ -223,7 +264,7 @@ final class SnapshotSender {
 
     private void finishTransfer(boolean installed) {
       transfers.remove(this);
-      export.close();
+      closeExports();
       context.countEvent(installed ? LoopEvent.SNAPSHOT_SENT : LoopEvent.SNAPSHOT_SEND_FAILED);
       request.reportResult(installed);
     }

@@ -63,21 +63,6 @@ class DataDirectoryTest {
   }
 
   @Test
-  void keepsOnlyTheNewestQuarantineOfEachLoop() throws IOException {
-    try (var directory = new DataDirectory(path)) {
-      Path older = Files.createDirectories(path.resolve("loop-1.corrupt-1/store"));
-      Path otherLoop = Files.createDirectory(path.resolve("loop-10.corrupt-1"));
-      directory.createLoopDirectory(1);
-      directory.markLoopDamaged(1, "cause");
-      assertThat(directory.isLoopDamaged(1)).isTrue();
-      assertThat(directory.quarantineLoopDirectory(1)).isNotEmptyDirectory();
-      assertThat(directory.isLoopDamaged(1)).isFalse();
-      assertThat(older).doesNotExist();
-      assertThat(otherLoop).exists();
-    }
-  }
-
-  @Test
   void refusesSecondUser() throws IOException {
     try (var _ = new DataDirectory(path)) {
       assertThatThrownBy(() -> new DataDirectory(path)).hasMessageContaining("another node");

@@ -7,6 +7,8 @@ import static java.util.Comparator.comparingDouble;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
+import io.cedarleaf.tx.storage.kv.DamageException;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.Write;
@@ -17,7 +19,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +82,11 @@ final class BlobCollector {
 
   private final Deque<BlobFile> newFiles = new ArrayDeque<>();
   private final Deque<Estimate> smallVictims = new ArrayDeque<>();
+
+  /** Damage kept these from being emptied. The next pass examines them again. */
+  private final Set<BlobFile> deferredFiles = new LinkedHashSet<>();
+
+  private volatile boolean reclaiming;
   private int newestListedNumber;
   private int passEstimateCount;
   private long passRelocationBytes;
@@ -99,6 +108,11 @@ final class BlobCollector {
   /** Thread-safe. */
   void requestPass() {
     passRequested.set(true);
+  }
+
+  /** Thread-safe. */
+  void setReclaiming(boolean reclaiming) {
+    this.reclaiming = reclaiming;
   }
 
   /** Thread-safe. */
@@ -126,21 +140,50 @@ final class BlobCollector {
     passRelocationBytes -= victim.getLiveBytes();
     estimates.remove(victim);
     smallVictims.remove(victim);
-    List<Blob> blobs = readBlobs(victim.file());
-    blobs.removeIf(blob -> isKnownGarbage(victim.file(), blob));
-    blobs.sort(comparing(Blob::key, ByteString.unsignedLexicographicalComparator()));
-    relocation = new Relocation(victim.file(), new ArrayDeque<>(blobs));
+    startRelocation(victim.file());
     return true;
   }
 
+  private void startRelocation(BlobFile file) throws IOException {
+    List<Blob> blobs;
+    try {
+      blobs = readBlobs(file);
+    } catch (CorruptBlobException damagedIndex) {
+      blobs = findBlobsInRows(file);
+    }
+    blobs.removeIf(blob -> isKnownGarbage(file, blob));
+    blobs.sort(comparing(Blob::key, ByteString.unsignedLexicographicalComparator()));
+    relocation = new Relocation(file, new ArrayDeque<>(blobs));
+  }
+
+  /** Reads every row, so that a damaged index costs no group anything. */
+  private List<Blob> findBlobsInRows(BlobFile file) {
+    var blobs = new ArrayList<Blob>();
+    try (View view = store.openRowSnapshot()) {
+      Cursor cursor = view.getCursor(Table.DATA);
+      for (byte[] key = cursor.seek(new byte[Integer.BYTES]); key != null; key = cursor.next()) {
+        BlobReference reference = BlobReference.decodeRowValue(cursor.getValue());
+        if (reference != null && reference.fileNumber() == file.number) {
+          blobs.add(new Blob(unsafeWrap(key), reference.offset(), reference.length()));
+        }
+      }
+    } catch (DamageException damagedRows) {
+      deferredFiles.add(file);
+    }
+    return blobs;
+  }
+
   private void startPass() {
+    newFiles.addAll(deferredFiles);
+    deferredFiles.clear();
     for (BlobFile file : files.listSealedFiles(newestListedNumber)) {
       newFiles.add(file);
       newestListedNumber = file.number;
     }
     int staleCount = rowsChanged.getAndSet(false) ? Integer.MAX_VALUE : staleEstimateCount;
     staleEstimateCount = Math.min(staleCount, estimates.size() + newFiles.size());
-    passEstimateCount = Math.min(staleEstimateCount, MAX_PASS_ESTIMATE_COUNT);
+    passEstimateCount =
+        reclaiming ? staleEstimateCount : Math.min(staleEstimateCount, MAX_PASS_ESTIMATE_COUNT);
     // The originals stay until the next flush, so the copies must not fill the disk.
     LogDirectory directory = options.directory();
     passRelocationBytes =
@@ -153,24 +196,45 @@ final class BlobCollector {
     int stepCount = 1;
     if (newFiles.isEmpty()) {
       stepCount = Math.min(passEstimateCount, MAX_STEP_LOOKUP_COUNT / SAMPLE_COUNT);
-    } else {
-      estimates.addFirst(drawSamples(newFiles.remove()));
+    } else if (!addEstimate(newFiles.remove())) {
+      countEstimates(1);
+      return;
     }
     try (View view = store.openRowView()) {
       for (int count = 0; count < stepCount; count++) {
         Estimate estimate = estimates.remove();
-        estimate
-            .liveSamples()
-            .removeIf(
-                blob ->
-                    isKnownGarbage(estimate.file(), blob)
-                        || findReference(view, estimate.file(), blob) == null);
+        estimate.liveSamples().removeIf(blob -> isGarbage(view, estimate.file(), blob));
         estimates.add(estimate);
       }
     }
-    passEstimateCount -= stepCount;
-    int staleCount = staleEstimateCount - stepCount;
+    countEstimates(stepCount);
+  }
+
+  /** Returns false if the index of file is damaged, and then starts to empty it. */
+  private boolean addEstimate(BlobFile file) throws IOException {
+    try {
+      estimates.addFirst(drawSamples(file));
+      return true;
+    } catch (CorruptBlobException damagedIndex) {
+      startRelocation(file);
+      return false;
+    }
+  }
+
+  private void countEstimates(int count) {
+    passEstimateCount -= count;
+    int staleCount = staleEstimateCount - count;
     staleEstimateCount = staleCount;
+  }
+
+  /** A blob whose row is unreadable stays, since it may be the last copy. */
+  private boolean isGarbage(View view, BlobFile file, Blob blob) {
+    try {
+      return isKnownGarbage(file, blob) || findReference(view, file, blob) == null;
+    } catch (DamageException damage) {
+      store.reportDamage(damage);
+      return false;
+    }
   }
 
   /** Draws one random byte from each of SAMPLE_COUNT equal parts of the file. */
@@ -212,12 +276,13 @@ final class BlobCollector {
     boolean lowSpace = directory.getAvailableBytes() < directory.getCapacityBytes() / 4;
     Estimate emptiest = Collections.min(estimates, comparingDouble(Estimate::getLiveRatio));
     return emptiest.getLiveRatio() <= CHEAP_LIVE_RATIO
+            || (reclaiming && emptiest.getLiveRatio() < 1)
             || liveBytes / totalBytes < (lowSpace ? LOW_SPACE_MIN_LIVE_RATIO : MIN_LIVE_RATIO)
         ? emptiest
         : null;
   }
 
-  private void relocateBlobs(Relocation source) throws IOException {
+  private void relocateBlobs(Relocation source) {
     Deque<Blob> blobs = source.blobs();
     List<ByteString> keys = blobs.stream().limit(MAX_STEP_LOOKUP_COUNT).map(Blob::key).toList();
     store.beginRelocation(keys);
@@ -226,17 +291,24 @@ final class BlobCollector {
       int sizeBytes = 0;
       for (int count = 0; count < keys.size() && sizeBytes < MAX_STEP_BYTES; count++) {
         Blob blob = blobs.remove();
-        BlobReference reference = findReference(view, source.file(), blob);
-        if (reference != null) {
-          ByteString value = unsafeWrap(files.readBlob(reference));
-          puts.add(new Write.Put(Table.DATA, blob.key().toByteArray(), value));
-          sizeBytes += value.size();
+        try {
+          BlobReference reference = findReference(view, source.file(), blob);
+          if (reference != null) {
+            byte[] key = blob.key().toByteArray();
+            puts.add(new Write.Put(Table.DATA, key, unsafeWrap(store.readBlob(key, reference))));
+            sizeBytes += reference.length();
+          }
+        } catch (DamageException damage) {
+          store.reportDamage(damage);
+          deferredFiles.add(source.file());
         }
       }
     }
     store.finishRelocation(puts);
     if (blobs.isEmpty()) {
-      store.retireFile(source.file());
+      if (!deferredFiles.contains(source.file())) {
+        store.retireFile(source.file());
+      }
       relocation = null;
     }
   }

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.blob;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
@@ -77,6 +78,10 @@ final class BlobFile {
       getFile().read(offset, ByteBuffer.wrap(bytes));
     } catch (EOFException error) {
       throw new CorruptBlobException(number, "ends before offset=" + (offset + length));
+    } catch (IOException error) {
+      throw DamageException.isUnreadableSector(error)
+          ? new CorruptBlobException(number, "is unreadable at offset=" + offset)
+          : error;
     }
     return bytes;
   }

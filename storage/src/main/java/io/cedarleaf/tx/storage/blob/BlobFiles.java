@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
+import io.cedarleaf.tx.storage.kv.FailureLatch;
 import io.cedarleaf.tx.storage.proto.BlobIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,6 +42,7 @@ final class BlobFiles {
 
   private final BlobOptions options;
   private final WorkerGroup writer;
+  private final FailureLatch failureLatch = new FailureLatch();
   private final NavigableMap<Integer, BlobFile> files = new ConcurrentSkipListMap<>();
 
   /** Held while chunks are written. Acquired before this, which guards the fields below. */
@@ -195,20 +197,24 @@ final class BlobFiles {
   /** Any thread that needs the writes runs them, so none waits for a task that has not started. */
   private void writeChunks() throws IOException {
     synchronized (writeLock) {
-      List<Chunk> chunks;
-      synchronized (this) {
-        chunks = List.copyOf(pendingChunks);
+      failureLatch.runOperation(this::writePendingChunks);
+    }
+  }
+
+  private void writePendingChunks() throws IOException {
+    List<Chunk> chunks;
+    synchronized (this) {
+      chunks = List.copyOf(pendingChunks);
+    }
+    for (Chunk chunk : chunks) {
+      chunk.file().writeBytes(chunk.offset(), chunk.buffer().duplicate().flip());
+      if (chunk.index() != null) {
+        chunk.file().sealFile(chunk.getEndOffset(), chunk.index());
       }
-      for (Chunk chunk : chunks) {
-        chunk.file().writeBytes(chunk.offset(), chunk.buffer().duplicate().flip());
-        if (chunk.index() != null) {
-          chunk.file().sealFile(chunk.getEndOffset(), chunk.index());
-        }
-        releaseOldestChunk();
-      }
-      if (!chunks.isEmpty() && chunks.getLast().index() == null) {
-        chunks.getLast().file().syncBytes();
-      }
+      releaseOldestChunk();
+    }
+    if (!chunks.isEmpty() && chunks.getLast().index() == null) {
+      chunks.getLast().file().syncBytes();
     }
   }
 

@@ -1,11 +1,14 @@
 package io.cedarleaf.tx.storage.blob;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.BufferedStore;
+import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
@@ -15,10 +18,14 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +50,7 @@ public final class BlobStore implements KeyValueStore {
   private final BlobCollector collector;
   private final Set<FilePin> pins = ConcurrentHashMap.newKeySet();
   private final Queue<RetiredFile> retiredFiles = new ConcurrentLinkedQueue<>();
+  private final NavigableMap<Integer, String> damageByGroup = new ConcurrentSkipListMap<>();
   private volatile long retirementCount;
 
   /** Held from the append of a blob to the write of its row. Guards unchangedKeys. */
@@ -124,6 +132,43 @@ public final class BlobStore implements KeyValueStore {
     return !retiredFiles.isEmpty() || collector.hasStaleEstimates();
   }
 
+  /** While reclaiming is true, the collector selects every file that holds garbage. */
+  public void setReclaiming(boolean reclaiming) {
+    collector.setReclaiming(reclaiming);
+  }
+
+  /** Returns how many files the collector has emptied. */
+  public long getRetirementCount() {
+    return retirementCount;
+  }
+
+  /** Keeps damage for pollDamage. Thread-safe. */
+  public void reportDamage(DamageException damage) {
+    damageByGroup.putIfAbsent(damage.getGroup(), String.valueOf(damage.getMessage()));
+  }
+
+  /** Returns the cause for each group that is missing, or was reported since the previous call. */
+  public Map<Integer, String> pollDamage() {
+    var causes = new TreeMap<Integer, String>();
+    getMissingGroups().forEach(group -> causes.put(group, "a RocksDB file is damaged or missing"));
+    for (var entry = damageByGroup.pollFirstEntry();
+        entry != null;
+        entry = damageByGroup.pollFirstEntry()) {
+      causes.put(entry.getKey(), entry.getValue());
+    }
+    return causes;
+  }
+
+  @Override
+  public void repairFiles() {
+    rows.repairFiles();
+  }
+
+  @Override
+  public Set<Integer> getMissingGroups() {
+    return rows.getMissingGroups();
+  }
+
   @Override
   public long getWriteBufferBytes() {
     return rows.getWriteBufferBytes();
@@ -153,6 +198,14 @@ public final class BlobStore implements KeyValueStore {
   /** Opens a view whose values are references where this store's are blobs. */
   View openRowView() {
     return rows.openPrefixView();
+  }
+
+  /** Like openRowView, with cursors that cross all groups. */
+  View openRowSnapshot() {
+    // Waits for the row of a blob that is being written.
+    synchronized (writeLock) {
+      return rows.openSnapshot(Ints.toByteArray(Integer.MAX_VALUE));
+    }
   }
 
   /** Precedes the lookups of keys. Every blob of a file that is sealed by now then has its row. */
@@ -206,14 +259,16 @@ public final class BlobStore implements KeyValueStore {
     return write;
   }
 
-  private byte[] resolveValue(byte[] rowValue) {
+  private byte[] resolveValue(byte[] key, byte[] rowValue) {
     BlobReference reference = BlobReference.decodeRowValue(rowValue);
-    return reference == null ? rowValue : readBlob(reference);
+    return reference == null ? rowValue : readBlob(key, reference);
   }
 
-  private byte[] readBlob(BlobReference reference) {
+  byte[] readBlob(byte[] key, BlobReference reference) {
     try {
       return files.readBlob(reference);
+    } catch (CorruptBlobException error) {
+      throw new DamageException(key, error);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -250,6 +305,7 @@ public final class BlobStore implements KeyValueStore {
     private final FilePin pin = new FilePin();
     private final boolean snapshot;
     private final View rowView;
+    private @Nullable Cursor dataCursor;
 
     /** A snapshot if it has an endKey, and otherwise a prefix view. */
     BlobView(byte @Nullable [] endKey) {
@@ -266,17 +322,22 @@ public final class BlobStore implements KeyValueStore {
       if (table == Table.DATA && !snapshot) {
         BlobReference reference = blobTable.findReference(key);
         if (reference != null) {
-          return readBlob(reference);
+          return readBlob(key, reference);
         }
       }
       byte[] value = rowView.getValue(table, key);
-      return value != null && table == Table.DATA ? resolveValue(value) : value;
+      return value != null && table == Table.DATA ? resolveValue(key, value) : value;
     }
 
     @Override
     public Cursor getCursor(Table table) {
-      Cursor cursor = rowView.getCursor(table);
-      return table == Table.DATA ? new BlobCursor(cursor) : cursor;
+      if (table != Table.DATA) {
+        return rowView.getCursor(table);
+      }
+      if (dataCursor == null) {
+        dataCursor = new BlobCursor(rowView.getCursor(table));
+      }
+      return dataCursor;
     }
 
     @Override
@@ -288,6 +349,7 @@ public final class BlobStore implements KeyValueStore {
 
   private final class BlobCursor implements Cursor {
     private final Cursor rowCursor;
+    private byte @Nullable [] rowKey;
 
     BlobCursor(Cursor rowCursor) {
       this.rowCursor = rowCursor;
@@ -295,17 +357,19 @@ public final class BlobStore implements KeyValueStore {
 
     @Override
     public byte @Nullable [] seek(byte[] key) {
-      return rowCursor.seek(key);
+      rowKey = rowCursor.seek(key);
+      return rowKey;
     }
 
     @Override
     public byte @Nullable [] next() {
-      return rowCursor.next();
+      rowKey = rowCursor.next();
+      return rowKey;
     }
 
     @Override
     public byte[] getValue() {
-      return resolveValue(rowCursor.getValue());
+      return resolveValue(requireNonNull(rowKey), rowCursor.getValue());
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class BufferedStore implements KeyValueStore {
   private final KeyValueStore base;
   private final Executor backgroundExecutor;
   private final Runnable beforeDrain;
+  private final FailureLatch failureLatch = new FailureLatch();
 
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
@@ -47,11 +49,12 @@ public final class BufferedStore implements KeyValueStore {
   public void write(List<Write> batch) {
     if (hasRangeDeletion(batch)) {
       flush();
-      synchronized (drainLock) {
-        beforeDrain.run();
-        base.write(batch);
-        base.flush();
-      }
+      changeBase(
+          () -> {
+            beforeDrain.run();
+            base.write(batch);
+            base.flush();
+          });
     } else if (addWrites(batch) >= getWriteBufferBytes()) {
       freezeActiveBuffer();
       backgroundExecutor.execute(this::drainFrozenBuffer);
@@ -62,6 +65,16 @@ public final class BufferedStore implements KeyValueStore {
   public void flush() {
     freezeActiveBuffer();
     drainFrozenBuffer();
+  }
+
+  @Override
+  public void repairFiles() {
+    changeBase(base::repairFiles);
+  }
+
+  @Override
+  public Set<Integer> getMissingGroups() {
+    return base.getMissingGroups();
   }
 
   @Override
@@ -126,26 +139,34 @@ public final class BufferedStore implements KeyValueStore {
 
   /** Any thread that needs the drain runs it, so none waits for a task that has not started. */
   private void drainFrozenBuffer() {
+    changeBase(this::writeFrozenBuffer);
+  }
+
+  private void changeBase(FailureLatch.Operation<RuntimeException> change) {
     synchronized (drainLock) {
-      WriteBuffer buffer;
-      synchronized (this) {
-        buffer = frozen;
+      failureLatch.runOperation(change);
+    }
+  }
+
+  private void writeFrozenBuffer() {
+    WriteBuffer buffer;
+    synchronized (this) {
+      buffer = frozen;
+    }
+    if (buffer == null) {
+      return;
+    }
+    beforeDrain.run();
+    for (Table table : Table.values()) {
+      if (table != Table.METADATA) {
+        drainTable(buffer, table, DRAIN_BATCH_BYTES);
       }
-      if (buffer == null) {
-        return;
-      }
-      beforeDrain.run();
-      for (Table table : Table.values()) {
-        if (table != Table.METADATA) {
-          drainTable(buffer, table, DRAIN_BATCH_BYTES);
-        }
-      }
-      drainTable(buffer, Table.METADATA, Long.MAX_VALUE);
-      base.flush();
-      synchronized (this) {
-        frozen = null;
-        drained = buffer;
-      }
+    }
+    drainTable(buffer, Table.METADATA, Long.MAX_VALUE);
+    base.flush();
+    synchronized (this) {
+      frozen = null;
+      drained = buffer;
     }
   }
 

@@ -1,11 +1,14 @@
 package io.cedarleaf.tx.storage.kv;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking store of keys in unsigned byte order. After a crash it holds a prefix of the batches
- * that includes all those before the last flush. Failures are thrown as UncheckedIOException.
+ * that includes all those before the last flush. Failures are thrown as UncheckedIOException, and
+ * damage that a read finds as {@link DamageException}.
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The version of the row layout, on disk and in exports. */
@@ -41,7 +44,37 @@ public interface KeyValueStore extends AutoCloseable {
   /** Applies batch atomically. One call at a time. The caller may then reuse the values. */
   void write(List<Write> batch);
 
+  /** Deletes a key range from all tables, as one call of write. */
+  default void deleteRows(byte[] startKey, byte[] endKey) {
+    // Every iterator pays for range tombstones, so a table without such rows gets none.
+    var deletes = new ArrayList<Write>();
+    try (View view = openSnapshot(endKey)) {
+      for (Table table : Table.values()) {
+        if (mayHaveRows(view.getCursor(table), startKey)) {
+          deletes.add(new Write.DeleteRange(table, startKey, endKey));
+        }
+      }
+    }
+    write(deletes);
+  }
+
+  private static boolean mayHaveRows(Cursor cursor, byte[] startKey) {
+    try {
+      return cursor.seek(startKey) != null;
+    } catch (DamageException damage) {
+      return true;
+    }
+  }
+
   void flush();
+
+  /** Replaces the store's files, one of which is damaged. That may add to getMissingGroups. */
+  default void repairFiles() {}
+
+  /** Returns the groups whose reads all fail until deleteRows has deleted them. Thread-safe. */
+  default Set<Integer> getMissingGroups() {
+    return Set.of();
+  }
 
   /** Returns the amount of writes that a {@link BufferedStore} should collect for one flush. */
   long getWriteBufferBytes();

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A store for simulations, on one thread. It stays usable after close and after a crash. */
 public final class MemoryStore implements KeyValueStore {
+  private static final ByteString DAMAGED_VALUE = ByteString.copyFromUtf8("injected row damage");
+
   private Tables current = new Tables();
   private Tables durable = new Tables();
   private final List<List<Write>> unflushedBatches = new ArrayList<>();
@@ -47,6 +50,32 @@ public final class MemoryStore implements KeyValueStore {
   public void setFull(boolean full) {
     this.full = full;
     blobDirectory.setFull(full);
+  }
+
+  /**
+   * Makes reads of the value of one random flushed row of group fail, until that row is replaced or
+   * deleted. Returns false if the group has no flushed row.
+   */
+  public boolean damageRow(int group, RandomGenerator random) {
+    var candidates = new ArrayList<Write>();
+    for (Table table : Table.values()) {
+      durable
+          .getRows(table)
+          .subMap(Ints.toByteArray(group), Ints.toByteArray(group + 1))
+          .forEach(
+              (key, value) -> {
+                if (value.equals(current.getRows(table).get(key))) {
+                  candidates.add(new Write.Put(table, key, DAMAGED_VALUE));
+                }
+              });
+    }
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    List<Write> damage = List.of(candidates.get(random.nextInt(candidates.size())));
+    current.applyBatch(damage);
+    durable.applyBatch(damage);
+    return true;
   }
 
   public int getRowCount(Table table) {
@@ -101,6 +130,13 @@ public final class MemoryStore implements KeyValueStore {
         : write;
   }
 
+  private static byte[] readValue(byte[] key, ByteString value) {
+    if (value.equals(DAMAGED_VALUE)) {
+      throw new DamageException(key, new IOException(value.toStringUtf8()));
+    }
+    return value.toByteArray();
+  }
+
   private void checkSpace() {
     if (full) {
       throw new UncheckedIOException(new IOException("No space left on device"));
@@ -146,7 +182,7 @@ public final class MemoryStore implements KeyValueStore {
     @Override
     public byte @Nullable [] getValue(Table table, byte[] key) {
       ByteString value = tables.getRows(table).get(key);
-      return value == null ? null : value.toByteArray();
+      return value == null ? null : readValue(key, value);
     }
 
     @Override
@@ -173,7 +209,7 @@ public final class MemoryStore implements KeyValueStore {
 
         @Override
         public byte[] getValue() {
-          return Objects.requireNonNull(row).getValue().toByteArray();
+          return readValue(seekKey, Objects.requireNonNull(row).getValue());
         }
 
         private byte @Nullable [] moveTo(Map.@Nullable Entry<byte[], ByteString> entry) {

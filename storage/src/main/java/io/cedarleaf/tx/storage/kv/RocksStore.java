@@ -12,8 +12,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -26,6 +28,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -45,6 +48,8 @@ public final class RocksStore implements KeyValueStore {
 
   private static final int MIN_BLOB_BYTES = 256;
   private static final int BLOB_FILE_BYTES = 64 << 20;
+  private static final Pattern FILE_NAME =
+      Pattern.compile("[0-9]+[.](sst|log)|CURRENT|IDENTITY|LOCK|(LOG|MANIFEST-|OPTIONS-).*");
 
   /** Closed in reverse order. */
   private final List<AbstractNativeReference> nativeObjects;
@@ -59,19 +64,28 @@ public final class RocksStore implements KeyValueStore {
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
   private final ReadOptions prefixOptions;
+  private volatile boolean damaged;
 
   private RocksStore(
-      Path directory, RocksResources resources, List<AbstractNativeReference> nativeObjects)
+      Path directory,
+      RocksResources resources,
+      boolean damaged,
+      List<AbstractNativeReference> nativeObjects)
       throws IOException, RocksDBException {
     this.resources = resources;
-    blobOptions = new BlobOptions(new DiskDirectory(directory), MIN_BLOB_BYTES, BLOB_FILE_BYTES);
+    this.damaged = damaged;
+    blobOptions = createBlobOptions(directory);
+    boolean hasRows =
+        blobOptions.directory().listFiles().stream().anyMatch(name -> name.endsWith(".sst"));
     this.nativeObjects = nativeObjects;
     writeOptions = register(new WriteOptions()).setDisableWAL(true);
     flushOptions = register(new FlushOptions()).setWaitForFlush(true);
     prefixOptions = register(new ReadOptions()).setPrefixSameAsStart(true);
     DBOptions options =
         register(new DBOptions())
-            .setCreateIfMissing(true)
+            // Without its CURRENT file, RocksDB would start empty and delete all other files.
+            .setCreateIfMissing(!hasRows && !damaged)
+            .setParanoidChecks(!damaged)
             .setCreateMissingColumnFamilies(true)
             .setAtomicFlush(true)
             .setAvoidFlushDuringShutdown(true)
@@ -86,7 +100,9 @@ public final class RocksStore implements KeyValueStore {
     for (Table table : Table.values()) {
       String name = table == Table.METADATA ? "default" : table.name().toLowerCase(Locale.ROOT);
       descriptors.add(
-          new ColumnFamilyDescriptor(name.getBytes(UTF_8), createTableOptions(table, resources)));
+          new ColumnFamilyDescriptor(
+              name.getBytes(UTF_8),
+              createTableOptions(table, resources).setDisableAutoCompactions(damaged)));
     }
     database = register(RocksDB.open(options, directory.toString(), descriptors, columnFamilies));
     nativeObjects.addAll(columnFamilies);
@@ -94,15 +110,71 @@ public final class RocksStore implements KeyValueStore {
     for (ColumnFamilyHandle columnFamily : columnFamilies) {
       iteratorPools.add(new IteratorPool(() -> database.newIterator(columnFamily, prefixOptions)));
     }
-    checkFormatVersion();
+    if (!damaged) {
+      checkFormatVersion();
+    }
     resources.stores.add(this);
   }
 
   /** Opens or creates the database in directory. */
   public static RocksStore open(Path directory, RocksResources resources) throws IOException {
+    return openDatabase(directory, resources, /* damaged= */ false);
+  }
+
+  /**
+   * Opens a database for copying, although some of its table files are unreadable; reads of their
+   * key ranges fail. Returns nothing if its list of files is unreadable.
+   */
+  static Optional<RocksStore> openDamaged(Path directory, RocksResources resources)
+      throws IOException {
+    try {
+      return Optional.of(openDatabase(directory, resources, /* damaged= */ true));
+    } catch (IOException error) {
+      if (RocksErrors.isDamage(error)) {
+        return Optional.empty();
+      }
+      throw error;
+    }
+  }
+
+  static BlobOptions createBlobOptions(Path directory) throws IOException {
+    return new BlobOptions(new DiskDirectory(directory), MIN_BLOB_BYTES, BLOB_FILE_BYTES);
+  }
+
+  static boolean isDatabaseFile(String name) {
+    return FILE_NAME.matcher(name).matches();
+  }
+
+  /** Returns whether a read has found a damaged file, or markDamaged was called. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  void markDamaged() {
+    damaged = true;
+  }
+
+  long getFileBytes() {
+    return database.getLiveFilesMetaData().stream().mapToLong(LiveFileMetaData::size).sum();
+  }
+
+  /** Deletes the files above level 0 that lie within the range. Snapshots lose those rows too. */
+  void deleteFiles(byte[] startKey, byte[] endKey) {
+    try {
+      for (ColumnFamilyHandle columnFamily : columnFamilies) {
+        database.deleteFilesInRanges(columnFamily, List.of(startKey, endKey), false);
+      }
+      iteratorPools.forEach(IteratorPool::invalidateIterators);
+    } catch (RocksDBException error) {
+      throw wrapError(error);
+    }
+  }
+
+  private static RocksStore openDatabase(Path directory, RocksResources resources, boolean damaged)
+      throws IOException {
     var nativeObjects = new ArrayList<AbstractNativeReference>();
     try {
-      return new RocksStore(directory, resources, nativeObjects);
+      return new RocksStore(directory, resources, damaged, nativeObjects);
     } catch (RocksDBException error) {
       nativeObjects.reversed().forEach(AbstractNativeReference::close);
       throw new IOException("cannot open store in " + directory + ": " + error.getMessage(), error);
@@ -213,11 +285,19 @@ public final class RocksStore implements KeyValueStore {
     return new UncheckedIOException(new IOException("RocksDB: " + error.getMessage(), error));
   }
 
+  private UncheckedIOException wrapReadError(byte[] key, RocksDBException error) {
+    if (!RocksErrors.isDamage(error) && !DamageException.isUnreadableSector(error)) {
+      return wrapError(error);
+    }
+    damaged = true;
+    return new DamageException(key, new IOException("RocksDB: " + error.getMessage(), error));
+  }
+
   private byte @Nullable [] readValue(Table table, ReadOptions options, byte[] key) {
     try {
       return database.get(columnFamilies.get(table.getId()), options, key);
     } catch (RocksDBException error) {
-      throw wrapError(error);
+      throw wrapReadError(key, error);
     }
   }
 
@@ -270,7 +350,7 @@ public final class RocksStore implements KeyValueStore {
     @Override
     public void close() {
       if (openSnapshots.remove(this)) {
-        cursors.values().forEach(cursor -> cursor.iterator().close());
+        cursors.values().forEach(cursor -> cursor.iterator.close());
         options.close();
         endKey.close();
         database.releaseSnapshot(snapshot);
@@ -278,9 +358,17 @@ public final class RocksStore implements KeyValueStore {
     }
   }
 
-  private record RocksCursor(RocksIterator iterator) implements Cursor {
+  private final class RocksCursor implements Cursor {
+    private final RocksIterator iterator;
+    private byte[] seekKey = {};
+
+    RocksCursor(RocksIterator iterator) {
+      this.iterator = iterator;
+    }
+
     @Override
     public byte @Nullable [] seek(byte[] key) {
+      seekKey = key;
       iterator.seek(key);
       return readKey();
     }
@@ -305,7 +393,7 @@ public final class RocksStore implements KeyValueStore {
         iterator.status();
         return null;
       } catch (RocksDBException error) {
-        throw wrapError(error);
+        throw wrapReadError(seekKey, error);
       }
     }
   }

@@ -2,11 +2,11 @@ package io.cedarleaf.tx.storage.wal;
 
 import java.io.IOException;
 
-/** Durable log content is damaged or missing. The replicas must be rebuilt from their peers. */
+/** The log of a group's only replica is damaged, so no peer can repair it. */
 public final class CorruptLogException extends IOException {
   private static final long serialVersionUID = 1;
 
-  CorruptLogException(String message) {
+  public CorruptLogException(String message) {
     super(message);
   }
 }

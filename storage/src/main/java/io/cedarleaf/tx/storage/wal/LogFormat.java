@@ -17,7 +17,10 @@ final class LogFormat {
 
   private static final long SEGMENT_MAGIC = 0x4345444152_57414CL; // "CEDARWAL"
   private static final int FRAME_MAGIC = 0xF7A3E001;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Version 2 only adds fields to LogRecord. */
+  private static final int MIN_FORMAT_VERSION = 1;
 
   /** oldestSequence is the oldest segment that the log needs once this frame is durable. */
   record FrameHeader(int payloadBytes, int payloadChecksum, long oldestSequence) {}
@@ -39,7 +42,7 @@ final class LogFormat {
       return null;
     }
     int version = header.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new IOException(
           "log format version is %d; expected %d".formatted(version, FORMAT_VERSION));
     }
@@ -79,6 +82,9 @@ final class LogFormat {
 
   /** Consumes the next record of buffer. Returns null if it is damaged. */
   static @Nullable LogRecord decodeRecord(ByteBuffer buffer) throws IOException {
+    if (buffer.remaining() < RECORD_HEADER_BYTES) {
+      return null;
+    }
     int length = buffer.getInt();
     int checksum = buffer.getInt();
     if (length <= 0 || length > buffer.remaining()) {

@@ -10,20 +10,25 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the index from the segments, holding one frame in memory at a time.
  *
  * <p>A frame is written only after the previous one is durable, so only the last frame can be torn.
- * An invalid frame that is followed by a valid frame header or by a segment is corruption.
+ * An invalid frame that is followed by a valid frame header or by a segment is damage. The index
+ * learns of each damaged entry, and of each gap, whose records are unknown.
  */
 final class LogRecovery {
   private static final int SEARCH_BYTES = 1 << 20;
+  private static final long UNKNOWN_SIZE = Long.MAX_VALUE;
 
   private final LogDirectory directory;
   private final SegmentFiles files;
   private final LogIndex index;
   private long oldestRequiredSequence;
+  private @Nullable String firstProblem;
 
   LogRecovery(LogDirectory directory, SegmentFiles files, LogIndex index) {
     this.directory = directory;
@@ -42,91 +47,159 @@ final class LogRecovery {
       }
     }
     for (int position = 0; position < segments.size() - 1; position++) {
-      Segment segment = segments.get(position);
-      Segment next = segments.get(position + 1);
-      if (next.sequence != segment.sequence + 1) {
-        throw createError(Segment.formatName(segment.sequence + 1, Segment.SUFFIX), "is missing");
-      }
-      if (replayFrames(segment, next.previousSizeBytes) != next.previousSizeBytes) {
-        throw createFrameError(segment);
-      }
+      recoverFullSegment(segments.get(position), segments.get(position + 1));
     }
     if (!segments.isEmpty()) {
-      recoverLastSegment(segments.getLast());
+      replayFrames(segments.getLast(), UNKNOWN_SIZE);
+      // After a crash of the process alone, the last frame may be in the page cache only.
+      segments.getLast().getFile().sync();
       if (segments.getFirst().sequence > oldestRequiredSequence) {
-        throw createError(Segment.formatName(oldestRequiredSequence, Segment.SUFFIX), "is missing");
+        recordProblem(oldestRequiredSequence, "is missing");
+        index.markMissingStart();
       }
     }
     directory.sync();
     return segments;
   }
 
+  /** Describes the first damage that recoverSegments has found. */
+  Optional<String> getFirstProblem() {
+    return Optional.ofNullable(firstProblem);
+  }
+
+  /** Without the header's salt no frame is valid, so the whole segment becomes a gap. */
   private Segment openSegment(String name) throws IOException {
     LogFile file = files.openFile(name);
-    Segment segment =
-        file.getSize() < LogFormat.SEGMENT_HEADER_BYTES
-            ? null
-            : LogFormat.decodeSegmentHeader(readBytes(file, 0, LogFormat.SEGMENT_HEADER_BYTES));
-    if (segment == null || !segment.getName().equals(name)) {
-      throw createError(name, "has a damaged header");
+    long sequence = Long.parseLong(name, 0, name.indexOf('.'), 10);
+    Segment segment = null;
+    if (file.getSize() >= LogFormat.SEGMENT_HEADER_BYTES) {
+      ByteBuffer header = readBytes(file, 0, LogFormat.SEGMENT_HEADER_BYTES);
+      segment = decodeHeader(sequence, 0, header, LogFormat::decodeSegmentHeader);
+    }
+    if (segment == null || segment.sequence != sequence) {
+      recordProblem(sequence, "has a damaged header");
+      segment = new Segment(sequence, 0, UNKNOWN_SIZE);
     }
     segment.setFile(file);
     return segment;
   }
 
-  private void recoverLastSegment(Segment segment) throws IOException {
-    // The first frame was durable before the file got its name, so it cannot be torn.
-    if (replayFrames(segment, Long.MAX_VALUE) == LogFormat.SEGMENT_HEADER_BYTES
-        || hasLaterFrame(segment)) {
-      throw createFrameError(segment);
+  private <T> @Nullable T decodeHeader(
+      long sequence, long position, ByteBuffer bytes, DamageLocator.Decoder<T> decoder)
+      throws IOException {
+    T header = decoder.decodeBytes(bytes.duplicate());
+    if (header != null || !DamageLocator.correctPrefix(bytes, decoder)) {
+      return header;
     }
-    // After a crash of the process alone, the last frame may be in the page cache only.
-    segment.getFile().sync();
+    recordProblem(sequence, "has a damaged header at position " + position);
+    return decoder.decodeBytes(bytes);
   }
 
-  /** Applies frames until limit or the first invalid one, and returns where they end. */
-  private long replayFrames(Segment segment, long limit) throws IOException {
-    LogFile file = segment.getFile();
-    long end = Math.min(limit, file.getSize());
+  private void recoverFullSegment(Segment segment, Segment next) throws IOException {
+    if (next.sequence == segment.sequence + 1) {
+      replayFrames(segment, next.previousSizeBytes);
+    } else {
+      replayFrames(segment, UNKNOWN_SIZE);
+      recordProblem(segment.sequence + 1, "is missing");
+      index.markGap();
+    }
+  }
+
+  /** Applies the frames below expectedBytes. If that is UNKNOWN_SIZE, the last one may be torn. */
+  private void replayFrames(Segment segment, long expectedBytes) throws IOException {
+    long end = Math.min(expectedBytes, segment.getFile().getSize());
     while (segment.sizeBytes + FRAME_HEADER_BYTES <= end) {
-      long position = segment.sizeBytes;
-      ByteBuffer headerBytes = readBytes(file, position, FRAME_HEADER_BYTES);
-      FrameHeader header = LogFormat.decodeFrameHeader(headerBytes, 0, segment, position);
-      if (header == null || position + LogFormat.getFrameBytes(header.payloadBytes()) > end) {
-        break;
-      }
-      ByteBuffer payload = readBytes(file, position + FRAME_HEADER_BYTES, header.payloadBytes());
-      if (LogFormat.computeChecksum(payload) != header.payloadChecksum()) {
-        break;
-      }
-      while (payload.hasRemaining()) {
-        long recordPosition = position + FRAME_HEADER_BYTES + payload.position();
-        LogRecord record = LogFormat.decodeRecord(payload);
-        if (record == null) {
-          throw createFrameError(segment);
+      if (!replayFrame(segment, end, expectedBytes == UNKNOWN_SIZE)) {
+        long nextPosition = findNextFrame(segment, end);
+        if (nextPosition < 0) {
+          break;
         }
-        index.applyRecord(record, segment, recordPosition);
+        markGap(segment);
+        segment.sizeBytes = nextPosition;
       }
-      oldestRequiredSequence = header.oldestSequence();
-      segment.sizeBytes += LogFormat.getFrameBytes(header.payloadBytes());
     }
-    return segment.sizeBytes;
+    if (isAtFirstFrame(segment)
+        || (expectedBytes != UNKNOWN_SIZE && segment.sizeBytes != expectedBytes)) {
+      markGap(segment);
+    }
   }
 
-  private static boolean hasLaterFrame(Segment segment) throws IOException {
-    long fileBytes = segment.getFile().getSize();
-    for (long start = segment.sizeBytes + FRAME_ALIGNMENT;
-        start < fileBytes;
-        start += SEARCH_BYTES) {
-      int length = (int) Math.min(SEARCH_BYTES + FRAME_HEADER_BYTES, fileBytes - start);
+  /** Returns false if the frame at the segment's size is torn or has no usable header. */
+  private boolean replayFrame(Segment segment, long end, boolean mayBeTorn) throws IOException {
+    LogFile file = segment.getFile();
+    long position = segment.sizeBytes;
+    FrameHeader header =
+        decodeHeader(
+            segment.sequence,
+            position,
+            readBytes(file, position, FRAME_HEADER_BYTES),
+            bytes -> LogFormat.decodeFrameHeader(bytes, 0, segment, position));
+    if (header == null || position + LogFormat.getFrameBytes(header.payloadBytes()) > end) {
+      return false;
+    }
+    ByteBuffer payload = readBytes(file, position + FRAME_HEADER_BYTES, header.payloadBytes());
+    boolean isIntact = LogFormat.computeChecksum(payload) == header.payloadChecksum();
+    if (!isIntact
+        && mayBeTorn
+        && !isAtFirstFrame(segment)
+        && findNextFrame(segment, end) < 0
+        && !DamageLocator.hasSingleByteError(payload, header.payloadChecksum())) {
+      return false;
+    }
+    if (!replayRecords(segment, payload) && !isIntact) {
+      // Valid records with the wrong checksum are old content of a recycled file.
+      markGap(segment);
+    }
+    oldestRequiredSequence = header.oldestSequence();
+    segment.sizeBytes += LogFormat.getFrameBytes(header.payloadBytes());
+    return true;
+  }
+
+  /** Returns whether a record is damaged. */
+  private boolean replayRecords(Segment segment, ByteBuffer payload) throws IOException {
+    boolean foundDamage = false;
+    while (payload.hasRemaining()) {
+      int offset = payload.position();
+      long position = segment.sizeBytes + FRAME_HEADER_BYTES + offset;
+      LogRecord record = LogFormat.decodeRecord(payload);
+      foundDamage |= record == null;
+      if (record != null) {
+        index.applyRecord(record, segment, position);
+      } else if (!replayDamagedRecord(segment, position, payload.position(offset))) {
+        markGap(segment);
+        break;
+      }
+    }
+    return foundDamage;
+  }
+
+  /** Returns false if the record's group is unknown. A corrected entry is never used. */
+  private boolean replayDamagedRecord(Segment segment, long position, ByteBuffer payload)
+      throws IOException {
+    recordProblem(segment.sequence, "has a damaged record at position " + position);
+    LogRecord record =
+        DamageLocator.correctPrefix(payload, LogFormat::decodeRecord)
+            ? LogFormat.decodeRecord(payload)
+            : DamageLocator.decodeEntryPrefix(payload);
+    if (record == null || record.hasEntry()) {
+      return record != null && index.applyDamagedEntry(record, segment, position);
+    }
+    index.applyRecord(record, segment, position);
+    return true;
+  }
+
+  /** Returns the position of the first valid frame header after the segment's size, or -1. */
+  private static long findNextFrame(Segment segment, long end) throws IOException {
+    for (long start = segment.sizeBytes + FRAME_ALIGNMENT; start < end; start += SEARCH_BYTES) {
+      int length = (int) Math.min(SEARCH_BYTES + FRAME_HEADER_BYTES, end - start);
       ByteBuffer bytes = readBytes(segment.getFile(), start, length);
       for (int offset = 0; offset + FRAME_HEADER_BYTES <= length; offset += FRAME_ALIGNMENT) {
         if (LogFormat.decodeFrameHeader(bytes, offset, segment, start + offset) != null) {
-          return true;
+          return start + offset;
         }
       }
     }
-    return false;
+    return -1;
   }
 
   static ByteBuffer readBytes(LogFile file, long position, int length) throws IOException {
@@ -135,11 +208,20 @@ final class LogRecovery {
     return buffer.flip();
   }
 
-  private CorruptLogException createFrameError(Segment segment) {
-    return createError(segment.getName(), "has a damaged frame at position " + segment.sizeBytes);
+  private void markGap(Segment segment) {
+    recordProblem(segment.sequence, "has a damaged frame at position " + segment.sizeBytes);
+    index.markGap();
   }
 
-  private CorruptLogException createError(String name, String problem) {
-    return new CorruptLogException("log segment %s in %s %s".formatted(name, directory, problem));
+  /** The first frame was durable before the file got its name, so it cannot be torn. */
+  private static boolean isAtFirstFrame(Segment segment) {
+    return segment.sizeBytes == LogFormat.SEGMENT_HEADER_BYTES;
+  }
+
+  private void recordProblem(long sequence, String problem) {
+    if (firstProblem == null) {
+      String name = Segment.formatName(sequence, Segment.SUFFIX);
+      firstProblem = "log segment %s in %s %s".formatted(name, directory, problem);
+    }
   }
 }

@@ -4,17 +4,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.LogIndex.Location;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private long nextSyncNanos;
   private int writingBytes;
   private int rewriteCount;
+  private Optional<String> recoveryProblem = Optional.empty();
 
   private WriteAheadLog(SegmentFiles files, Options options, StorageEnvironment environment) {
     this.files = files;
@@ -61,13 +65,15 @@ public final class WriteAheadLog implements AutoCloseable {
     nextSyncNanos = environment.getNowNanos();
   }
 
-  /** Recovers the log. Throws CorruptLogException if it is damaged before its last batch. */
+  /** Recovers the log. Damage discards nothing here; see {@link #hasLostData}. */
   public static WriteAheadLog open(
       LogDirectory directory, Options options, StorageEnvironment environment) throws IOException {
     var files = new SegmentFiles(directory);
     try {
       var log = new WriteAheadLog(files, options, environment);
-      log.segments.addAll(new LogRecovery(directory, files, log.index).recoverSegments());
+      var recovery = new LogRecovery(directory, files, log.index);
+      log.segments.addAll(recovery.recoverSegments());
+      log.recoveryProblem = recovery.getFirstProblem();
       // The new segment records where the last one ends, which cuts off a torn tail for good.
       Frame firstFrame = log.startSegment();
       firstFrame.finishFrame(log.segments.getFirst().sequence);
@@ -84,18 +90,48 @@ public final class WriteAheadLog implements AutoCloseable {
     return index.getGroups();
   }
 
+  /** Describes the first damage that open has found. It may have cost no group anything. */
+  public Optional<String> getRecoveryProblem() {
+    return recoveryProblem;
+  }
+
+  /**
+   * Returns whether the log and checkpoint together may lack an entry or a vote that group once
+   * had. Record that durably before {@link #recoverGroup}, which discards the evidence.
+   */
+  public boolean hasLostData(int group, SnapshotMetadata checkpoint) {
+    long startIndex = findStart(group, checkpoint).getIndex();
+    List<Location> locations = index.getLocations(group);
+    return index.isIncomplete(group)
+        || index.getReleasedPosition(group).getIndex() > startIndex
+        || (startIndex > 0 && index.getHardState(group).getTerm() == 0)
+        || (!locations.isEmpty() && locations.getFirst().index() > startIndex + 1)
+        || locations.stream().anyMatch(entry -> entry.isDamaged() && entry.index() > startIndex);
+  }
+
   /**
    * Returns the state of group, given its store's checkpoint (the default instance if it has none).
-   * Entries that do not connect to checkpoint, as after a crash during an install, are discarded.
+   * Entries that do not connect, as after a crash at the end of an install, are discarded. Those
+   * from a damaged one on are not returned, but stay until an append replaces them.
    */
   public RecoveredLog recoverGroup(int group, SnapshotMetadata checkpoint) {
-    List<Location> locations = index.getLocations(group);
-    if (!locations.isEmpty() && !connectsTo(locations, checkpoint)) {
-      resetGroup(group);
+    LogPosition start = findStart(group, checkpoint);
+    if (index.isIncomplete(group)) {
+      addRecord(createRecord(group).setIncomplete(false));
+    }
+    if (!connectsTo(group, start)) {
+      resetGroup(group, start.getIndex(), start.getTerm());
+    } else if (index.getLocations(group).stream()
+        .anyMatch(entry -> entry.isDamaged() && entry.index() <= start.getIndex())) {
+      addRecord(createRelease(group, start.getIndex(), start.getTerm()));
     }
     return new RecoveredLog(
         index.getHardState(group),
-        index.getLocations(group).stream().map(Location::createOutline).toList());
+        start,
+        index.getLocations(group).stream()
+            .takeWhile(entry -> !entry.isDamaged())
+            .map(Location::createOutline)
+            .toList());
   }
 
   /** Appends contiguous entries, replacing all entries from the first one's index on. */
@@ -109,9 +145,10 @@ public final class WriteAheadLog implements AutoCloseable {
     addRecord(createRecord(group).setHardState(hardState));
   }
 
-  /** Discards all entries of group, once the store holds a durable snapshot that replaces them. */
-  public void resetGroup(int group) {
+  /** Discards all entries of group, once a durable snapshot through lastIndex replaces them. */
+  public void resetGroup(int group, long lastIndex, long lastTerm) {
     addRecord(createRecord(group).setReleasedIndex(Long.MAX_VALUE));
+    addRecord(createRelease(group, lastIndex, lastTerm));
   }
 
   /** Discards the entries and the hard state of group. */
@@ -129,7 +166,8 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /**
    * Reads the entries from firstIndex to lastIndex, inclusive, as they are at this call. Stops
-   * before maxBytes is exceeded, but returns at least one. The range must be retained.
+   * before maxBytes is exceeded, but returns at least one. Also stops before a damaged entry, so an
+   * empty result means that the first is damaged. The range must be retained.
    */
   public void readEntries(
       int group, long firstIndex, long lastIndex, long maxBytes, Consumer<List<Entry>> callback) {
@@ -150,7 +188,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Discards the entries up to and including lastIndex, which a flushed checkpoint must cover. */
   public void releaseEntries(int group, long lastIndex) {
-    addRecord(createRecord(group).setReleasedIndex(lastIndex));
+    addRecord(createRelease(group, lastIndex, index.findTerm(group, lastIndex)));
     if (isOldestSegmentUnused()) {
       sync(() -> {});
     }
@@ -197,6 +235,10 @@ public final class WriteAheadLog implements AutoCloseable {
     return LogRecord.newBuilder().setGroup(group);
   }
 
+  private static LogRecord.Builder createRelease(int group, long lastIndex, long lastTerm) {
+    return createRecord(group).setReleasedIndex(lastIndex).setReleasedTerm(lastTerm);
+  }
+
   private void rewriteEntries(int group, List<Location> locations) {
     rewriteCount++;
     readEntries(
@@ -206,7 +248,7 @@ public final class WriteAheadLog implements AutoCloseable {
         Long.MAX_VALUE,
         entries -> {
           // The copies share one frame, so a crash keeps either all of them or the originals.
-          if (locations.equals(index.getLocations(group))) {
+          if (entries.size() == locations.size() && locations.equals(index.getLocations(group))) {
             appendEntries(group, entries);
           }
           sync(() -> rewriteCount--);
@@ -222,7 +264,7 @@ public final class WriteAheadLog implements AutoCloseable {
     index.applyRecord(record, openFrame.segment, openFrame.addRecord(record));
   }
 
-  /** Returns the new segment's first frame, which carries all hard states forward. */
+  /** Returns the new segment's first frame, which carries forward all but the entries. */
   private Frame startSegment() {
     Segment last = segments.peekLast();
     long salt = environment.getNowNanos();
@@ -233,6 +275,13 @@ public final class WriteAheadLog implements AutoCloseable {
     var frame = new Frame(segments.getLast());
     for (int group : index.getGroups()) {
       frame.addRecord(createRecord(group).setHardState(index.getHardState(group)).build());
+      LogPosition released = index.getReleasedPosition(group);
+      if (released.getIndex() > 0) {
+        frame.addRecord(createRelease(group, released.getIndex(), released.getTerm()).build());
+      }
+      if (index.isIncomplete(group)) {
+        frame.addRecord(createRecord(group).setIncomplete(true).build());
+      }
     }
     return frame;
   }
@@ -287,12 +336,22 @@ public final class WriteAheadLog implements AutoCloseable {
     callbacks.forEach(Runnable::run);
   }
 
-  private static boolean connectsTo(List<Location> locations, SnapshotMetadata checkpoint) {
-    long offset = checkpoint.getIndex() - locations.getFirst().index();
-    return offset == -1
-        || (offset >= 0
-            && offset < locations.size()
-            && locations.get((int) offset).term() == checkpoint.getTerm());
+  private LogPosition findStart(int group, SnapshotMetadata checkpoint) {
+    LogPosition released = index.getReleasedPosition(group);
+    return released.getIndex() > checkpoint.getIndex() && released.getTerm() > 0
+        ? released
+        : LogPosition.newBuilder()
+            .setIndex(checkpoint.getIndex())
+            .setTerm(checkpoint.getTerm())
+            .build();
+  }
+
+  private boolean connectsTo(int group, LogPosition start) {
+    List<Location> locations = index.getLocations(group);
+    return locations.isEmpty()
+        ? index.getReleasedPosition(group).equals(start)
+        : locations.getFirst().index() == start.getIndex() + 1
+            || (start.getTerm() > 0 && index.findTerm(group, start.getIndex()) == start.getTerm());
   }
 
   private List<Location> selectLocations(
@@ -323,17 +382,22 @@ public final class WriteAheadLog implements AutoCloseable {
   private static List<Entry> readLocations(List<Location> locations) throws IOException {
     var entries = new ArrayList<Entry>(locations.size());
     for (Location location : locations) {
-      Segment segment = location.segment();
-      LogRecord record =
-          LogFormat.decodeRecord(
-              LogRecovery.readBytes(segment.getFile(), location.position(), location.sizeBytes()));
+      LogRecord record = readRecord(location);
       if (record == null || record.getEntry().getIndex() != location.index()) {
-        throw new CorruptLogException(
-            "log segment %s has a damaged record at position %d"
-                .formatted(segment.getName(), location.position()));
+        break;
       }
       entries.add(record.getEntry());
     }
     return entries;
+  }
+
+  private static @Nullable LogRecord readRecord(Location location) throws IOException {
+    try {
+      return LogFormat.decodeRecord(
+          LogRecovery.readBytes(
+              location.segment().getFile(), location.position(), location.sizeBytes()));
+    } catch (EOFException truncatedFile) {
+      return null;
+    }
   }
 }

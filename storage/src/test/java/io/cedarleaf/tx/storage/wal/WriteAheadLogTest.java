@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
@@ -24,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
   private static final int GROUP_COUNT = 3;
+  private static final int ENTRY_COUNT = 4;
   private static final long MIN_SYNC_INTERVAL_NANOS = 1000;
 
   private record GroupState(long term, List<Entry> entries) {}
@@ -90,51 +90,62 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void reportsEveryDamagedByteBeforeTheLastBatch() throws IOException {
-    writeEntries(8);
-    long lastFrameBytes = -log.getSizeBytes();
-    appendAndSync(9);
-    lastFrameBytes += log.getSizeBytes();
-    List<String> names = directory.listFiles();
-    assertThat(names).hasSizeGreaterThan(1);
-    for (String name : names) {
-      long size = directory.openFile(name).getSize();
-      long tailStart = name.equals(names.getLast()) ? size - lastFrameBytes : size;
-      // Every eighth byte is never padding.
-      for (int position = 0; position < size; position += 8) {
+  void losesAtMostOneGroupToAnyDamagedByteAndReportsIt() throws IOException {
+    writeAllGroups();
+    int lossCount = 0;
+    for (String name : directory.listFiles()) {
+      for (int position = 0; position < directory.openFile(name).getSize(); position++) {
         MemoryDirectory copy = directory.copy();
-        flipBit(copy, name, position);
-        if (position < tailStart) {
-          assertThatThrownBy(() -> openLog(copy)).isInstanceOf(CorruptLogException.class);
-        } else {
-          openLog(copy);
-          assertThat(log.recoverGroup(0, createCheckpoint(0, 0)).entries()).hasSize(8);
+        flipByte(copy, name, position);
+        openLog(copy);
+        List<Integer> lostGroups = findLostGroups(createCheckpoint(0, 0));
+        assertThat(lostGroups).as("%s at %s", name, position).hasSizeLessThanOrEqualTo(1);
+        assertThat(findLostGroups(createCheckpoint(ENTRY_COUNT, 1))).isEmpty();
+        for (int group = 0; group < GROUP_COUNT; group++) {
+          RecoveredLog recovered = log.recoverGroup(group, createCheckpoint(0, 0));
+          assertThat(recovered.hardState().getVotedFor()).isEqualTo(2);
+          assertThat(recovered.entries().size() < ENTRY_COUNT)
+              .isEqualTo(lostGroups.contains(group));
         }
+        lossCount += lostGroups.size();
       }
     }
+    assertThat(lossCount).isPositive();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void reportsMissingSegment(int position) throws IOException {
-    writeEntries(20);
+  void reportsMissingSegmentAtEveryStart(int position) throws IOException {
+    openLog(directory);
+    log.appendEntries(1, List.of(createEntry(1, 1, 10)));
+    IntStream.rangeClosed(1, 20).forEach(this::appendAndSync);
     directory.deleteFile(directory.listFiles().get(position));
-    assertThatThrownBy(() -> openLog(directory))
-        .isInstanceOf(CorruptLogException.class)
-        .hasMessageContaining("is missing");
+    openLog(directory);
+    assertThat(log.getRecoveryProblem().orElseThrow()).contains("is missing");
+    openLog(directory);
+    assertThat(findLostGroups(createCheckpoint(0, 0))).contains(0, 1);
   }
 
   @Test
-  void reportsDamageFoundByRead() throws IOException {
-    writeEntries(1);
-    flipBit(directory, directory.listFiles().getFirst(), 300);
-    var results = new ArrayList<List<Entry>>();
-    log.readEntries(0, 1, 1, 1, results::add);
+  void reportsEveryGroupWhoseVoteAnUnreadableFrameMayHoldUntilItIsRecovered() throws IOException {
+    writeAllGroups();
+    directory.openFile(directory.listFiles().getLast()).write(500, ByteBuffer.allocate(300));
+    SnapshotMetadata checkpoint = createCheckpoint(ENTRY_COUNT, 1);
+    openLog(directory);
+    assertThat(findLostGroups(checkpoint)).containsExactly(0, 1, 2);
+    log.recoverGroup(1, checkpoint);
+    log.sync(() -> {});
     environment.runUntilIdle();
-    assertThat(results).isEmpty();
-    assertThat(environment.getFatalErrors())
-        .singleElement()
-        .isInstanceOf(CorruptLogException.class);
+    openLog(directory);
+    assertThat(findLostGroups(checkpoint)).containsExactly(0, 2);
+  }
+
+  @Test
+  void endsAReadBeforeADamagedEntry() throws IOException {
+    writeEntries(3);
+    flipByte(directory, directory.listFiles().getFirst(), 1100);
+    List<Entry> entries = environment.awaitResult(done -> log.readEntries(0, 1, 3, 1 << 20, done));
+    assertThat(entries).extracting(Entry::getIndex).containsExactly(1L);
   }
 
   @ParameterizedTest
@@ -163,7 +174,7 @@ class WriteAheadLogTest {
         environment.awaitResult(
             callback -> {
               log.readEntries(0, 2, 5, 2500, callback);
-              log.resetGroup(0);
+              log.resetGroup(0, 0, 0);
             });
     assertThat(result).isEqualTo(entries.subList(1, 3));
   }
@@ -179,12 +190,14 @@ class WriteAheadLogTest {
     log.releaseEntries(0, 2);
     log.sync(() -> {});
     environment.runUntilIdle();
-    for (var checkpoint : List.of(createCheckpoint(2, 1), createCheckpoint(6, 1))) {
-      openLog(directory.copy());
-      assertThat(log.recoverGroup(0, checkpoint).entries()).hasSize(4).endsWith(membership);
-    }
     for (var checkpoint :
-        List.of(createCheckpoint(0, 0), createCheckpoint(4, 2), createCheckpoint(7, 1))) {
+        List.of(createCheckpoint(0, 0), createCheckpoint(2, 1), createCheckpoint(6, 1))) {
+      openLog(directory.copy());
+      RecoveredLog recovered = log.recoverGroup(0, checkpoint);
+      assertThat(recovered.entries()).hasSize(4).endsWith(membership);
+      assertThat(recovered.start().getIndex()).isEqualTo(Math.max(2, checkpoint.getIndex()));
+    }
+    for (var checkpoint : List.of(createCheckpoint(4, 2), createCheckpoint(7, 1))) {
       openLog(directory.copy());
       assertThat(log.recoverGroup(0, checkpoint).entries()).isEmpty();
     }
@@ -203,7 +216,7 @@ class WriteAheadLogTest {
       log.removeGroup(group);
       return new GroupState(0, List.of());
     } else if (choice == 1) {
-      log.resetGroup(group);
+      log.resetGroup(group, 0, 0);
       entries.clear();
     } else if (choice < 6) {
       log.saveHardState(group, HardState.newBuilder().setTerm(state.term() + 1).build());
@@ -268,6 +281,30 @@ class WriteAheadLogTest {
     IntStream.rangeClosed(1, entryCount).forEach(this::appendAndSync);
   }
 
+  /** Writes two segments, whose frames each hold the same index of every group. */
+  private void writeAllGroups() throws IOException {
+    for (int index = 1; index <= ENTRY_COUNT; index++) {
+      if (index <= 2) {
+        openLog(directory);
+      }
+      for (int group = 0; group < GROUP_COUNT; group++) {
+        if (index == 1) {
+          log.saveHardState(group, HardState.newBuilder().setTerm(1).setVotedFor(2).build());
+        }
+        log.appendEntries(group, List.of(createEntry(index, 1, 100)));
+      }
+      log.sync(() -> {});
+      environment.runUntilIdle();
+    }
+  }
+
+  private List<Integer> findLostGroups(SnapshotMetadata checkpoint) {
+    return IntStream.range(0, GROUP_COUNT)
+        .filter(group -> log.hasLostData(group, checkpoint))
+        .boxed()
+        .toList();
+  }
+
   private void appendAndSync(long index) {
     log.appendEntries(0, List.of(createEntry(index, 1, 700)));
     environment.<Long>awaitResult(callback -> log.sync(() -> callback.accept(index)));
@@ -287,9 +324,9 @@ class WriteAheadLogTest {
     return SnapshotMetadata.newBuilder().setIndex(index).setTerm(term).build();
   }
 
-  private static void flipBit(LogDirectory target, String name, int position) throws IOException {
+  private void flipByte(LogDirectory target, String name, int position) throws IOException {
     LogDirectory.LogFile file = target.openFile(name);
     byte original = LogRecovery.readBytes(file, position, 1).get();
-    file.write(position, ByteBuffer.wrap(new byte[] {(byte) (original ^ 1)}));
+    file.write(position, ByteBuffer.wrap(new byte[] {(byte) (original ^ random.nextInt(1, 256))}));
   }
 }

@@ -302,7 +302,8 @@ final class Commit implements Validation.Listener {
             : tick == 0 ? "the timestamp oracle" : "an intent of another transaction";
     onFailed(
         Messages.createAbort(AbortReason.ABORT_REASON_UNAVAILABLE)
-            .setMessage("the commit timed out waiting for " + cause)
+            .setMessage(
+                "the commit timed out waiting for " + cause + leadership.context.describeDataLoss())
             .build());
   }
 }

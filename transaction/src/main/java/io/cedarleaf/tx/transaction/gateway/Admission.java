@@ -182,7 +182,8 @@ final class Admission {
         removeRequest(client);
         client.sendResponse(
             Messages.createRefusal(
-                RefusalCode.UNAVAILABLE, "shard %d is not answering".formatted(shard))
+                RefusalCode.UNAVAILABLE,
+                "shard %d is not answering%s".formatted(shard, context.describeDataLoss()))
                 .toBuilder());
         return true;
       }

@@ -138,19 +138,23 @@ public final class Gateway {
     }
   }
 
-  private static Response createTimeout(ClientRequest client) {
+  private Response createTimeout(ClientRequest client) {
+    String dataLoss = context.describeDataLoss();
     return switch (client.request.getBodyCase()) {
       case COMMIT, GET_STATUS, ABORT ->
           createUnknown(
-              "home shard %d did not report a final outcome in time".formatted(client.shards[0]));
+              "home shard %d did not report a final outcome in time%s"
+                  .formatted(client.shards[0], dataLoss));
       case STAGE ->
           Messages.createRefusal(
               RefusalCode.UNAVAILABLE,
-              "the request timed out; the step may be staged, and staging it again is harmless");
+              "the request timed out; the step may be staged, and staging it again is harmless"
+                  + dataLoss);
       default ->
           Messages.createRefusal(
               RefusalCode.UNAVAILABLE,
-              "the request timed out: a shard, the home shard of an unsettled intent or the timestamp oracle did not answer");
+              "the request timed out: a shard, the home shard of an unsettled intent or the timestamp oracle did not answer"
+                  + dataLoss);
     };
   }
 

@@ -22,6 +22,7 @@ final class LoopContext {
 
   public final TransactionOptions options;
   public final StepDigester digester = new StepDigester();
+  public final DataLossReports dataLossReports = new DataLossReports();
 
   /** May be stale, which delays calls but never changes a result. The shard count is fixed. */
   public ClusterMap map;
@@ -41,6 +42,10 @@ final class LoopContext {
 
   public long getNowNanos() {
     return environment.getNowNanos();
+  }
+
+  public String describeDataLoss() {
+    return dataLossReports.describeGroups(getNowNanos());
   }
 
   /** Returns the time that is timeoutMillis from now. */

@@ -1,0 +1,51 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Finds and damages the files in a node's data directory. */
+record NodeFiles(NodeProcess node) {
+  List<Path> listFiles(String suffix) throws IOException {
+    while (true) {
+      try (var files = Files.walk(node.getDataDirectory())) {
+        return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+      } catch (UncheckedIOException error) {
+        // A running node deletes files during the walk.
+        if (!(error.getCause() instanceof NoSuchFileException)) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  /** The first flush starts 30 s after the node. */
+  void waitForFlush(int loopIndex) throws IOException, InterruptedException {
+    while (listFiles(".sst").stream().noneMatch(f -> f.toString().contains("loop-" + loopIndex))) {
+      Thread.sleep(100);
+    }
+    Thread.sleep(1000);
+  }
+
+  /** Changes, in place, one byte of the first occurrence of text in a file with suffix. */
+  void damageText(String suffix, String text) throws IOException {
+    for (Path file : listFiles(suffix)) {
+      int offset = new String(Files.readAllBytes(file), ISO_8859_1).indexOf(text);
+      if (offset >= 0) {
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.write(ByteBuffer.wrap(new byte[] {'#'}), offset);
+        }
+        return;
+      }
+    }
+    throw new AssertionError("no file with suffix=%s holds text=%s".formatted(suffix, text));
+  }
+}

@@ -1,0 +1,63 @@
+# Repairing corruption without amplifying it
+
+## The problem
+
+One flipped blob byte on each of three nodes, each in another shard, made 147 to 255 of 600 committed
+notes read as absent, in five of five runs of an independent check. Every note still had two intact
+copies. A bad block made a node halt and discard its loop's whole directory. Its rebuild made the peers
+export every shard, read their own bad blocks, and do the same. Three empty replicas then elected a
+leader. A bad log byte likewise discarded the loop's whole log, and the quarantined copy filled a disk
+that was 84% full.
+
+Three mistakes combined: the unit of loss was a loop, a replica forgot that it had lost data, and data
+was erased before its replacement was known to exist.
+
+## The store
+
+| Option | Result |
+|---|---|
+| Copy the clean groups into a new store | Needs the store's size in free space. Rejected for blob files, which hold most bytes |
+| Fetch only the damaged row from a peer | Cheapest for a blob, but a damaged SST block does not say which keys it held, so a second mechanism would be needed. Not built |
+| Erase the group in place and install a snapshot | Chosen. Raft already had this state, for an interrupted install |
+
+Erasing in place is not enough for an SST file. A range deletion only hides the bad block; a compaction
+still reads it, and RocksDB then refuses all writes. `deleteFilesInRanges` skips level 0, and a level 0
+file spans all groups, so erasing "the groups of the file" is the old amplification again. Turning
+`paranoid_checks` off for good would leave a compaction that can never finish. Patching the block depends
+on the file format. So RocksDB alone is copied to a new instance, and the blob files stay.
+
+My first plan closed and reopened RocksDB under the running loop. Every open iterator would then have to
+fail and be retried, and exports and garbage collection keep state between steps. Keeping the old instance
+open for its remaining readers avoids that, but its files cannot be freed during the copy. Hence the two
+modes: a copy while serving if it fits, and otherwise an exit and a copy that frees files as it goes.
+One marker file per uncopied group serves as the copy's progress, as the reason to refuse reads, and as
+the reason to keep the old files.
+
+I expected a missing level 0 file to cost only the groups in its key range. In the test it cost all
+three groups, because an ordered iterator opens every level 0 file.
+
+The receiver of a snapshot erases its rows first, so a leader with a latent bad block turned one damaged
+replica into two, or erased a healthy follower. Installing beside the old rows needs a second key space
+and the room for it. Instead the leader reads its copy once before the receiver erases anything. That
+doubles the leader's reads for such a snapshot, and yields its size, with which the receiver decides
+whether to rewrite its blob files first.
+
+## The log
+
+A frame holds records of many groups, so the question is whose record was hit.
+
+| Option | Result |
+|---|---|
+| Cut the log at the damage | Every group of the loop is lost; one byte on each node stops the cluster |
+| Infer the owner from a hole in its later entries | Fails for a group's last entry: then every idle group is a suspect. Kept only for unreadable regions |
+| Periodic summaries of each group's last position | Costs writes, and does not cover the last second |
+| Correct any single byte from the CRC | A 1 MB record has 255 million such errors among 2^32 checksums, so 6% of larger damage would be "corrected" wrongly |
+| Correct only the first 48 bytes | Chosen: 12,240 candidates, or 3 in a million. If none fits, the damage is further on, and the group, index and term are read as they are and checked against the log. A corrected entry only names its owner; its data is never used |
+
+A flipped byte in the last frame used to pass as a torn write, which on two nodes silently drops an
+acknowledged commit. Treating every torn frame as a loss would stop a cluster after a power cut. The
+checksum's syndrome separates the two: a torn frame passes as a one-byte error at most once in 1,024, and
+that mistake only marks a replica as lost.
+
+The log did not know the term of its last released entry, so a replica that lost its store, or crashed
+during an install, also dropped its log and voted as empty. Release records now carry that term.

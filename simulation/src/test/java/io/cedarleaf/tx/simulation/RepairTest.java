@@ -1,0 +1,224 @@
+package io.cedarleaf.tx.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Damage to chosen values in the blob files and the logs. Node n leads shard n. */
+class RepairTest extends ScriptedTest {
+  private static final int SHARD_COUNT = 3;
+  private static final int NOTE_COUNT = 40;
+  private static final Duration FLUSH_TIME = Duration.ofSeconds(33);
+
+  @BeforeEach
+  void writeNotes() {
+    startCluster(3, SHARD_COUNT);
+    for (int note = 0; note < NOTE_COUNT; note++) {
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        ByteString value = ByteString.copyFromUtf8(createValue(shard, note));
+        assertCommitted(
+            execute(
+                createCommit(shard, Steps.put(getKey(shard, "n" + note), value, Versions.ANY))));
+      }
+    }
+  }
+
+  @Test
+  void repairsOnlyTheDamagedReplicaOfEachNode() throws IOException {
+    cluster.runFor(FLUSH_TIME);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      damageValue(getBlobFiles(shard), shard, 5);
+    }
+    waitForRepair();
+    assertThat(cluster.getEventCounts())
+        .containsEntry("replica_damaged", 3L)
+        .containsEntry("snapshot_installed", 3L);
+  }
+
+  @Test
+  void repairsAShardThatExceedsTheFreeSpaceOfADiskThatIs85PercentFull() throws IOException {
+    cluster.runFor(FLUSH_TIME);
+    MemoryDirectory files = getBlobFiles(0);
+    files.setCapacityBytes((long) ((files.getCapacityBytes() - files.getAvailableBytes()) / 0.85));
+    damageValue(files, 0, 5);
+    var _ = client.read(List.of(getKey(0, "n5")));
+    cluster.waitUntil(
+        "the repair",
+        () -> {
+          assertThat(files.getAvailableBytes()).isPositive();
+          return cluster.getEventCounts().get("replica_repaired") == 1;
+        });
+    waitForRepair();
+  }
+
+  @Test
+  void keepsEveryDamagedCopyAndRefusesWithTheCauseIfNoneIsIntact() throws IOException {
+    cluster.runFor(FLUSH_TIME);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      damageValue(getBlobFiles(nodeId), 0, nodeId);
+    }
+    var _ = cluster.sendRequest(0, createNoteRead(0));
+    cluster.waitUntil(
+        "all damage is found",
+        () -> countReplicas(0, status -> !status.getDamage().isEmpty()) == 3);
+    restartAllNodes();
+    cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ false));
+    assertShardZeroIsRefused();
+    assertNotesAreIntact(1);
+
+    cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.moveLeader(0, nodeId);
+      assertThat(readRecord(0, "n9").getValue().toStringUtf8()).isEqualTo(createValue(0, 9));
+    }
+    for (int note = 0; note < 3; note++) {
+      assertCommitted(
+          execute(
+              createCommit(
+                  0,
+                  Steps.put(
+                      getKey(0, "n" + note),
+                      ByteString.copyFromUtf8("new" + note),
+                      Versions.ANY))));
+    }
+  }
+
+  @Test
+  void losesOnlyOneReplicaToADamagedLogByteOnEachNode() throws IOException {
+    cluster.runFor(Duration.ofMillis(20));
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      damageValue(getLogFiles(shard), shard, NOTE_COUNT - 1);
+    }
+    restartAllNodes();
+    waitForRepair();
+    assertThat(cluster.getEventCounts()).containsEntry("replica_lost", 3L);
+  }
+
+  @Test
+  void remembersLostReplicasAcrossRestartsUntilTheLossIsAccepted() throws IOException {
+    cluster.runFor(SECOND);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    // Recovery acknowledges this gap in the log, so later starts know of it only from the marks.
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      MemoryDirectory files = getLogFiles(nodeId);
+      files.openFile(files.listFiles().getLast()).write(20_480, ByteBuffer.allocate(4096));
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SECOND);
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      assertThat(cluster.getNode(nodeId).getDisk().marks().listFiles()).contains("0.lost");
+    }
+    restartAllNodes();
+    cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ false));
+    assertShardZeroIsRefused();
+    assertThat(countReplicas(0, ReplicaStatus::getLost)).isEqualTo(2);
+
+    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ true);
+    waitForRepair();
+  }
+
+  @Test
+  void keepsTheLogsAndVotesOfTwoNodesWhoseStoresAreGone() {
+    cluster.runFor(FLUSH_TIME);
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      cluster.getNode(nodeId).kill();
+      MemoryStore store = cluster.getNode(nodeId).getDisk().stores().getFirst();
+      store.deleteRows(Ints.toByteArray(0), Ints.toByteArray(SHARD_COUNT + 1));
+      store.flush();
+    }
+    restartAllNodes();
+    waitForRepair();
+    assertThat(cluster.getEventCounts()).containsEntry("replica_lost", 0L);
+  }
+
+  private void assertShardZeroIsRefused() {
+    Refusal refusal = cluster.waitFor(cluster.sendRequest(1, createNoteRead(9))).getRefusal();
+    assertThat(refusal.getCode()).isEqualTo(RefusalCode.UNAVAILABLE);
+    assertThat(refusal.getMessage()).contains("no trustworthy replica");
+  }
+
+  private Request createNoteRead(int note) {
+    return Request.newBuilder()
+        .setRead(ReadRequest.newBuilder().addKeys(getKey(0, "n" + note)))
+        .build();
+  }
+
+  private void restartAllNodes() {
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SECOND);
+  }
+
+  /** Reads every note from every replica. */
+  private void waitForRepair() {
+    IntStream.range(0, SHARD_COUNT).forEach(this::assertNotesAreIntact);
+    cluster.waitUntilReady();
+    for (SimulatedNode node : cluster.getNodes()) {
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        cluster.moveLeader(shard, node.getId());
+        assertNotesAreIntact(shard);
+      }
+      assertThat(node.getDisk().marks().listFiles()).isEmpty();
+    }
+  }
+
+  private void assertNotesAreIntact(int shard) {
+    for (int note = 0; note < NOTE_COUNT; note++) {
+      assertThat(readRecord(shard, "n" + note).getValue().toStringUtf8())
+          .isEqualTo(createValue(shard, note));
+    }
+  }
+
+  private long countReplicas(int shard, Predicate<ReplicaStatus> condition) {
+    return cluster.getReplicaStatuses(shard).stream().filter(condition).count();
+  }
+
+  private MemoryDirectory getLogFiles(int nodeId) {
+    return cluster.getNode(nodeId).getDisk().logs().getFirst();
+  }
+
+  private MemoryDirectory getBlobFiles(int nodeId) {
+    return (MemoryDirectory)
+        cluster.getNode(nodeId).getDisk().stores().getFirst().getBlobOptions().directory();
+  }
+
+  private static void damageValue(MemoryDirectory directory, int shard, int note)
+      throws IOException {
+    for (String name : directory.listFiles()) {
+      LogFile file = directory.openFile(name);
+      byte[] content = new byte[(int) file.getSize()];
+      file.read(0, ByteBuffer.wrap(content));
+      int offset = new String(content, ISO_8859_1).indexOf(createValue(shard, note));
+      if (offset >= 0) {
+        file.write(offset + 100, ByteBuffer.allocate(1));
+        file.sync();
+        return;
+      }
+    }
+    throw new AssertionError("no file holds note=%d of shard=%d".formatted(note, shard));
+  }
+
+  private static String createValue(int shard, int note) {
+    return "<shard %d note %d>".formatted(shard, note).repeat(300);
+  }
+}

@@ -1,0 +1,27 @@
+package io.cedarleaf.tx.storage.kv;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** A read of one group's rows has found them damaged or missing. Other groups are unaffected. */
+public final class DamageException extends UncheckedIOException {
+  private static final long serialVersionUID = 1;
+
+  private final int group;
+
+  /** key is the row that was read or sought; every key starts with its group. */
+  public DamageException(byte[] key, IOException cause) {
+    super(cause.getMessage(), cause);
+    group = Ints.fromByteArray(key);
+  }
+
+  /** Returns whether error is Linux's EIO, which a read returns for an unreadable sector. */
+  public static boolean isUnreadableSector(Exception error) {
+    return String.valueOf(error.getMessage()).contains("Input/output error");
+  }
+
+  public int getGroup() {
+    return group;
+  }
+}

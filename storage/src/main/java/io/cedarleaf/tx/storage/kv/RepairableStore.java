@@ -1,0 +1,283 @@
+package io.cedarleaf.tx.storage.kv;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link RocksStore} that outlives damage to its files.
+ *
+ * <p>RocksDB cannot drop a damaged file, and refuses all writes once a compaction has read it. So
+ * the groups that read cleanly are copied to a new {@link StoreGeneration}; blob files stay where
+ * they are. Reads of the other groups fail until their rows are deleted, and the old files stay
+ * until then.
+ */
+public final class RepairableStore implements KeyValueStore {
+  /** A copy is uncompressed at first, and compacts. */
+  private static final int COPY_SPACE_FACTOR = 3;
+
+  private final Path directory;
+  private final RocksResources resources;
+  private final List<Integer> groups;
+  private final BlobOptions blobOptions;
+  private volatile StoreGeneration current;
+
+  // Guarded by this, which is held while the store is written.
+  private final List<StoreGeneration> replacedGenerations = new ArrayList<>();
+  private int number;
+  private boolean mayHaveOlderFiles = true;
+
+  /** Opens or creates the store in directory. No row may belong to a group outside groups. */
+  public RepairableStore(Path directory, RocksResources resources, List<Integer> groups)
+      throws IOException {
+    this.directory = directory;
+    this.resources = resources;
+    this.groups = groups;
+    blobOptions = RocksStore.createBlobOptions(directory);
+    number = StoreGeneration.findNewestNumber(directory);
+    current = openOrReplaceGeneration();
+    if (!current.getMissingGroups().isEmpty()) {
+      copyPreviousGeneration();
+    }
+    deleteOlderFiles();
+  }
+
+  @Override
+  public synchronized void write(List<Write> batch) {
+    changeRows(rows -> rows.write(batch));
+    for (Write write : batch) {
+      if (write instanceof Write.DeleteRange range
+          && range.table() == Table.METADATA
+          && range.key().length == Integer.BYTES) {
+        changeRows(_ -> finishGroupDeletion(range));
+      }
+    }
+  }
+
+  @Override
+  public synchronized void flush() {
+    changeRows(RocksStore::flush);
+  }
+
+  @Override
+  public synchronized void repairFiles() {
+    current.getRows().markDamaged();
+    flush();
+  }
+
+  @Override
+  public Set<Integer> getMissingGroups() {
+    return current.getMissingGroups();
+  }
+
+  @Override
+  public long getWriteBufferBytes() {
+    return resources.getWriteBufferBytes();
+  }
+
+  @Override
+  public BlobOptions getBlobOptions() {
+    return blobOptions;
+  }
+
+  @Override
+  public View openPrefixView() {
+    return new GenerationView(null);
+  }
+
+  @Override
+  public View openSnapshot(byte[] endKey) {
+    return new GenerationView(endKey);
+  }
+
+  @Override
+  public synchronized void close() {
+    replacedGenerations.removeIf(StoreGeneration::isClosed);
+    replacedGenerations.forEach(generation -> generation.getRows().close());
+    current.getRows().close();
+  }
+
+  private interface Change {
+    void applyTo(RocksStore rows) throws IOException;
+  }
+
+  /**
+   * Repeats change only if it was refused because of damage, never after a failed write or sync.
+   */
+  private void changeRows(Change change) {
+    try {
+      if (current.getRows().isDamaged() || !tryChange(change)) {
+        replaceGeneration();
+        change.applyTo(current.getRows());
+      }
+      deleteOlderFiles();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private boolean tryChange(Change change) throws IOException {
+    try {
+      change.applyTo(current.getRows());
+      return true;
+    } catch (UncheckedIOException error) {
+      if (RocksErrors.isCorruption(error)) {
+        return false;
+      }
+      throw error;
+    }
+  }
+
+  /** Reads continue on the old generation meanwhile, so its files cannot be freed early. */
+  private void replaceGeneration() throws IOException {
+    StoreGeneration source = current;
+    StoreGeneration.createDirectory(directory, ++number, groups);
+    long requiredBytes = COPY_SPACE_FACTOR * source.getRows().getFileBytes();
+    long availableBytes = blobOptions.directory().getAvailableBytes();
+    if (availableBytes < requiredBytes) {
+      throw new IOException(
+          "a RocksDB file in %s is damaged, and availableBytes=%d is below requiredBytes=%d for a repair while serving; the next start repairs it in place"
+              .formatted(directory, availableBytes, requiredBytes));
+    }
+    StoreGeneration target = openGeneration();
+    new GenerationCopier(source, target, /* freesSource= */ false).copyGroups();
+    current = target;
+    replacedGenerations.add(source);
+    mayHaveOlderFiles = true;
+    source.releaseReference();
+  }
+
+  private StoreGeneration openOrReplaceGeneration() throws IOException {
+    try {
+      return openGeneration();
+    } catch (IOException error) {
+      if (!RocksErrors.isDamage(error)) {
+        throw error;
+      }
+      StoreGeneration.createDirectory(directory, ++number, groups);
+      return openGeneration();
+    }
+  }
+
+  private StoreGeneration openGeneration() throws IOException {
+    Path path = StoreGeneration.resolveDirectory(directory, number);
+    return new StoreGeneration(path, RocksStore.open(path, resources));
+  }
+
+  private void copyPreviousGeneration() throws IOException {
+    Path path = StoreGeneration.resolveDirectory(directory, number - 1);
+    Optional<RocksStore> damaged = RocksStore.openDamaged(path, resources);
+    if (damaged.isPresent()) {
+      try (RocksStore rows = damaged.get()) {
+        new GenerationCopier(new StoreGeneration(path, rows), current, /* freesSource= */ true)
+            .copyGroups();
+      }
+    }
+  }
+
+  private void finishGroupDeletion(Write.DeleteRange range) throws IOException {
+    current.completeGroups(List.of(Ints.fromByteArray(range.key())));
+    current.getRows().deleteFiles(range.key(), range.endKey());
+  }
+
+  private void deleteOlderFiles() throws IOException {
+    replacedGenerations.removeIf(StoreGeneration::isClosed);
+    if (mayHaveOlderFiles && replacedGenerations.isEmpty() && getMissingGroups().isEmpty()) {
+      StoreGeneration.deleteOlderFiles(directory, number);
+      mayHaveOlderFiles = false;
+    }
+  }
+
+  /** A snapshot if it has an endKey, and otherwise a prefix view. */
+  private final class GenerationView implements View {
+    private final byte @Nullable [] endKey;
+    private final StoreGeneration generation;
+    private final View view;
+    private @Nullable GenerationView successor;
+    private boolean closed;
+
+    GenerationView(byte @Nullable [] endKey) {
+      this.endKey = endKey;
+      StoreGeneration candidate = current;
+      while (!candidate.tryAddReference()) {
+        candidate = current;
+      }
+      generation = candidate;
+      RocksStore rows = generation.getRows();
+      view = endKey == null ? rows.openPrefixView() : rows.openSnapshot(endKey);
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+      if (isReplaced()) {
+        return getSuccessor().getValue(table, key);
+      }
+      generation.checkGroups(key, Ints.fromByteArray(key) + 1);
+      return view.getValue(table, key);
+    }
+
+    @Override
+    public Cursor getCursor(Table table) {
+      if (isReplaced()) {
+        return getSuccessor().getCursor(table);
+      }
+      Cursor cursor = view.getCursor(table);
+      return generation.getMissingGroups().isEmpty() ? cursor : new CheckedCursor(cursor);
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        view.close();
+        generation.releaseReference();
+        if (successor != null) {
+          successor.close();
+        }
+      }
+    }
+
+    /** A BufferedStore expects a prefix view to see the drains that have ended since it opened. */
+    private boolean isReplaced() {
+      return endKey == null && !generation.equals(current);
+    }
+
+    private View getSuccessor() {
+      if (successor == null) {
+        successor = new GenerationView(null);
+      }
+      return successor;
+    }
+
+    private final class CheckedCursor implements Cursor {
+      private final Cursor cursor;
+
+      CheckedCursor(Cursor cursor) {
+        this.cursor = cursor;
+      }
+
+      @Override
+      public byte @Nullable [] seek(byte[] key) {
+        generation.checkGroups(
+            key, endKey == null ? Ints.fromByteArray(key) + 1 : Ints.fromByteArray(endKey));
+        return cursor.seek(key);
+      }
+
+      @Override
+      public byte @Nullable [] next() {
+        return cursor.next();
+      }
+
+      @Override
+      public byte[] getValue() {
+        return cursor.getValue();
+      }
+    }
+  }
+}

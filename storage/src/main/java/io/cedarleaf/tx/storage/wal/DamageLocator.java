@@ -1,0 +1,103 @@
+package io.cedarleaf.tx.storage.wal;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.proto.LogRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Determines what damaged bytes of the log held, so that the damage costs few groups. */
+final class DamageLocator {
+  /** Covers any header, any record without an entry, and an entry's group, index and term. */
+  private static final int CORRECTED_PREFIX_BYTES = 48;
+
+  /** Of 2^32 checksums, so one torn frame in 1,024 at most passes as having one wrong byte. */
+  private static final long MAX_ERROR_PATTERN_COUNT = 1 << 22;
+
+  private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
+
+  /** Returns null if bytes fail their checksum. */
+  interface Decoder<T> {
+    @Nullable T decodeBytes(ByteBuffer bytes) throws IOException;
+  }
+
+  private DamageLocator() {}
+
+  /** Changes one leading byte of the remainder so that decoder accepts it, or returns false. */
+  static boolean correctPrefix(ByteBuffer bytes, Decoder<?> decoder) throws IOException {
+    int end = Math.min(bytes.limit(), bytes.position() + CORRECTED_PREFIX_BYTES);
+    for (int index = bytes.position(); index < end; index++) {
+      byte original = bytes.get(index);
+      for (int mask = 1; mask <= 0xFF; mask++) {
+        if (decoder.decodeBytes(bytes.put(index, (byte) (original ^ mask)).duplicate()) != null) {
+          return true;
+        }
+      }
+      bytes.put(index, original);
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether one wrong byte explains why payload lacks expectedChecksum; a torn write
+   * changes whole sectors. Above 16 KiB only one wrong bit counts, and above 512 KiB nothing does.
+   */
+  static boolean hasSingleByteError(ByteBuffer payload, int expectedChecksum) {
+    long length = payload.remaining();
+    boolean acceptsAnyByte = 0xFF * length <= MAX_ERROR_PATTERN_COUNT;
+    if (Byte.SIZE * length > MAX_ERROR_PATTERN_COUNT) {
+      return false;
+    }
+    // A CRC is linear, so running its register backward from the difference yields the error.
+    int register = LogFormat.computeChecksum(payload) ^ expectedChecksum;
+    for (int count = 0; count < length; count++) {
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        register =
+            register < 0 ? ((register ^ REFLECTED_CRC32C_POLYNOMIAL) << 1) | 1 : register << 1;
+      }
+      if (register >>> Byte.SIZE == 0 && (acceptsAnyByte || Integer.bitCount(register) == 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Consumes a record that fails its checksum, and returns its unverified group, index and term.
+   * Returns null unless its tags and its two lengths are those of an entry.
+   */
+  static @Nullable LogRecord decodeEntryPrefix(ByteBuffer bytes) {
+    int length = bytes.remaining() < LogFormat.RECORD_HEADER_BYTES ? 0 : bytes.getInt();
+    int start = bytes.position() + Integer.BYTES;
+    if (length <= 0 || length > bytes.limit() - start) {
+      return null;
+    }
+    bytes.position(start + length);
+    var input = CodedInputStream.newInstance(bytes.slice(start, length));
+    var record = LogRecord.newBuilder();
+    try {
+      int fieldNumber = readFieldNumber(input);
+      if (fieldNumber == LogRecord.GROUP_FIELD_NUMBER) {
+        record.setGroup(input.readInt32());
+        fieldNumber = readFieldNumber(input);
+      }
+      if (fieldNumber != LogRecord.ENTRY_FIELD_NUMBER
+          || input.readInt32() != length - input.getTotalBytesRead()
+          || readFieldNumber(input) != Entry.INDEX_FIELD_NUMBER) {
+        return null;
+      }
+      Entry.Builder entry = Entry.newBuilder().setIndex(input.readInt64());
+      return readFieldNumber(input) == Entry.TERM_FIELD_NUMBER
+          ? record.setEntry(entry.setTerm(input.readInt64())).build()
+          : null;
+    } catch (IOException malformedField) {
+      return null;
+    }
+  }
+
+  private static int readFieldNumber(CodedInputStream input) throws IOException {
+    return WireFormat.getTagFieldNumber(input.readTag());
+  }
+}

@@ -16,6 +16,7 @@ final class Elector {
   private final RandomGenerator random;
   private @Nullable Election election;
   private int leaderId = RaftReplica.NO_NODE;
+  private long leaderNonce;
   private long leaderContactTick;
   private long deadlineTick;
   private int failedElectionCount;
@@ -37,6 +38,11 @@ final class Elector {
     election = null;
     failedElectionCount = 0;
     resetDeadline();
+  }
+
+  /** Records the leader's process. Only its own vote request shows that it has stepped down. */
+  void recordLeaderNonce(long nonce) {
+    leaderNonce = nonce;
   }
 
   /** Forgets the leader and any election, because the term or this node's leadership ended. */
@@ -138,7 +144,7 @@ final class Elector {
             || (leaderId != RaftReplica.NO_NODE
                 && state.nowTick - leaderContactTick < state.options.minElectionTicks());
     return leaderAlive
-        && request.getSourceId() != leaderId
+        && (request.getSourceId() != leaderId || request.getNonce() != leaderNonce)
         && !request.getVoteRequest().getTransfer();
   }
 

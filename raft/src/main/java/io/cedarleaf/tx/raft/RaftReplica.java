@@ -385,8 +385,10 @@ public final class RaftReplica {
 
   private void handleCurrentMessage(RaftMessage message) {
     switch (message.getBodyCase()) {
-      case APPEND_REQUEST ->
-          followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
+      case APPEND_REQUEST -> {
+        elector.recordLeaderNonce(message.getNonce());
+        followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
+      }
       case APPEND_RESPONSE -> handleAppendResponse(message);
       case VOTE_REQUEST -> {
         if (leader == null) {

@@ -108,7 +108,12 @@ final class Simulation {
     TestNode leader = cluster.getLeader();
     if (leader == null) {
       return exceededLostDiskCount
-          && cluster.nodes.stream().anyMatch(node -> node.replica.isBlockedByDataLoss());
+          && cluster.nodes.stream()
+              .anyMatch(
+                  node ->
+                      Quorum.couldHaveCommitted(
+                          node.replica.getMembership(),
+                          id -> cluster.getNode(id).replica.isLost()));
     }
     Membership membership = leader.replica.getMembership();
     return membership.getDemotedIdsCount() == 0

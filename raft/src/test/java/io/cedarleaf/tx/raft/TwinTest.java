@@ -155,6 +155,15 @@ final class TwinTest {
     twoNodes.commitValue();
   }
 
+  /** Otherwise two processes of one node could depose each other before either is admitted. */
+  @Test
+  void keepsTheLeaderDespiteAVoteRequestOfItsTwin() {
+    cluster.blockedMessages = RaftMessage::hasStartNotice;
+    cluster.startTwin(nodeA, nodeA.disk.createCopy());
+    cluster.runTicks(200);
+    assertThat(cluster.getLeader()).isSameAs(nodeA);
+  }
+
   @Test
   void retiresNobodyForALateResponse() {
     nodeB.restartWith(nodeB.disk);

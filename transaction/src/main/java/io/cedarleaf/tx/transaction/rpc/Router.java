@@ -179,8 +179,13 @@ public final class Router {
   private void receiveRedirect(Route route, int sourceNodeId, long callId, Reply reply) {
     PendingCall pending = route.calls.get(callId);
     boolean refused = pending != null && pending.targetNodeId == sourceNodeId;
+    long nextCallId = callId;
     if (pending != null && refused) {
       pending.targetNodeId = NOT_SENT;
+      // Under the same ID, a duplicate of this redirect would count as the next send's answer.
+      nextCallId = context.allocateCallId();
+      route.calls.remove(callId);
+      route.calls.put(nextCallId, pending);
     }
     if (reply.getNotLeader() >= 0 && reply.getTerm() > route.term) {
       setLeader(route, reply.getNotLeader(), reply.getTerm());
@@ -188,7 +193,7 @@ public final class Router {
       if (sourceNodeId == route.leaderId) {
         route.serving = false;
       } else {
-        route.backlog.addCall(callId);
+        route.backlog.addCall(nextCallId);
         sendBacklog(route);
       }
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page of all records or all final records of a group, on a background thread. A page's
- * cursor is the key of the next row without the group, so it is valid on every replica.
+ * cursor is a lower bound of the next row's key without the group, so it is valid on every replica.
  */
 final class PageReader {
   /** Charged for each row visited, so that a page of skipped rows is bounded too. */
@@ -57,7 +57,18 @@ final class PageReader {
         page.addRecords(record);
       }
     }
-    return finishPage(row);
+    return finishPage(row == null ? null : createResumeKey(row, snapshot));
+  }
+
+  /**
+   * Only a log continues at a row, since its entries never move. Any other record is read again
+   * from the snapshot: a fold can replace a counter's newest delta by a row that sorts before it.
+   */
+  private static byte[] createResumeKey(byte[] row, long snapshot) {
+    var recordKey = RecordKey.extractFromRow(row);
+    boolean continuesLog =
+        recordKey.getType(row) == RecordKey.LOG_ENTRY && recordKey.getTimestamp(row) <= snapshot;
+    return continuesLog ? row : recordKey.createBound(snapshot);
   }
 
   BackupPage readOutcomes(ByteString pageCursor) throws IOException {

@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordReader {
   private static final Head ABSENT_HEAD = new Head(RecordKind.ABSENT, 0, 0, 0, List.of());
 
-  /** A log cursor is the snapshot of its read and the key suffix of the next older entry. */
+  /**
+   * A log cursor's position is the snapshot of its read and the key suffix of the next older entry.
+   */
   private static final int LOG_CURSOR_BYTES = Long.BYTES + RecordKey.STEP_SUFFIX_BYTES;
 
   /** Counts toward the result size, so that empty entries cannot exceed the message limit. */
@@ -94,8 +96,8 @@ final class RecordReader {
   }
 
   Response readRecords(ReadRequest request) {
-    ByteString logCursor = request.getCursor();
-    if (!logCursor.isEmpty()
+    ByteString logCursor = CursorScope.getPosition(request.getCursor());
+    if (!request.getCursor().isEmpty()
         && (logCursor.size() != LOG_CURSOR_BYTES || request.getKeysCount() != 1)) {
       return createRefusal(
           RefusalCode.INVALID_ARGUMENT, "cursor must come from a log record and needs one key");
@@ -135,7 +137,7 @@ final class RecordReader {
   Response scanRecords(ScanRequest request) {
     String firstItem = request.getPrefix();
     if (!request.getCursor().isEmpty()) {
-      firstItem = decodeScanCursor(request.getCursor());
+      firstItem = decodeScanCursor(CursorScope.getPosition(request.getCursor()));
       if (firstItem == null || !firstItem.startsWith(request.getPrefix())) {
         return createRefusal(
             RefusalCode.INVALID_ARGUMENT, "cursor must come from a scan with the same prefix");
@@ -156,8 +158,9 @@ final class RecordReader {
         Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
         if (result.getRecordsCount() == getPageSize(request.getLimit())
             || remainingBytes < MAX_RECORD_BYTES) {
-          result.setCursor(
-              ByteString.copyFrom(Longs.toByteArray(snapshot)).concat(key.getItemBytes()));
+          ByteString position =
+              ByteString.copyFrom(Longs.toByteArray(snapshot)).concat(key.getItemBytes());
+          result.setCursor(CursorScope.ofScan(request).encodeCursor(position));
           break;
         }
         remainingBytes -= Steps.getSizeBytes(key);
@@ -257,7 +260,9 @@ final class RecordReader {
       if (value == null || value.length + LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
         var logCursor = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
         logCursor.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
-        record.setCursor(ByteString.copyFrom(logCursor.array()));
+        record.setCursor(
+            CursorScope.ofLog(record.getKey())
+                .encodeCursor(ByteString.copyFrom(logCursor.array())));
         break;
       }
       remainingBytes -= value.length + LOG_ENTRY_OVERHEAD_BYTES;

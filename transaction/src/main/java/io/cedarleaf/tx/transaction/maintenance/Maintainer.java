@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.maintenance;
 
 import com.google.common.base.VerifyException;
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -12,6 +13,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Empty;
@@ -158,6 +160,14 @@ public final class Maintainer {
       return;
     }
     long snapshot = pin.getSnapshot();
+    var scope = CursorScope.ofBackup(leadership.shard, snapshot, request.getReadsOutcomes());
+    if (!scope.acceptsCursor(request.getCursor())) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "cursor must come from a page with the same shard, snapshot and reads_outcomes");
+      return;
+    }
     if (leadership.state.validatedIntents.getRows().values().stream()
         .anyMatch(stored -> stored.getIntent().getMinCommitTimestamp() <= snapshot)) {
       leadership.sendRefusal(
@@ -172,15 +182,18 @@ public final class Maintainer {
               if (snapshot < leadership.state.getHorizon()) {
                 refuseExpired(responder);
               } else {
-                responder.sendResponse(
-                    Response.newBuilder().setBackupPage(dropLaterCommits(page, snapshot)).build());
+                BackupPage.Builder result = dropLaterCommits(page, snapshot);
+                if (!page.getCursor().isEmpty()) {
+                  result.setCursor(scope.encodeCursor(page.getCursor()));
+                }
+                responder.sendResponse(Response.newBuilder().setBackupPage(result).build());
               }
             });
+    ByteString position = CursorScope.getPosition(request.getCursor());
     if (request.getReadsOutcomes()) {
-      leadership.store.readOutcomePage(request.getCursor(), request.getSizeBytes(), sendPage);
+      leadership.store.readOutcomePage(position, request.getSizeBytes(), sendPage);
     } else {
-      leadership.store.readRecordPage(
-          snapshot, request.getCursor(), request.getSizeBytes(), sendPage);
+      leadership.store.readRecordPage(snapshot, position, request.getSizeBytes(), sendPage);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.read;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
@@ -11,6 +12,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.KeyState;
@@ -60,6 +62,9 @@ public final class SnapshotRead {
 
   public void start() {
     leadership.context.countEvent(Event.READ);
+    if (refuseForeignCursor()) {
+      return;
+    }
     long requested = getRequestedSnapshot();
     if (requested > 0 && requested <= leadership.ticks.getNewestTick()) {
       startAt(requested);
@@ -79,6 +84,25 @@ public final class SnapshotRead {
                     .formatted(requested, tick));
           }
         });
+  }
+
+  private boolean refuseForeignCursor() {
+    boolean isScan = request.hasScan();
+    ByteString cursor = isScan ? request.getScan().getCursor() : request.getRead().getCursor();
+    CursorScope scope =
+        isScan
+            ? CursorScope.ofScan(request.getScan())
+            : CursorScope.ofLog(request.getRead().getKeys(0));
+    if (scope.acceptsCursor(cursor)) {
+      return false;
+    }
+    leadership.sendRefusal(
+        responder,
+        RefusalCode.INVALID_ARGUMENT,
+        isScan
+            ? "cursor must come from a scan with the same partition and prefix"
+            : "cursor must come from a log record with the same partition and item");
+    return true;
   }
 
   private long getRequestedSnapshot() {

@@ -1,0 +1,56 @@
+package io.cedarleaf.tx.storage;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+
+/**
+ * The requests that a client's cursor may continue. A cursor is a position followed by a checksum
+ * of the position and the scope, so that another request refuses it instead of skipping rows. The
+ * checksum detects mistakes; it is no signature, so a position is still untrusted input.
+ */
+public final class CursorScope {
+  private static final int CHECKSUM_BYTES = Long.BYTES;
+
+  private final String requestKind;
+  private final Key key;
+
+  private CursorScope(String requestKind, Key key) {
+    this.requestKind = requestKind;
+    this.key = key;
+  }
+
+  public static CursorScope ofLog(Key key) {
+    return new CursorScope("log", key);
+  }
+
+  public static CursorScope ofScan(ScanRequest scan) {
+    return new CursorScope("scan", Steps.key(scan.getPartition(), scan.getPrefix()));
+  }
+
+  public static CursorScope ofBackup(int shard, long snapshot, boolean readsOutcomes) {
+    return new CursorScope(
+        readsOutcomes ? "outcomes" : "records",
+        Steps.key(Integer.toString(shard), Long.toString(snapshot)));
+  }
+
+  public ByteString encodeCursor(ByteString position) {
+    var hasher = Hashing.farmHashFingerprint64().newHasher();
+    for (String text : new String[] {requestKind, key.getPartition(), key.getItem()}) {
+      hasher.putInt(text.length()).putUnencodedChars(text);
+    }
+    byte[] checksum = hasher.putBytes(position.toByteArray()).hash().asBytes();
+    return position.concat(ByteString.copyFrom(checksum));
+  }
+
+  /** Returns whether cursor is empty, which selects the first page, or belongs to this scope. */
+  public boolean acceptsCursor(ByteString cursor) {
+    return cursor.isEmpty() || cursor.equals(encodeCursor(getPosition(cursor)));
+  }
+
+  public static ByteString getPosition(ByteString cursor) {
+    return cursor.substring(0, Math.max(0, cursor.size() - CHECKSUM_BYTES));
+  }
+}

@@ -66,6 +66,29 @@ tests:
           series: 'cedartx_certificate_expiry_seconds{job="cedartx",instance="a"}',
           values: 31536000x40,
         }
+      - { series: 'cedartx_replica_damaged{group="0",job="cedartx",instance="a"}', values: 0x40 }
+      - { series: 'cedartx_replica_lost{group="0",job="cedartx",instance="a"}', values: 0x40 }
+      - {
+          series: 'cedartx_replica_blocked_by_data_loss{group="0",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - {
+          series: 'cedartx_replica_inconsistent{group="0",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - {
+          series: 'cedartx_replica_comparison_age_seconds{group="0",job="cedartx",instance="a"}',
+          values: 86400x40,
+        }
+      - { series: 'cedartx_scrub_age_seconds{job="cedartx",instance="a"}', values: 86400x40 }
+      - {
+          series: 'cedartx_events_total{event="replica_mismatch_found",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+      - {
+          series: 'cedartx_events_total{event="scrub_damage_found",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
   - name: each fault raises its alert
@@ -152,3 +175,119 @@ tests:
           - { labels: '{alertname="CedartxIntentsOld"}', value: 1 }
           - { labels: '{alertname="CedartxDiskLow"}', value: 1 }
           - { labels: '{alertname="CedartxCertificateExpiring"}', value: 1 }
+  - name: a group is blocked by data loss
+    interval: 1m
+    input_series:
+      - {
+          series: 'cedartx_replica_blocked_by_data_loss{group="0",job="cedartx",instance="a"}',
+          values: 1x40,
+        }
+      - { series: 'cedartx_replica_lost{group="0",job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'cedartx_replica_damaged{group="0",job="cedartx",instance="a"}', values: 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxNoTrustworthyCopy"}', value: 1 }
+          - { labels: '{alertname="CedartxReplicaUnrepaired"}', value: 1 }
+  - name: every replica is damaged
+    interval: 1m
+    input_series:
+      - { series: 'cedartx_replica_damaged{group="0",job="cedartx",instance="a"}', values: 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxNoTrustworthyCopy"}', value: 1 }
+  - name: one replica stays damaged
+    interval: 1m
+    input_series:
+      - { series: 'cedartx_replica_damaged{group="0",job="cedartx",instance="a"}', values: 1x40 }
+      - { series: 'cedartx_replica_lost{group="0",job="cedartx",instance="a"}', values: 0x40 }
+      - { series: 'cedartx_replica_damaged{group="0",job="cedartx",instance="b"}', values: 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxReplicaUnrepaired"}', value: 1 }
+  - name: replicas differ without a majority
+    interval: 1m
+    input_series:
+      - {
+          series: 'cedartx_replica_inconsistent{group="0",job="cedartx",instance="a"}',
+          values: 1x40,
+        }
+      - {
+          series: 'cedartx_events_total{event="replica_mismatch_found",job="cedartx",instance="a"}',
+          values: 0+1x40,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxReplicasInconsistent"}', value: 1 }
+          - { labels: '{alertname="CedartxReplicaMismatch"}', value: 1 }
+  - name: the scrubber finds damage
+    interval: 1m
+    input_series:
+      - { series: 'process_start_time_seconds{job="cedartx",instance="a"}', values: 0x100 }
+      - {
+          series: 'cedartx_events_total{event="scrub_damage_found",job="cedartx",instance="a"}',
+          values: 0x80 1x20,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="CedartxDamageFound"}', value: 1 }
+  - name: a start finds damage
+    interval: 1m
+    input_series:
+      - { series: 'process_start_time_seconds{job="cedartx",instance="a"}', values: 0x100 }
+      - {
+          series: 'cedartx_events_total{event="log_corruption_found",job="cedartx",instance="a"}',
+          values: 1x100,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxDamageFound"}', value: 1 }
+  - name: damage was found over an hour ago
+    interval: 1m
+    input_series:
+      - { series: 'process_start_time_seconds{job="cedartx",instance="a"}', values: 0x100 }
+      - {
+          series: 'cedartx_events_total{event="log_corruption_found",job="cedartx",instance="a"}',
+          values: 1x100,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: []
+  - name: no pass over the files ends
+    interval: 1m
+    input_series:
+      - { series: 'cedartx_scrub_age_seconds{job="cedartx",instance="a"}', values: 1300000x40 }
+      - {
+          series: 'cedartx_replica_comparison_age_seconds{group="0",job="cedartx",instance="a"}',
+          values: 0x40,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxScrubOverdue"}', value: 1 }
+  - name: no comparison ends
+    interval: 1m
+    input_series:
+      - { series: 'cedartx_scrub_age_seconds{job="cedartx",instance="a"}', values: 0x40 }
+      - {
+          series: 'cedartx_replica_comparison_age_seconds{group="0",job="cedartx",instance="a"}',
+          values: 1300000x40,
+        }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CedartxScrubOverdue"}', value: 1 }

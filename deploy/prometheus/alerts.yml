@@ -29,6 +29,46 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanize }} requests a second are unavailable or unknown"}
+      - alert: CedartxNoTrustworthyCopy
+        expr: |
+          count by (job) (
+            max by (job, group) (cedartx_replica_blocked_by_data_loss) == 1
+            or min by (job, group) (cedartx_replica_damaged) == 1
+          )
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} Raft groups have no trustworthy copy"}
+      - alert: CedartxReplicasInconsistent
+        expr: sum by (job) (max by (job, group) (cedartx_replica_inconsistent)) > 0
+        labels: {severity: critical}
+        annotations: {summary: "No majority has the same data in {{ $value }} Raft groups"}
+      - alert: CedartxReplicaMismatch
+        expr: sum by (job, instance) (increase(cedartx_events_total{event="replica_mismatch_found"}[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found a replica that differs from the others"}
+      - alert: CedartxDamageFound
+        expr: |
+          # increase misses what a node counts before its first scrape.
+          sum by (job, instance) (
+            increase(cedartx_events_total{event=~"scrub_damage_found|replica_damaged|log_corruption_found"}[1h]) > 0
+            or (
+              cedartx_events_total{event=~"scrub_damage_found|replica_damaged|log_corruption_found"} > 0
+              and on (job, instance) time() - process_start_time_seconds < 3600
+            )
+          )
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found damaged data in the last hour"}
+      - alert: CedartxReplicaUnrepaired
+        expr: count by (job, instance) (cedartx_replica_damaged + cedartx_replica_lost > 0)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} are damaged or lost"}
+      - alert: CedartxScrubOverdue
+        expr: |
+          max by (job, instance) (cedartx_scrub_age_seconds or cedartx_replica_comparison_age_seconds)
+            > 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has finished no pass for {{ $value | humanizeDuration }}"}
       - alert: CedartxNodeDown
         expr: up{job=~"cedartx.*"} == 0
         for: 2m

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -14,6 +15,7 @@ import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.transport.PeerServer;
+import io.cedarleaf.tx.storage.scrub.FileScrubber;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.lang.management.ManagementFactory;
@@ -36,7 +38,10 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   private static final Status STARTING = Status.UNAVAILABLE.withDescription("the node is starting");
 
   private record LoopStatus(
-      List<ReplicaStatus> replicas, Map<String, Long> eventCounts, boolean draining) {}
+      List<ReplicaStatus> replicas,
+      Map<String, Long> eventCounts,
+      boolean draining,
+      FileScrubber.Progress scrub) {}
 
   private final int nodeId;
   private final long startTimeMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
@@ -187,12 +192,17 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   private static LoopStatus readLoopStatus(NodeLoop loop) {
     Map<String, Long> counts = new HashMap<>();
     loop.addEventCounts(counts);
-    return new LoopStatus(loop.getReplicaStatuses(), counts, loop.isDraining());
+    return new LoopStatus(
+        loop.getReplicaStatuses(), counts, loop.isDraining(), loop.getScrubProgress());
   }
 
   private static NodeStatus mergeStatus(NodeStatus.Builder status, List<LoopStatus> loops) {
     status.setDraining(loops.stream().anyMatch(LoopStatus::draining));
+    status.setScrubProgress(1);
     for (LoopStatus loop : loops) {
+      status.setScrubProgress(Math.min(status.getScrubProgress(), loop.scrub().fraction()));
+      status.setScrubAgeMillis(
+          Math.max(status.getScrubAgeMillis(), NANOSECONDS.toMillis(loop.scrub().ageNanos())));
       loop.eventCounts()
           .forEach(
               (name, count) ->

@@ -39,6 +39,7 @@ final class LoopGroup implements Closeable {
       MapStore maps,
       DataDirectory directory,
       NodeConfig config,
+      LoopOptions baseOptions,
       PeerSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.metadata = metadata;
@@ -47,7 +48,10 @@ final class LoopGroup implements Closeable {
     this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
     resources = new RocksResources(config.storeMemoryBytes());
-    options = LoopOptions.DEFAULT.withMaxFrameRate(config.maxFrameRate() / metadata.getLoopCount());
+    options =
+        baseOptions
+            .withMaxFrameRate(config.maxFrameRate() / metadata.getLoopCount())
+            .withScrub(config.scrub().divideRate(metadata.getLoopCount()));
   }
 
   /** Recovers all loops in parallel. */

@@ -21,6 +21,7 @@ import io.cedarleaf.tx.server.transport.Sockets;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -247,6 +248,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public void storeMap(ClusterMap map) {
     executeInBackground(() -> maps.storeMap(map));
+  }
+
+  @Override
+  public void listFileChecks(Consumer<List<FileCheck>> callback) {
+    callback.accept(identity.loopIndex() == 0 ? List.of(maps.createFileCheck()) : List.of());
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -33,14 +34,35 @@ final class MapStore {
     listener.accept(map);
   }
 
+  /** Returns a check that rewrites the metadata files if they differ from the state in memory. */
+  FileCheck createFileCheck() {
+    long sizeBytes = map.getSerializedSize();
+    return new FileCheck(
+        "node.meta",
+        sizeBytes,
+        (_, _) -> {
+          synchronized (this) {
+            if (writeMetadata(map)) {
+              throw new IOException("a copy had to be rewritten");
+            }
+          }
+          return sizeBytes;
+        },
+        () -> true);
+  }
+
   /** Blocks until newerMap is durable. */
   synchronized void storeMap(ClusterMap newerMap) {
+    writeMetadata(newerMap);
+    map = newerMap;
+    listeners.forEach(listener -> listener.accept(newerMap));
+  }
+
+  private boolean writeMetadata(ClusterMap storedMap) {
     try {
-      directory.writeMetadata(metadata.toBuilder().setClusterMap(newerMap).build());
+      return directory.writeMetadata(metadata.toBuilder().setClusterMap(storedMap).build());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot store the cluster map", e);
     }
-    map = newerMap;
-    listeners.forEach(listener -> listener.accept(newerMap));
   }
 }

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.DecommissionedException;
 import io.cedarleaf.tx.server.cluster.Joiner;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
@@ -40,6 +41,7 @@ public final class Node implements Closeable {
   private static final int HANDOVER_TIMEOUT_SECONDS = 3;
 
   private final NodeConfig config;
+  private final LoopOptions loopOptions;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Closer resources = Closer.create();
   private final RequestMetrics metrics = new RequestMetrics();
@@ -48,8 +50,9 @@ public final class Node implements Closeable {
   private final CountDownLatch decommissioned = new CountDownLatch(1);
   private @Nullable LoopGroup loops;
 
-  private Node(NodeConfig config, Consumer<Throwable> fatalErrorHandler) {
+  private Node(NodeConfig config, LoopOptions loopOptions, Consumer<Throwable> fatalErrorHandler) {
     this.config = config;
+    this.loopOptions = loopOptions;
     this.fatalErrorHandler = fatalErrorHandler;
     admin = new AdminService(config.getNodeId());
   }
@@ -62,7 +65,14 @@ public final class Node implements Closeable {
    */
   public static Node start(NodeConfig config, Consumer<Throwable> fatalErrorHandler)
       throws IOException, InterruptedException {
-    var node = new Node(config, fatalErrorHandler);
+    return start(config, LoopOptions.DEFAULT, fatalErrorHandler);
+  }
+
+  /** Takes from loopOptions the settings that config does not have. */
+  public static Node start(
+      NodeConfig config, LoopOptions loopOptions, Consumer<Throwable> fatalErrorHandler)
+      throws IOException, InterruptedException {
+    var node = new Node(config, loopOptions, fatalErrorHandler);
     try {
       node.startComponents();
       return node;
@@ -86,6 +96,12 @@ public final class Node implements Closeable {
     }
     resources.close();
     logger.info("Node {} stopped", requireNonNull(loops).getNodeId());
+  }
+
+  /** Stops at once, without a handover or a flush, as a crash of the process would. */
+  public void halt() throws IOException {
+    admin.markStopping();
+    resources.close();
   }
 
   private void startComponents() throws IOException, InterruptedException {
@@ -128,7 +144,8 @@ public final class Node implements Closeable {
     maps.addListener(map -> followMap(map, metadata.getNodeId(), peerServer));
     var loopGroup =
         resources.register(
-            new LoopGroup(metadata, maps, directory, config, peerSecurity, fatalErrorHandler));
+            new LoopGroup(
+                metadata, maps, directory, config, loopOptions, peerSecurity, fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;
     // Resources close in reverse order. No connection may move to a loop that has stopped.

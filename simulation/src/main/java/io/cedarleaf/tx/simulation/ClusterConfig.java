@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
@@ -181,7 +182,11 @@ public record ClusterConfig(
         new LoopOptions.Batching(
             chooseValue(random, 200, 1 << 20, 1 << 20),
             Duration.ofMillis(chooseValue(random, 0, 1, 1, 5)),
-            chooseValue(random, 100, 50_000, 50_000)));
+            chooseValue(random, 100, 50_000, 50_000)),
+        new ScrubOptions(
+            Duration.ofMillis(chooseValue(random, 300, 2_000)),
+            1 << 20,
+            chooseValue(random, 1 << 10, 16 << 10, 512 << 10)));
   }
 
   private static int chooseValue(RandomGenerator random, int... values) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -229,7 +230,8 @@ public final class SimulatedNetwork {
                 frame.getRaftMessagesList(),
                 frame.getTransactionMessagesList(),
                 frame.getSnapshotMessagesList(),
-                frame.getReplicaReportsList()))
+                frame.getReplicaReportsList(),
+                frame.getComparisonMessagesList()))
         : List.of(packet);
   }
 
@@ -241,6 +243,7 @@ public final class SimulatedNetwork {
         case TransactionMessage transaction -> frame.addTransactionMessages(transaction);
         case SnapshotMessage snapshot -> frame.addSnapshotMessages(snapshot);
         case ReplicaReport report -> frame.addReplicaReports(report);
+        case ComparisonMessage comparison -> frame.addComparisonMessages(comparison);
         case MembershipMessage membership -> frame.addMembershipMessages(membership);
         default -> {
           return message;

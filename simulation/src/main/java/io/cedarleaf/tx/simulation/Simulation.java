@@ -75,6 +75,9 @@ public final class Simulation {
     readEverything(client);
     readFromEveryReplica(client);
     cluster.waitUntil("the replicas have converged", () -> isDrained() && isConverged());
+    if (cluster.getEventCounts().getOrDefault("replica_mismatch_found", 0L) > 0) {
+      throw new SimulationFailure("a comparison found replicas with different data");
+    }
     CheckResult result = cluster.checkHistory();
     if (!result.isValidAndComplete()) {
       throw new SimulationFailure(result.formatReport());

@@ -216,7 +216,8 @@ class NodeLoopTest {
             new Retention(SECOND, 1 << 20, defaults.retention().maxAge(), maxLogBytes),
             maxStoreBacklogBytes,
             1 << 10,
-            defaults.batching());
+            defaults.batching(),
+            defaults.scrub());
     cluster = new SimulatedCluster(ClusterConfig.create(3, SHARD_COUNT).withOptions(options), 1);
     client = cluster.createClient();
     cluster.waitUntilReady();

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -197,6 +198,10 @@ final class AsyncStore {
 
   void repairFiles() {
     flushWorker.submitTask(store::repairFiles);
+  }
+
+  void listFileChecks(Consumer<List<FileCheck>> callback) {
+    loadRange(_ -> store.listFileChecks(this::repairFiles), callback);
   }
 
   boolean isCollectionPending() {

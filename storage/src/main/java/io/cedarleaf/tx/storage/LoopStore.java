@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.storage;
 
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -23,6 +25,11 @@ public final class LoopStore implements AutoCloseable {
   /** Runs callback once all earlier writes of all groups are durable. Costly: call it rarely. */
   public void flush(Runnable callback) {
     store.flush(callback);
+  }
+
+  /** Lists the blob files and RocksDB's files for the scrubber. */
+  public void listFileChecks(Consumer<List<FileCheck>> callback) {
+    store.listFileChecks(callback);
   }
 
   /** Returns whether a flush may free disk space, even if nothing was written since the last. */

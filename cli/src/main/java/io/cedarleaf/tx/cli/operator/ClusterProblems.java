@@ -62,6 +62,14 @@ final class ClusterProblems {
                       .sorted()
                       .toList()));
     }
+    List<GroupSummary> inconsistentGroups =
+        groups.stream().filter(GroupSummary::inconsistent).toList();
+    if (!inconsistentGroups.isEmpty()) {
+      problems.add(
+          ("Inconsistent: %s. No majority of the replicas has the same data, so none is repaired,"
+                  + " and answers may be wrong. Stop the writers, and restore a backup.")
+              .formatted(formatGroups(inconsistentGroups, groups.size() - 1)));
+    }
     List<GroupSummary> restoringGroups = groups.stream().filter(GroupSummary::restoring).toList();
     if (!restoringGroups.isEmpty()) {
       problems.add(

@@ -70,6 +70,7 @@ public record ClusterStatus(
    * @param healthyNodeIds the replicas that have recovered, keep up, and are not about to stop
    * @param damagedNodeIds the replicas that have lost data or are damaged, and await their repair
    * @param restoring a restore from a backup has begun on this shard and has not finished
+   * @param inconsistent the replicas have different data, and no majority agrees
    */
   public record GroupSummary(
       int group,
@@ -84,7 +85,8 @@ public record ClusterStatus(
       long validatedIntentCount,
       long stagedIntentCount,
       long openTransactionCount,
-      boolean restoring) {
+      boolean restoring,
+      boolean inconsistent) {
     boolean acceptsRequests() {
       return leaderId != null && !restoring;
     }
@@ -219,7 +221,8 @@ public record ClusterStatus(
         status.getValidatedIntentCount(),
         status.getStagedIntentCount(),
         status.getOpenTransactionCount(),
-        status.getRestoring());
+        status.getRestoring(),
+        replicas.values().stream().anyMatch(ReplicaStatus::getInconsistent));
   }
 
   private static NodeSummary summarizeNode(

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -110,6 +113,20 @@ final class NodeOptions {
   private @Nullable Integer maxFrameRate;
 
   @Option(
+      names = "--scrub-interval",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "The time between two passes that verify the files and compare the replicas. Default: 6h.")
+  private @Nullable Duration scrubInterval;
+
+  @Option(
+      names = "--scrub-mib-per-second",
+      paramLabel = "MIB",
+      description = "The limit on the scrubber's read rate.")
+  private int scrubMibPerSecond = (int) (ScrubOptions.DEFAULT.bytesPerSecond() >> 20);
+
+  @Option(
       names = "--security-directory",
       paramLabel = "DIRECTORY",
       description = "Require TLS and tokens, with this node's files from 'security init'.")
@@ -170,6 +187,10 @@ final class NodeOptions {
         requireNonNullElse(
             maxFrameRate,
             NodeConfig.DEFAULT_FRAME_RATE_PER_CORE * Runtime.getRuntime().availableProcessors()),
+        new ScrubOptions(
+            requireNonNullElse(scrubInterval, ScrubOptions.DEFAULT.interval()),
+            (long) scrubMibPerSecond << 20,
+            ScrubOptions.DEFAULT.stepBytes()),
         securityDirectory,
         insecure);
   }

@@ -3,8 +3,10 @@ package io.cedarleaf.tx.server.cluster;
 import com.google.common.net.HostAndPort;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +35,15 @@ public record NodeConfig(
     @Nullable Integer loopCount,
     long storeMemoryBytes,
     int maxFrameRate,
+    ScrubOptions scrub,
     @Nullable Path securityDirectory,
     boolean insecure) {
   public static final int DEFAULT_SHARD_COUNT = 60;
   public static final int MAX_SHARD_COUNT = 16_384;
   private static final long MIN_STORE_MEMORY_MIB = 16;
   private static final int MAX_LOOP_COUNT = 64;
+  private static final int MAX_SCRUB_MIB_PER_SECOND = 10_000;
+  private static final int MAX_SCRUB_INTERVAL_DAYS = 7;
   private static final int MAX_FRAME_RATE = 100_000_000;
 
   /** About an eighth of a core, at 10 us for a frame. */
@@ -82,6 +87,14 @@ public record NodeConfig(
     validateCount("--shards", shardCount, MAX_SHARD_COUNT);
     validateCount("--loops", loopCount, MAX_LOOP_COUNT);
     validateCount("--max-frame-rate", maxFrameRate, MAX_FRAME_RATE);
+    validateCount(
+        "--scrub-mib-per-second", (int) (scrub.bytesPerSecond() >> 20), MAX_SCRUB_MIB_PER_SECOND);
+    if (!scrub.interval().isPositive()
+        || scrub.interval().compareTo(Duration.ofDays(MAX_SCRUB_INTERVAL_DAYS)) > 0) {
+      throw new ConfigurationException(
+          "--scrub-interval is %d s; it must be positive and at most %d days"
+              .formatted(scrub.interval().toSeconds(), MAX_SCRUB_INTERVAL_DAYS));
+    }
     if (storeMemoryBytes < MIN_STORE_MEMORY_MIB << 20) {
       throw new ConfigurationException(
           "--store-memory-mib is %d; the minimum is %d"

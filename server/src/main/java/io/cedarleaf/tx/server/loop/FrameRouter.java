@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.membership.MapAgent;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -23,6 +24,7 @@ final class FrameRouter {
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final MapAgent mapAgent;
+  private final ReplicaComparator comparator;
 
   FrameRouter(
       LoopContext context,
@@ -31,13 +33,15 @@ final class FrameRouter {
       TransactionService transactions,
       SnapshotSender snapshotSender,
       SnapshotReceiver snapshotReceiver,
-      MapAgent mapAgent) {
+      MapAgent mapAgent,
+      ReplicaComparator comparator) {
     this.context = context;
     this.replicasByGroup = replicasByGroup;
     this.transactions = transactions;
     this.snapshotSender = snapshotSender;
     this.snapshotReceiver = snapshotReceiver;
     this.mapAgent = mapAgent;
+    this.comparator = comparator;
     identity = context.getIdentity();
     siblingFrames = new SiblingFrames(context, environment);
   }
@@ -79,6 +83,15 @@ final class FrameRouter {
         replica.receiveReport(sourceId, report);
       } else if (!identity.ownsGroup(report.getGroup())) {
         getSiblingFrame(report.getGroup()).addReplicaReports(report);
+      }
+    }
+    for (ComparisonMessage message : frame.getComparisonMessagesList()) {
+      int group = message.getRound().getGroup();
+      ReplicaDriver replica = replicas.get(group);
+      if (replica != null) {
+        comparator.receiveMessage(replica, sourceId, message);
+      } else if (!identity.ownsGroup(group)) {
+        getSiblingFrame(group).addComparisonMessages(message);
       }
     }
     for (MembershipMessage message : frame.getMembershipMessagesList()) {

@@ -2,6 +2,9 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The thread, clock and network of one event loop, which a simulation replaces. */
@@ -35,6 +38,11 @@ public interface LoopEnvironment {
    * NodeLoop#updateMap} of every loop. Not called again before this loop has received it.
    */
   void storeMap(ClusterMap map);
+
+  /** Lists the node's files outside all loops that this loop's scrubber verifies. */
+  default void listFileChecks(Consumer<List<FileCheck>> callback) {
+    callback.accept(List.of());
+  }
 
   /**
    * Stops the node with a nonzero exit code, as after a failed fsync. The loop runs no more tasks.

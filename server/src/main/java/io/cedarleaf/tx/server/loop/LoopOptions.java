@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
@@ -19,7 +20,8 @@ public record LoopOptions(
     Retention retention,
     long maxStoreBacklogBytes,
     int snapshotChunkBytes,
-    Batching batching) {
+    Batching batching,
+    ScrubOptions scrub) {
   public static final LoopOptions DEFAULT =
       new LoopOptions(
           TransactionOptions.DEFAULT,
@@ -28,7 +30,8 @@ public record LoopOptions(
           new Retention(Duration.ofSeconds(30), 256L << 20, Duration.ofMinutes(2), 4L << 30),
           32 << 20,
           512 << 10,
-          new Batching(1 << 20, Duration.ofMillis(1), 24_000));
+          new Batching(1 << 20, Duration.ofMillis(1), 24_000),
+          ScrubOptions.DEFAULT);
 
   public LoopOptions withMaxFrameRate(int maxFrameRate) {
     return new LoopOptions(
@@ -38,7 +41,20 @@ public record LoopOptions(
         retention,
         maxStoreBacklogBytes,
         snapshotChunkBytes,
-        new Batching(batching.frameBytes(), batching.replicationInterval(), maxFrameRate));
+        new Batching(batching.frameBytes(), batching.replicationInterval(), maxFrameRate),
+        scrub);
+  }
+
+  public LoopOptions withScrub(ScrubOptions replacement) {
+    return new LoopOptions(
+        transactions,
+        raft,
+        log,
+        retention,
+        maxStoreBacklogBytes,
+        snapshotChunkBytes,
+        batching,
+        replacement);
   }
 
   /**

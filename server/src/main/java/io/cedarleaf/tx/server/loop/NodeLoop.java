@@ -20,6 +20,7 @@ import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
+import io.cedarleaf.tx.storage.scrub.FileScrubber;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
@@ -57,6 +58,8 @@ public final class NodeLoop implements AutoCloseable {
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final LogCompactor compactor;
+  private final ReplicaComparator comparator;
+  private final FileScrubber scrubber;
   private final LeaderBalancer balancer;
   private final MapAgent mapAgent;
   private final MoveExecutor moves;
@@ -93,6 +96,16 @@ public final class NodeLoop implements AutoCloseable {
     snapshotSender = new SnapshotSender(context, outbox);
     snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
     compactor = new LogCompactor(context, disk, replicasByGroup.values());
+    comparator = new ReplicaComparator(context, outbox, replicasByGroup.values());
+    scrubber =
+        new FileScrubber(
+            options.scrub(),
+            context,
+            environment.getRandom(),
+            List.of(
+                disk.getLog()::listFileChecks,
+                disk.getStore()::listFileChecks,
+                environment::listFileChecks));
     balancer = new LeaderBalancer(context, disk, outbox, snapshotSender, replicasByGroup.values());
     var membershipEnvironment = new LoopMembershipEnvironment(context, environment, outbox);
     mapAgent = new MapAgent(membershipEnvironment, map);
@@ -107,7 +120,8 @@ public final class NodeLoop implements AutoCloseable {
             transactions,
             snapshotSender,
             snapshotReceiver,
-            mapAgent);
+            mapAgent,
+            comparator);
   }
 
   /** Loads the checkpoints and starts the timers. Until that is done, input is refused. */
@@ -188,6 +202,11 @@ public final class NodeLoop implements AutoCloseable {
   public void addEventCounts(Map<String, Long> counts) {
     context.addEventCounts(counts);
     transactions.addEventCounts(counts);
+    scrubber.addEventCounts(counts);
+  }
+
+  public FileScrubber.Progress getScrubProgress() {
+    return scrubber.getProgress();
   }
 
   /** Returns whether the map is current, and every replica has recovered and knows its leader. */
@@ -225,6 +244,7 @@ public final class NodeLoop implements AutoCloseable {
   @Override
   public void close() throws IOException {
     context.stop();
+    scrubber.close();
     snapshotSender.close();
     disk.close();
   }
@@ -246,6 +266,7 @@ public final class NodeLoop implements AutoCloseable {
     frameBudget.tick();
     disk.tick();
     compactor.tick(tickNumber);
+    comparator.tick();
     balancer.tick(tickNumber);
     snapshotSender.tick();
     snapshotReceiver.tick();
@@ -300,6 +321,7 @@ public final class NodeLoop implements AutoCloseable {
     public void reportLoaded() {
       if (!started) {
         started = true;
+        scrubber.start();
         nextTickNanos = context.getNowNanos();
         tick();
       }

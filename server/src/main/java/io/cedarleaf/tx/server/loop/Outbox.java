@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.MessageLite;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -90,6 +91,10 @@ final class Outbox {
 
   void send(int nodeId, ReplicaReport message) {
     reserveSpace(nodeId, message).addReplicaReports(message);
+  }
+
+  void send(int nodeId, ComparisonMessage message) {
+    reserveSpace(nodeId, message).addComparisonMessages(message);
   }
 
   void send(int nodeId, MembershipMessage message) {

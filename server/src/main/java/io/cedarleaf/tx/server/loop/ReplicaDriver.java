@@ -61,6 +61,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private final LogRetention retention;
   private final PeerReports peerReports = new PeerReports();
   private final ConfirmationQueue confirmations;
+  private final ComparisonState comparison;
   private Phase phase = Phase.RESTORING;
 
   /** The cause, from the report of damage until a snapshot has replaced the store; else empty. */
@@ -92,6 +93,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         new RaftReplica(
             group, context.getNodeId(), context.getOptions().raft(), context.getRandom(), stored);
     confirmations = new ConfirmationQueue(raft);
+    comparison = new ComparisonState(context);
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     checkpointIndex = checkpoint.getIndex();
     durableIndex = raft.getLastIndex();
@@ -114,6 +116,10 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   LogRetention getRetention() {
     return retention;
+  }
+
+  ComparisonState getComparison() {
+    return comparison;
   }
 
   PeerReports getPeerReports() {
@@ -218,6 +224,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     if (isRunning()) {
       stateMachine.fillStatus(status);
     }
+    comparison.fillStatus(status, context.getNowNanos());
     return status.build();
   }
 
@@ -471,6 +478,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
       } else if (entry.hasMembership()) {
         countDemotion(entry.getMembership());
       }
+      comparison.reportApplied(entry.getIndex());
       if (leadingTerm == NOT_LEADING && raft.isLeader() && entry.getTerm() == raft.getTerm()) {
         leadingTerm = entry.getTerm();
         context.countEvent(LoopEvent.LEADERSHIP_STARTED);

@@ -29,7 +29,7 @@ final class DiskMeter {
   private static long sumFileSizes(File directory) {
     long bytes = 0;
     for (File file : listFiles(directory)) {
-      bytes += file.length();
+      bytes += file.isDirectory() ? sumFileSizes(file) : file.length();
     }
     return bytes;
   }

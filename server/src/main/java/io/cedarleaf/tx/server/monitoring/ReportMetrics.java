@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.monitoring;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.server.proto.DiskUsage;
 import io.cedarleaf.tx.server.proto.NodeReport;
@@ -27,6 +28,24 @@ final class ReportMetrics {
               "recovering", "1 if the replica may not vote yet", r -> toBit(r.getRecovering())),
           new ReplicaGauge(
               "has_leader", "1 if the replica knows a leader", r -> toBit(r.getLeaderId() >= 0)),
+          new ReplicaGauge(
+              "damaged",
+              "1 if the replica's data waits for a repair",
+              r -> toBit(!r.getDamage().isEmpty())),
+          new ReplicaGauge(
+              "lost", "1 if the replica has lost log entries or votes", r -> toBit(r.getLost())),
+          new ReplicaGauge(
+              "blocked_by_data_loss",
+              "1 if the group has no trustworthy copy",
+              r -> toBit(r.getBlockedByDataLoss())),
+          new ReplicaGauge(
+              "inconsistent",
+              "1 if no majority of the group has the same data",
+              r -> toBit(r.getInconsistent())),
+          new ReplicaGauge(
+              "comparison_age_seconds",
+              "Time since the end of the last comparison pass",
+              r -> r.getComparisonAgeMillis() / 1e3),
           new ReplicaGauge("term", "Raft term", ReplicaStatus::getTerm),
           new ReplicaGauge(
               "commit_index", "Highest committed log index", ReplicaStatus::getCommitIndex),
@@ -56,6 +75,7 @@ final class ReportMetrics {
     metrics.addEvents(report.getStatus().getEventCountsMap());
     metrics.addReplicas(report.getStatus().getReplicasList());
     metrics.addDisk(report.getDisk());
+    metrics.addScrubProgress(report.getStatus());
     Gauge connections =
         metrics.createGauge("peer_connections", "Open connections that carry frames", "direction");
     connections.labelValues("inbound").set(report.getStatus().getInboundConnectionCount());
@@ -76,6 +96,8 @@ final class ReportMetrics {
         Map.of(
             "committed",
             createCounter("commits", "Transactions that this node committed"),
+            "byte_scrubbed",
+            createCounter("scrubbed_bytes", "Bytes of files that the scrubber verified"),
             "frame_sent",
             createCounter("sent_frames", "Frames sent to other nodes"),
             "byte_sent",
@@ -106,6 +128,13 @@ final class ReportMetrics {
             .set(type.accessor().applyAsDouble(replica));
       }
     }
+  }
+
+  private void addScrubProgress(NodeStatus status) {
+    createGauge("scrub_progress_ratio", "Verified fraction of the files in the current pass")
+        .set(status.getScrubProgress());
+    createGauge("scrub_age_seconds", "Time since the end of the last pass over the files")
+        .set(status.getScrubAgeMillis() / 1e3);
   }
 
   private void addDisk(DiskUsage disk) {

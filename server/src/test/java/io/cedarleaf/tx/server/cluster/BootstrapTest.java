@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -156,6 +157,7 @@ class BootstrapTest {
         null,
         64 << 20,
         NodeConfig.DEFAULT_FRAME_RATE_PER_CORE,
+        ScrubOptions.DEFAULT,
         /* securityDirectory= */ null,
         /* insecure= */ false);
   }

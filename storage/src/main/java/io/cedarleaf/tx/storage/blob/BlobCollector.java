@@ -21,8 +21,10 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,7 @@ final class BlobCollector {
   private final BlobTable table;
   private final BlobOptions options;
   private final AtomicBoolean passRequested = new AtomicBoolean();
+  private final Queue<BlobFile> requestedFiles = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean rowsChanged = new AtomicBoolean(true);
 
   /** The least recently updated first. */
@@ -105,6 +108,12 @@ final class BlobCollector {
     rowsChanged.set(true);
   }
 
+  /** Has the next pass empty a damaged file. Thread-safe. */
+  void requestRelocation(BlobFile file) {
+    requestedFiles.add(file);
+    markRowsChanged();
+  }
+
   /** Thread-safe. */
   void requestPass() {
     passRequested.set(true);
@@ -131,6 +140,13 @@ final class BlobCollector {
     }
     if (passEstimateCount > 0) {
       updateEstimates();
+      return true;
+    }
+    BlobFile requested = requestedFiles.poll();
+    if (requested != null) {
+      if (estimates.removeIf(estimate -> estimate.file().equals(requested))) {
+        startRelocation(requested);
+      }
       return true;
     }
     Estimate victim = selectVictim();

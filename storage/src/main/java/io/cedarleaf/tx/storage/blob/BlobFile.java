@@ -45,6 +45,10 @@ final class BlobFile {
     return Strings.padStart(Integer.toString(number), 10, '0') + SUFFIX;
   }
 
+  long getSizeBytes() throws IOException {
+    return getFile().getSize();
+  }
+
   boolean isSealed() {
     return sealed;
   }

@@ -82,6 +82,7 @@ final class BlobFiles {
       int checksum = BlobReference.computeChecksum(chunk.buffer().slice(start, value.size()));
       reference = new BlobReference(newestNumber, chunk.offset() + start, value.size(), checksum);
       openIndex.addRowKeys(UnsafeByteOperations.unsafeWrap(key)).addLengths(value.size());
+      openIndex.addChecksums(checksum);
       chunkFilled = pendingChunks.size() > pendingCount;
       backlogFull = pendingChunks.size() > MAX_PENDING_CHUNK_COUNT;
     }
@@ -125,6 +126,10 @@ final class BlobFiles {
       closeNewestFile();
     }
     writeChunks();
+  }
+
+  boolean hasFile(int number) {
+    return files.containsKey(number);
   }
 
   synchronized int getNewestNumber() {

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,6 +162,21 @@ public final class BlobStore implements KeyValueStore {
   }
 
   @Override
+  public List<FileCheck> listFileChecks(Runnable requestRepairFiles) {
+    var checks = new ArrayList<>(rows.listFileChecks(requestRepairFiles));
+    try (var _ = new FilePin()) {
+      Set<BlobFile> retired =
+          retiredFiles.stream().map(RetiredFile::file).collect(Collectors.toSet());
+      for (BlobFile file : files.listSealedFiles(0)) {
+        if (!retired.contains(file)) {
+          runUnchecked(() -> checks.add(createFileCheck(file, file.getSizeBytes())));
+        }
+      }
+    }
+    return checks;
+  }
+
+  @Override
   public void repairFiles() {
     rows.repairFiles();
   }
@@ -231,6 +248,17 @@ public final class BlobStore implements KeyValueStore {
     retiredFiles.add(new RetiredFile(file, sequence));
     retirementCount = sequence;
     blobTable.forgetFile(file.number);
+  }
+
+  private FileCheck createFileCheck(BlobFile file, long sizeBytes) {
+    return new FileCheck(
+        options.directory() + "/" + BlobFile.formatName(file.number),
+        sizeBytes,
+        new BlobVerifier(this, file, sizeBytes),
+        () -> {
+          collector.requestRelocation(file);
+          return files.hasFile(file.number);
+        });
   }
 
   private Write convertDataWrite(Write write) {
@@ -375,6 +403,10 @@ public final class BlobStore implements KeyValueStore {
     @Override
     public ValueChecksum getValueChecksum() {
       BlobReference reference = BlobReference.decodeRowValue(rowCursor.getValue());
+      if (reference != null && !files.hasFile(reference.fileNumber())) {
+        throw new DamageException(
+            requireNonNull(rowKey), new CorruptBlobException(reference.fileNumber(), "is missing"));
+      }
       return reference == null
           ? rowCursor.getValueChecksum()
           : new ValueChecksum(reference.length(), reference.checksum());

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -65,6 +66,11 @@ public final class BufferedStore implements KeyValueStore {
   public void flush() {
     freezeActiveBuffer();
     drainFrozenBuffer();
+  }
+
+  @Override
+  public List<FileCheck> listFileChecks(Runnable requestRepairFiles) {
+    return base.listFileChecks(requestRepairFiles);
   }
 
   @Override

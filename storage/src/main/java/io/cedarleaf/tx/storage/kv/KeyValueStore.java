@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +68,11 @@ public interface KeyValueStore extends AutoCloseable {
   }
 
   void flush();
+
+  /** Returns a check of each file in use. A check's repair may call requestRepairFiles. */
+  default List<FileCheck> listFileChecks(Runnable requestRepairFiles) {
+    return List.of();
+  }
 
   /** Replaces the store's files, one of which is damaged. That may add to getMissingGroups. */
   default void repairFiles() {}

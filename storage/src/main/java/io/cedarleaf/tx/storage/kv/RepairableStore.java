@@ -1,13 +1,17 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +70,34 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
+  public List<FileCheck> listFileChecks(Runnable requestRepairFiles) {
+    BooleanSupplier repair =
+        () -> {
+          requestRepairFiles.run();
+          return true;
+        };
+    var checks = new ArrayList<FileCheck>();
+    mapFileChecks(repair)
+        .forEach(
+            (file, check) -> {
+              FileCheck.Verifier verifier =
+                  (offset, maxBytes) -> {
+                    try {
+                      return check.verifier().verifyBytes(offset, maxBytes);
+                    } catch (IOException error) {
+                      // A compaction or a repair may have replaced the file since it was listed.
+                      if (!mapFileChecks(repair).containsKey(file)) {
+                        return FileCheck.FILE_DELETED;
+                      }
+                      throw error instanceof NoSuchFileException ? new IOException(error) : error;
+                    }
+                  };
+              checks.add(new FileCheck(check.name(), check.sizeBytes(), verifier, repair));
+            });
+    return checks;
+  }
+
+  @Override
   public synchronized void repairFiles() {
     current.getRows().markDamaged();
     flush();
@@ -101,6 +133,12 @@ public final class RepairableStore implements KeyValueStore {
     replacedGenerations.removeIf(StoreGeneration::isClosed);
     replacedGenerations.forEach(generation -> generation.getRows().close());
     current.getRows().close();
+  }
+
+  private Map<Path, FileCheck> mapFileChecks(BooleanSupplier repair) {
+    try (var view = new GenerationView(null)) {
+      return view.generation.getRows().mapFileChecks(repair);
+    }
   }
 
   private interface Change {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.kv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +14,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
@@ -81,8 +84,11 @@ public final class RocksStore implements KeyValueStore {
     writeOptions = register(new WriteOptions()).setDisableWAL(true);
     flushOptions = register(new FlushOptions()).setWaitForFlush(true);
     prefixOptions = register(new ReadOptions()).setPrefixSameAsStart(true);
+    // Records each table file's CRC-32C for the scrubber. The Java API has no setter for it.
+    var properties = new Properties();
+    properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     DBOptions options =
-        register(new DBOptions())
+        register(DBOptions.getDBOptionsFromProps(properties))
             // Without its CURRENT file, RocksDB would start empty and delete all other files.
             .setCreateIfMissing(!hasRows && !damaged)
             .setParanoidChecks(!damaged)
@@ -152,6 +158,15 @@ public final class RocksStore implements KeyValueStore {
 
   void markDamaged() {
     damaged = true;
+  }
+
+  /** Returns the manifest and the table files, by path. */
+  Map<Path, FileCheck> mapFileChecks(BooleanSupplier repair) {
+    try {
+      return RocksFileVerifiers.listFileChecks(database, repair);
+    } catch (RocksDBException error) {
+      throw wrapError(error);
+    }
   }
 
   long getFileBytes() {

@@ -25,6 +25,9 @@ final class Segment {
   /** The retained entries in this segment, plus those being read. Used on the loop. */
   int referenceCount;
 
+  /** No further frame may start in this segment. Used on the loop. */
+  boolean closed;
+
   private volatile @Nullable LogFile file;
 
   Segment(long sequence, long salt, long previousSizeBytes) {

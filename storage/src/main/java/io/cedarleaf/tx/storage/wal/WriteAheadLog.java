@@ -10,6 +10,7 @@ import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.proto.LogRecord;
+import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.LogIndex.Location;
 import java.io.EOFException;
 import java.io.IOException;
@@ -214,6 +215,18 @@ public final class WriteAheadLog implements AutoCloseable {
     return rewriteCount;
   }
 
+  /** Lists the segments for the scrubber. */
+  public void listFileChecks(Consumer<List<FileCheck>> callback) {
+    var checks = new ArrayList<FileCheck>();
+    for (Segment segment : segments) {
+      var verifier = new SegmentVerifier(segment, segment.sizeBytes);
+      checks.add(
+          new FileCheck(
+              segment.getName(), segment.sizeBytes, verifier, () -> closeSegment(segment)));
+    }
+    sync(() -> callback.accept(checks));
+  }
+
   /** Returns the size of all segments. Flush the store and release entries when it is large. */
   public long getSizeBytes() {
     return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
@@ -255,10 +268,19 @@ public final class WriteAheadLog implements AutoCloseable {
         });
   }
 
+  /** Lets a damaged segment be retired after the next flush. Returns false if it is retired. */
+  private boolean closeSegment(Segment segment) {
+    segment.closed = true;
+    return segments.contains(segment);
+  }
+
   private void addRecord(LogRecord.Builder builder) {
     if (openFrame == null) {
       Segment last = segments.getLast();
-      openFrame = last.sizeBytes < options.segmentBytes() ? new Frame(last) : startSegment();
+      openFrame =
+          last.sizeBytes < options.segmentBytes() && !last.closed
+              ? new Frame(last)
+              : startSegment();
     }
     LogRecord record = builder.build();
     index.applyRecord(record, openFrame.segment, openFrame.addRecord(record));

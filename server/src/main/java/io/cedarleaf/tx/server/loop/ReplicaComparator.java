@@ -1,0 +1,221 @@
+package io.cedarleaf.tx.server.loop;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.server.proto.ComparisonRound;
+import io.cedarleaf.tx.server.proto.ComparisonVerdict;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.proto.SliceDigest;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the replicas of each group slice by slice, and has one that differs from a majority
+ * repaired. A loop leads one round at a time. A round adds nothing to the log: one that misses a
+ * voter's digest is repeated later.
+ */
+final class ReplicaComparator {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaComparator.class);
+  private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** The rounds that a loop leads get this fraction of its rate, since it also follows others. */
+  private static final int RATE_DIVISOR = 4;
+
+  private record LedRound(
+      ComparisonRound round,
+      List<Integer> voterIds,
+      Map<Integer, SliceDigest> digestsByNodeId,
+      long deadlineNanos) {}
+
+  private final LoopContext context;
+  private final ScrubOptions options;
+  private final Outbox outbox;
+  private final Collection<ReplicaDriver> replicas;
+  private @Nullable LedRound ledRound;
+  private long roundCount;
+  private long nextRoundNanos;
+
+  ReplicaComparator(LoopContext context, Outbox outbox, Collection<ReplicaDriver> replicas) {
+    this.context = context;
+    this.options = context.getOptions().scrub();
+    this.outbox = outbox;
+    this.replicas = replicas;
+    nextRoundNanos = context.getNowNanos();
+  }
+
+  void tick() {
+    long nowNanos = context.getNowNanos();
+    if (ledRound != null && nowNanos - ledRound.deadlineNanos() >= 0) {
+      context.countEvent(LoopEvent.COMPARISON_TIMED_OUT);
+      ledRound = null;
+    }
+    ReplicaDriver next = null;
+    long dueNanos = nowNanos;
+    for (ReplicaDriver replica : replicas) {
+      ComparisonState state = replica.getComparison();
+      if (!replica.isRecovering()) {
+        // The entry that ended the recovery was created after this process started.
+        state.replayEndIndex = Math.min(state.replayEndIndex, replica.getRaft().getLastIndex());
+      }
+      if (state.dueNanos - dueNanos <= 0 && replica.isRunning() && replica.getRaft().isLeader()) {
+        next = replica;
+        dueNanos = state.dueNanos;
+      }
+    }
+    if (next != null && ledRound == null && nowNanos - nextRoundNanos >= 0) {
+      startRound(next);
+    }
+  }
+
+  void receiveMessage(ReplicaDriver replica, int sourceId, ComparisonMessage message) {
+    ComparisonRound round = message.getRound();
+    if (message.hasDigest()) {
+      collectDigest(replica, sourceId, message);
+    } else if (message.hasVerdict()) {
+      applyVerdict(replica, round, message.getVerdict());
+    } else {
+      ComparisonState state = replica.getComparison();
+      state.waitForIndex(round.getIndex(), () -> sendDigest(replica, sourceId, round));
+      state.reportApplied(replica.getRaft().getAppliedIndex());
+    }
+  }
+
+  private void startRound(ReplicaDriver replica) {
+    ComparisonState state = replica.getComparison();
+    state.dueNanos = context.getNowNanos() + options.getRetryDelayNanos();
+    ComparisonRound round =
+        ComparisonRound.newBuilder()
+            .setGroup(replica.getGroup())
+            .setTerm(replica.getTerm())
+            .setSequence(++roundCount)
+            .setIndex(replica.getRaft().getLastIndex())
+            .setStart(state.position)
+            .build();
+    List<Integer> voterIds = replica.getVoterIds();
+    ledRound =
+        new LedRound(round, voterIds, new TreeMap<>(), context.getNowNanos() + ROUND_TIMEOUT_NANOS);
+    ComparisonMessage request = ComparisonMessage.newBuilder().setRound(round).build();
+    voterIds.forEach(nodeId -> sendMessage(replica, nodeId, request));
+  }
+
+  private void sendDigest(ReplicaDriver replica, int leaderId, ComparisonRound round) {
+    ComparisonState state = replica.getComparison();
+    // The snapshot of a later leader can hold writes that it had yet to replay.
+    if (!isCurrent(replica, round) || round.getIndex() < state.replayEndIndex) {
+      return;
+    }
+    if (round.getStart().getTable() == Table.METADATA.getId()) {
+      replica.writeCheckpoint();
+    }
+    Consumer<SliceDigest> callback =
+        digest -> {
+          state.answeredRound = round;
+          sendMessage(
+              replica,
+              leaderId,
+              ComparisonMessage.newBuilder().setRound(round).setDigest(digest).build());
+        };
+    replica.getStore().computeDigest(round.getStart(), options.stepBytes(), callback);
+  }
+
+  private void collectDigest(ReplicaDriver replica, int sourceId, ComparisonMessage reply) {
+    LedRound current = ledRound;
+    if (current == null || !current.round().equals(reply.getRound())) {
+      return;
+    }
+    current.digestsByNodeId().put(sourceId, reply.getDigest());
+    if (current.digestsByNodeId().keySet().containsAll(current.voterIds())) {
+      ledRound = null;
+      long delayNanos = options.getDelayNanos(reply.getDigest().getSizeBytes());
+      nextRoundNanos = context.getNowNanos() + RATE_DIVISOR * delayNanos;
+      finishRound(replica, current.round(), current.digestsByNodeId());
+    }
+  }
+
+  private void finishRound(
+      ReplicaDriver replica, ComparisonRound round, Map<Integer, SliceDigest> digests) {
+    context.countEvent(LoopEvent.SLICE_COMPARED);
+    var verdict = ComparisonVerdict.newBuilder();
+    Set<Integer> suspectIds = new TreeSet<>();
+    digests.forEach(
+        (nodeId, digest) -> {
+          if (Collections.frequency(digests.values(), digest) <= digests.size() / 2) {
+            suspectIds.add(nodeId);
+          } else if (digest.hasNext()) {
+            verdict.setNext(digest.getNext());
+          }
+        });
+    ComparisonState state = replica.getComparison();
+    boolean isRepeated = suspectIds.equals(state.suspectIds);
+    state.suspectIds = suspectIds;
+    if (!suspectIds.isEmpty()) {
+      context.countEvent(LoopEvent.REPLICA_MISMATCH_FOUND);
+      logger.error(
+          "The replicas of group {} on nodes {} match no majority at index={} in table={}",
+          round.getGroup(),
+          suspectIds,
+          round.getIndex(),
+          round.getStart().getTable());
+      // A transient fault in one computation must not cost a replica.
+      if (!isRepeated) {
+        state.dueNanos = context.getNowNanos();
+        return;
+      }
+    }
+    Set<Integer> divergedIds = new TreeSet<>(state.divergedIds);
+    divergedIds.addAll(suspectIds);
+    verdict.addAllDivergedIds(divergedIds);
+    if (2 * divergedIds.size() >= digests.size()) {
+      verdict.clear().setLacksMajority(true);
+    }
+    var message = ComparisonMessage.newBuilder().setRound(round).setVerdict(verdict).build();
+    digests.keySet().forEach(nodeId -> sendMessage(replica, nodeId, message));
+  }
+
+  private void applyVerdict(
+      ReplicaDriver replica, ComparisonRound round, ComparisonVerdict verdict) {
+    ComparisonState state = replica.getComparison();
+    if (!isCurrent(replica, round) || !round.equals(state.answeredRound)) {
+      return;
+    }
+    state.answeredRound = null;
+    state.position = verdict.getNext();
+    state.divergedIds = verdict.hasNext() ? verdict.getDivergedIdsList() : List.of();
+    if (verdict.getLacksMajority()) {
+      state.lacksMajority = true;
+    } else if (verdict.hasNext()) {
+      state.dueNanos = context.getNowNanos();
+    } else {
+      state.lacksMajority = false;
+      state.passEndNanos = context.getNowNanos();
+      state.dueNanos = state.passEndNanos + options.interval().toNanos();
+    }
+    // An earlier repair could copy the leader's own wrong rows, which would then have a majority.
+    if (!verdict.hasNext() && verdict.getDivergedIdsList().contains(context.getNodeId())) {
+      replica.reportDamage("its data differs from that of a majority");
+    }
+  }
+
+  private static boolean isCurrent(ReplicaDriver replica, ComparisonRound round) {
+    return replica.isRunning() && replica.getTerm() == round.getTerm();
+  }
+
+  private void sendMessage(ReplicaDriver replica, int nodeId, ComparisonMessage message) {
+    if (nodeId == context.getNodeId()) {
+      receiveMessage(replica, nodeId, message);
+    } else {
+      outbox.send(nodeId, message);
+    }
+  }
+}

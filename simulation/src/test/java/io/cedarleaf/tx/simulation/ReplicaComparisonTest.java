@@ -1,0 +1,193 @@
+package io.cedarleaf.tx.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shard 0 has NOTE_COUNT flushed notes, which span several slices. Node 0 leads it. */
+class ReplicaComparisonTest extends ScriptedTest {
+  private static final int NOTE_COUNT = 40;
+  private static final ByteString VALUE = ByteString.copyFromUtf8("right");
+  private static final String MISMATCH = "replica_mismatch_found";
+  private static final String DAMAGED = "replica_damaged";
+
+  @BeforeEach
+  void writeNotes() {
+    LoopOptions options = LoopOptions.DEFAULT.withScrub(new ScrubOptions(SECOND, 1 << 20, 1 << 10));
+    startCluster(ClusterConfig.create(3, 1).withOptions(options));
+    Step[] puts =
+        IntStream.range(0, NOTE_COUNT)
+            .mapToObj(index -> Steps.put(getKey(0, "note-" + index), VALUE, Versions.ABSENT))
+            .toArray(Step[]::new);
+    assertCommitted(execute(createCommit(0, puts)));
+    cluster.runFor(options.retention().flushInterval().plus(SECOND));
+  }
+
+  @ParameterizedTest(name = "nodeId={0}")
+  @ValueSource(ints = {0, 2})
+  void repairsReplicaThatDiffersFromMajority(int nodeId) {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(nodeId, NOTE_COUNT - 1, "wrong");
+    pause.stop();
+
+    cluster.runFor(SECOND.multipliedBy(15));
+
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 1L).containsEntry(MISMATCH, 2L);
+    cluster.moveLeader(0, nodeId);
+    for (int index = 0; index < NOTE_COUNT; index++) {
+      assertThat(readRecord(0, "note-" + index).getValue()).isEqualTo(VALUE);
+    }
+  }
+
+  @Test
+  void erasesNothingWithoutMajority() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(1, 0, "first");
+    replaceStoredNote(2, 0, "second");
+    replaceStoredNote(0, NOTE_COUNT - 1, "third");
+    pause.stop();
+
+    cluster.runFor(SECOND.multipliedBy(15));
+
+    assertThat(cluster.getReplicaStatuses(0)).allMatch(ReplicaStatus::getInconsistent);
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
+
+    // Each slice now has a majority, but a repair of node 2 from node 0 would outvote node 1.
+    replaceStoredNote(1, 0, VALUE.toStringUtf8());
+    cluster.runFor(SECOND.multipliedBy(15));
+    assertThat(cluster.getReplicaStatuses(0)).allMatch(ReplicaStatus::getInconsistent);
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
+
+    replaceStoredNote(0, NOTE_COUNT - 1, VALUE.toStringUtf8());
+    cluster.runFor(SECOND.multipliedBy(20));
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 1L);
+    assertThat(cluster.getReplicaStatuses(0))
+        .noneMatch(ReplicaStatus::getInconsistent)
+        .allMatch(status -> status.getComparisonAgeMillis() < 2_000);
+  }
+
+  @Test
+  void keepsReplicaAfterOneMismatch() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(2, 0, "wrong");
+    pause.stop();
+    cluster.runUntil(
+        () -> cluster.getEventCounts().getOrDefault(MISMATCH, 0L) > 0, SECOND.multipliedBy(10));
+
+    dropRequests();
+    cluster.runFor(SECOND);
+
+    assertThat(cluster.getEventCounts()).containsEntry(MISMATCH, 1L).containsEntry(DAMAGED, 0L);
+  }
+
+  @Test
+  void sendsNoDigestDuringReplay() {
+    MessageRule request = holdRequestToNode(2);
+    cluster.getNode(2).kill();
+    MessageRule entries = cluster.getNetwork().holdMessages(envelope -> envelope.targetId() == 2);
+    cluster.getNode(2).start();
+    cluster.runFor(SECOND.dividedBy(10));
+
+    assertIgnored(request, entries::release);
+  }
+
+  @Test
+  void sendsNoDigestInLaterTerm() {
+    Predicate<Envelope> isAppend =
+        Envelope.matching(
+            RaftMessage.class,
+            message ->
+                message.getGroup() == 0
+                    && message.getTargetId() == 2
+                    && message.hasAppendRequest());
+    MessageRule entries = cluster.getNetwork().dropMessages(isAppend);
+    commitAdd(0);
+    MessageRule request = holdRequestToNode(2);
+    cluster.disableLeaderBalancing();
+    cluster.moveLeader(0, 1);
+
+    assertIgnored(request, entries::stop);
+  }
+
+  /** Holds the next request of shard 0, and drops all later ones. */
+  private MessageRule holdRequestToNode(int nodeId) {
+    MessageRule request =
+        cluster
+            .getNetwork()
+            .holdMessages(matchRequests().and(envelope -> envelope.targetId() == nodeId))
+            .limitTo(1);
+    cluster.waitUntil("a request is held", () -> request.getMatchCount() == 1);
+    dropRequests();
+    return request;
+  }
+
+  private void assertIgnored(MessageRule request, Runnable resumeReplication) {
+    MessageRule digests =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(
+                        ComparisonMessage.class, message -> message.getRound().getGroup() == 0)
+                    .and(envelope -> envelope.sourceId() == 2));
+    request.release();
+    cluster.runFor(SECOND.dividedBy(10));
+    resumeReplication.run();
+    cluster.runFor(SECOND.multipliedBy(3));
+    assertThat(digests.getMatchCount()).isZero();
+  }
+
+  private MessageRule dropRequests() {
+    return cluster.getNetwork().dropMessages(matchRequests());
+  }
+
+  private static Predicate<Envelope> matchRequests() {
+    return Envelope.matching(
+        ComparisonMessage.class,
+        message ->
+            message.getRound().getGroup() == 0 && !message.hasDigest() && !message.hasVerdict());
+  }
+
+  /** Changes a row while its node is down, as no checksum would notice. */
+  private void replaceStoredNote(int nodeId, int rowIndex, String value) {
+    SimulatedNode node = cluster.getNode(nodeId);
+    node.kill();
+    NodeDisk disk = node.copyDisk();
+    MemoryStore store = disk.stores().getFirst();
+    try (View view = store.openSnapshot(Ints.toByteArray(1))) {
+      Cursor cursor = view.getCursor(Table.DATA);
+      byte[] key = cursor.seek(Ints.toByteArray(0));
+      for (int index = 0; index < rowIndex; index++) {
+        key = cursor.next();
+      }
+      store.write(
+          List.of(new Write.Put(Table.DATA, requireNonNull(key), ByteString.copyFromUtf8(value))));
+    }
+    store.flush();
+    node.replaceDisk(disk);
+    node.start();
+    cluster.waitUntilReady();
+    cluster.moveLeader(0, 0);
+  }
+}

@@ -1,0 +1,26 @@
+package io.cedarleaf.tx.storage.scrub;
+
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One verification of the first sizeBytes of a file.
+ *
+ * @param repair runs on the loop after verifier has failed, and starts to replace the file. Returns
+ *     false if the file is no longer in use, which explains the failure.
+ */
+public record FileCheck(String name, long sizeBytes, Verifier verifier, BooleanSupplier repair) {
+  /** A verifier returns this offset for a file that is no longer in use. */
+  public static final long FILE_DELETED = Long.MAX_VALUE;
+
+  /** Reads one file in consecutive steps, on a background thread. */
+  public interface Verifier {
+    /**
+     * Verifies about maxBytes from offset, and returns the offset of the next step.
+     *
+     * @throws java.nio.file.FileSystemException if the file cannot be opened now
+     * @throws IOException of any other class if the file is damaged
+     */
+    long verifyBytes(long offset, int maxBytes) throws IOException;
+  }
+}

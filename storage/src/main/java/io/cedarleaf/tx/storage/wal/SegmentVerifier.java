@@ -1,0 +1,52 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static io.cedarleaf.tx.storage.wal.LogFormat.FRAME_HEADER_BYTES;
+import static io.cedarleaf.tx.storage.wal.LogFormat.SEGMENT_HEADER_BYTES;
+
+import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.wal.LogFormat.FrameHeader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Verifies the header of segment and its frames below sizeBytes, which must be durable. */
+record SegmentVerifier(Segment segment, long sizeBytes) implements FileCheck.Verifier {
+  @Override
+  public long verifyBytes(long offset, int maxBytes) throws IOException {
+    if (offset == 0) {
+      if (LogFormat.decodeSegmentHeader(readBytes(0, SEGMENT_HEADER_BYTES)) == null) {
+        throw new CorruptLogException("the header is damaged");
+      }
+      return SEGMENT_HEADER_BYTES;
+    }
+    FrameHeader first = decodeHeader(readBytes(offset, FRAME_HEADER_BYTES), 0, offset);
+    long length = Math.min(maxBytes, sizeBytes - offset);
+    ByteBuffer bytes =
+        readBytes(offset, (int) Math.max(length, LogFormat.getFrameBytes(first.payloadBytes())));
+    int index = 0;
+    while (index + FRAME_HEADER_BYTES <= bytes.limit()) {
+      FrameHeader header = decodeHeader(bytes, index, offset + index);
+      int endIndex = index + LogFormat.getFrameBytes(header.payloadBytes());
+      if (endIndex > bytes.limit()) {
+        break;
+      }
+      ByteBuffer payload = bytes.slice(index + FRAME_HEADER_BYTES, header.payloadBytes());
+      if (LogFormat.computeChecksum(payload) != header.payloadChecksum()) {
+        throw new CorruptLogException("a frame is damaged at position=" + (offset + index));
+      }
+      index = endIndex;
+    }
+    return offset + index;
+  }
+
+  private FrameHeader decodeHeader(ByteBuffer bytes, int index, long position) throws IOException {
+    FrameHeader header = LogFormat.decodeFrameHeader(bytes, index, segment, position);
+    if (header == null) {
+      throw new CorruptLogException("a frame header is damaged at position=" + position);
+    }
+    return header;
+  }
+
+  private ByteBuffer readBytes(long position, int length) throws IOException {
+    return LogRecovery.readBytes(segment.getFile(), position, length);
+  }
+}

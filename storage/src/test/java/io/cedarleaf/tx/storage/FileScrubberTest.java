@@ -1,0 +1,182 @@
+package io.cedarleaf.tx.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.kv.RepairableStore;
+import io.cedarleaf.tx.storage.kv.RocksResources;
+import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.storage.proto.SlicePosition;
+import io.cedarleaf.tx.storage.scrub.FileScrubber;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.storage.wal.DiskDirectory;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Scrubs the real files of one loop, whose groups 0 and 1 each have NOTE_COUNT notes. */
+class FileScrubberTest {
+  private static final RocksResources RESOURCES = new RocksResources(16 << 20);
+  private static final ScrubOptions OPTIONS =
+      new ScrubOptions(Duration.ofNanos(1), 1 << 20, 8 << 10);
+  private static final int NOTE_COUNT = 300;
+  private static final ByteString VALUE = ByteString.copyFromUtf8("x".repeat(1_000));
+
+  @TempDir Path directory;
+  private final TestEnvironment environment = new TestEnvironment(new Random(1));
+  private LoopStore store;
+  private WriteAheadLog log;
+  private FileScrubber scrubber;
+
+  @BeforeEach
+  void fillFiles() throws IOException {
+    store = openStore();
+    log =
+        WriteAheadLog.open(
+            new DiskDirectory(directory.resolve("log")),
+            WriteAheadLog.Options.DEFAULT,
+            environment);
+    for (int group = 0; group < 2; group++) {
+      ReplicaStore replica = store.openReplica(group);
+      for (int index = 1; index <= NOTE_COUNT; index++) {
+        var note = Mutation.newBuilder().setKey(Steps.key("p", "note-" + index)).setValue(VALUE);
+        replica.applyMutation(
+            note.setKind(RecordKind.VALUE).build(), index, TransactionId.getDefaultInstance());
+        log.appendEntries(
+            group, List.of(Entry.newBuilder().setIndex(index).setTerm(1).setData(VALUE).build()));
+        if (Integer.bitCount(index) == 1 || index == NOTE_COUNT) {
+          log.sync(() -> {});
+          environment.runUntilIdle();
+        }
+      }
+    }
+    store.flush(() -> {});
+    environment.runUntilIdle();
+    scrubber =
+        new FileScrubber(
+            OPTIONS,
+            environment,
+            new Random(1),
+            List.of(log::listFileChecks, store::listFileChecks));
+  }
+
+  @AfterEach
+  void closeFiles() throws IOException {
+    store.close();
+    log.close();
+  }
+
+  @Test
+  void readsEachByteOnceWithinItsRate() throws IOException {
+    long sizeBytes =
+        listFiles(".*[.](wal|sst|values)|MANIFEST.*").stream()
+            .mapToLong(file -> file.toFile().length())
+            .sum();
+    long startNanos = environment.getNowNanos();
+    scrubber.start();
+
+    assertThat(finishPass())
+        .containsEntry("byte_scrubbed", sizeBytes)
+        .containsEntry("scrub_damage_found", 0L);
+
+    assertThat(environment.getNowNanos() - startNanos)
+        .isGreaterThan(SECONDS.toNanos(sizeBytes - 1) / OPTIONS.bytesPerSecond());
+    assertThat(scrubber.getProgress()).isEqualTo(new FileScrubber.Progress(1, 0));
+  }
+
+  @ParameterizedTest(name = "{0} at {1}")
+  @CsvSource({
+    ".*[.]values, 0.1, [0]",
+    ".*[.]values, 0.9, [1]",
+    ".*[.]values, 0.999, []",
+    ".*[.]sst, 0.1, [0]",
+    "MANIFEST.*, 0.9, []",
+    "CURRENT, 0.9, []",
+    ".*[.]wal, 0, []",
+    ".*[.]wal, 0.9, []"
+  })
+  void findsDamageAndHasTheFileReplaced(String namePattern, double fraction, String expectedGroups)
+      throws IOException {
+    Path file =
+        Collections.max(
+            listFiles(namePattern), Comparator.comparingLong(path -> path.toFile().length()));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) (fraction * bytes.length)] ^= 1;
+    Files.write(file, bytes);
+    scrubber.start();
+
+    assertThat(finishPass()).containsEntry("scrub_damage_found", 1L);
+
+    finishPass();
+    Set<Integer> damagedGroups = store.pollDamage().keySet();
+    assertThat(damagedGroups).hasToString(expectedGroups);
+    damagedGroups.forEach(group -> store.openReplica(group).deleteAllRows());
+    log.releaseEntries(0, NOTE_COUNT);
+    log.releaseEntries(1, NOTE_COUNT);
+    for (int flushCount = 0; flushCount < 3; flushCount++) {
+      store.flush(() -> {});
+      finishPass();
+    }
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void digestFindsMissingBlobFile() throws IOException {
+    store.close();
+    Files.delete(listFiles(".*[.]values").getFirst());
+    store = openStore();
+
+    store.openReplica(0).computeDigest(SlicePosition.getDefaultInstance(), 1, _ -> {});
+    environment.runUntilIdle();
+
+    assertThat(store.pollDamage()).containsOnlyKeys(0);
+  }
+
+  private LoopStore openStore() throws IOException {
+    return new LoopStore(
+        new RepairableStore(directory.resolve("store"), RESOURCES, List.of(0, 1)), environment);
+  }
+
+  private Map<String, Long> finishPass() {
+    Long passCount = getEventCounts().get("scrub_pass_finished");
+    while (Objects.equals(getEventCounts().get("scrub_pass_finished"), passCount)) {
+      environment.runTasks(1);
+      assertThat(environment.getFatalErrors()).isEmpty();
+    }
+    return getEventCounts();
+  }
+
+  private Map<String, Long> getEventCounts() {
+    var counts = new HashMap<String, Long>();
+    scrubber.addEventCounts(counts);
+    return counts;
+  }
+
+  private List<Path> listFiles(String namePattern) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
+    }
+  }
+}

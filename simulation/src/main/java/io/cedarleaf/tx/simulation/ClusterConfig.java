@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
+import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
+
 import com.google.common.base.Preconditions;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
@@ -100,6 +102,19 @@ public record ClusterConfig(
             .build());
   }
 
+  /** Makes all nodes but the first spare, so that every group grows from one replica. */
+  ClusterConfig withSingleFounder() {
+    return new ClusterConfig(
+        loopCounts,
+        shardCount,
+        1,
+        options,
+        networkLatency,
+        diskLatency,
+        getNodeCount() - 1,
+        moveSettings);
+  }
+
   public ClusterConfig withOptions(LoopOptions replacement) {
     return new ClusterConfig(
         loopCounts,
@@ -118,6 +133,11 @@ public record ClusterConfig(
 
   boolean hasMoves() {
     return moveSettings.getMaxMoveCount() > 0;
+  }
+
+  /** Returns whether a run can move a voter, or lasts long enough under faults to demote one. */
+  boolean changesVoters() {
+    return hasMoves() || options.raft().demotionTicks() < RaftOptions.DEFAULT.demotionTicks();
   }
 
   private int getFounderCount() {
@@ -164,7 +184,8 @@ public record ClusterConfig(
             raft.minElectionTicks(),
             raft.maxElectionTicks(),
             raft.diskStallTicks(),
-            raft.demotionTicks(),
+            chooseValue(
+                random, raft.minElectionTicks(), 150, raft.demotionTicks(), raft.demotionTicks()),
             chooseValue(random, 200, 2_000, raft.maxMessageBytes()),
             chooseValue(random, 4, 16, raft.maxInflightMessages()),
             chooseValue(random, 4_000, 4 << 20),
@@ -187,9 +208,5 @@ public record ClusterConfig(
             Duration.ofMillis(chooseValue(random, 300, 2_000)),
             1 << 20,
             chooseValue(random, 1 << 10, 16 << 10, 512 << 10)));
-  }
-
-  private static int chooseValue(RandomGenerator random, int... values) {
-    return values[random.nextInt(values.length)];
   }
 }

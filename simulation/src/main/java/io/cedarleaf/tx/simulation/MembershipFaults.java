@@ -22,15 +22,15 @@ final class MembershipFaults {
   private static final int MIN_NODE_COUNT = 3;
 
   private final SimulatedCluster cluster;
-  private final FaultInjector faults;
+  private final DataLossBudget budget;
   private final RandomGenerator random;
   private final SimulatedOperator operator;
   private final Set<Integer> leavingNodeIds = new TreeSet<>();
   private boolean stopped;
 
-  MembershipFaults(SimulatedCluster cluster, FaultInjector faults, RandomGenerator random) {
+  MembershipFaults(SimulatedCluster cluster, DataLossBudget budget, RandomGenerator random) {
     this.cluster = cluster;
-    this.faults = faults;
+    this.budget = budget;
     this.random = random;
     operator = new SimulatedOperator(cluster);
   }
@@ -49,6 +49,10 @@ final class MembershipFaults {
     cluster.runFor(LOADED_SETTLING_DURATION);
     stopLoad.run();
     operator.waitUntilSettled();
+    if (cluster.getConfig().replicaCount() == 1 && cluster.getMembers().size() >= MIN_NODE_COUNT) {
+      cluster.waitUntil("every group has three voters", this::hasGrown);
+      cluster.countEvent("grown_from_one_node");
+    }
     // A command that is still in transit could otherwise start moves during the final checks.
     operator.runCommand(
         MembershipCommand.newBuilder()
@@ -76,7 +80,8 @@ final class MembershipFaults {
   private void injectChange() {
     int nodeId = random.nextInt(cluster.getMap().getNodesCount());
     var command = MembershipCommand.newBuilder();
-    switch (random.nextInt(8)) {
+    // A small cluster grows first, so that faults also occur after its growth.
+    switch (cluster.getMap().getNodesCount() < MIN_NODE_COUNT ? 0 : random.nextInt(8)) {
       case 0, 1, 2 -> joinNode();
       case 3, 4 -> {
         if (canLeave(nodeId)) {
@@ -88,7 +93,9 @@ final class MembershipFaults {
           leavingNodeIds.forEach(
               id -> sendCommand("recommission", id, command.setRecommissionNodeId(id)));
       default -> {
-        if (canLeave(nodeId) && faults.admitDataLoss(cluster.getNode(nodeId))) {
+        if (canLeave(nodeId)
+            && hasGrown()
+            && budget.admitUndetectableLoss(cluster.getNode(nodeId))) {
           leavingNodeIds.add(nodeId);
           cluster.countEvent("fault_destroy");
           cluster.getNode(nodeId).destroy();
@@ -119,6 +126,15 @@ final class MembershipFaults {
             }
           }
         });
+  }
+
+  /** Returns whether every group keeps a majority without any one node. */
+  private boolean hasGrown() {
+    return cluster
+        .getGroups()
+        .allMatch(
+            group ->
+                Sharding.getPlacement(cluster.getMap(), group).getNodeIdsCount() >= MIN_NODE_COUNT);
   }
 
   private boolean canLeave(int nodeId) {

@@ -28,6 +28,10 @@ public record NodeDisk(
         map);
   }
 
+  MemoryStore getStore(int group) {
+    return stores.get(group % stores.size());
+  }
+
   NodeDisk withMap(ClusterMap replacement) {
     return new NodeDisk(logs, stores, marks, replacement);
   }

@@ -4,6 +4,8 @@ import com.google.common.base.Preconditions;
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -25,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -33,6 +36,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +66,8 @@ public final class SimulatedCluster {
   private final Map<Long, CompletableFuture<Response>> directCalls = new HashMap<>();
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private final List<String> eventLog = new ArrayList<>();
+  private final Map<Integer, SimulatedNode> twinsByNodeId = new TreeMap<>();
+  private int startCount;
   private long lastDirectCallId;
   private boolean jitterEnabled = true;
   private @Nullable SimulationFailure failure;
@@ -239,8 +246,8 @@ public final class SimulatedCluster {
 
   /** Returns the statuses of the running replicas of group. */
   public List<ReplicaStatus> getReplicaStatuses(int group) {
-    return Sharding.getReplicaNodes(getMap(), group).stream()
-        .flatMap(nodeId -> getNode(nodeId).getReplicaStatuses().stream())
+    return getReplicaNodes(group).stream()
+        .flatMap(node -> node.getReplicaStatuses().stream())
         .filter(status -> status.getGroup() == group)
         .toList();
   }
@@ -280,6 +287,56 @@ public final class SimulatedCluster {
       }
     }
     return text.append("map: ").append(formatMessage(getMap())).append('\n').toString();
+  }
+
+  /** Returns the shards and the metadata group. */
+  IntStream getGroups() {
+    return IntStream.rangeClosed(0, config.shardCount());
+  }
+
+  List<SimulatedNode> getReplicaNodes(int group) {
+    return Sharding.getReplicaNodes(getMap(), group).stream().map(this::getNode).toList();
+  }
+
+  /** Returns all nodes and their twins. */
+  List<SimulatedNode> getMachines() {
+    return Stream.concat(nodes.stream(), twinsByNodeId.values().stream()).toList();
+  }
+
+  /** Adds a second machine with nodeId, not yet started. A packet for nodeId reaches either. */
+  SimulatedNode addTwin(int nodeId) {
+    var twin = new SimulatedNode(this, nodeId, random.split());
+    twinsByNodeId.put(nodeId, twin);
+    getNode(nodeId).reportTwin();
+    return twin;
+  }
+
+  boolean hasTwin(int nodeId) {
+    return twinsByNodeId.containsKey(nodeId);
+  }
+
+  /** Destroys the twin of nodeId, or the original if replacesOriginal. */
+  void removeTwin(int nodeId, boolean replacesOriginal) {
+    SimulatedNode twin = Objects.requireNonNull(twinsByNodeId.remove(nodeId));
+    logEvent("node %d keeps its %s".formatted(nodeId, replacesOriginal ? "twin" : "original"));
+    SimulatedNode removed = replacesOriginal ? nodes.set(nodeId, twin) : twin;
+    removed.destroy();
+    removed.addEventCounts(eventCounts);
+    getNode(nodeId).setReachableHosts(_ -> true);
+  }
+
+  int getStartCount() {
+    return startCount;
+  }
+
+  int countStart() {
+    return ++startCount;
+  }
+
+  /** Adds a read that no client sent to the history. Returns the callback for its result. */
+  Consumer<ReadResult> recordRead(ReadRequest read) {
+    Consumer<Response> recorder = history.recordRequest(Request.newBuilder().setRead(read).build());
+    return result -> recorder.accept(Response.newBuilder().setReadResult(result).build());
   }
 
   boolean isJitterEnabled() {
@@ -342,8 +399,9 @@ public final class SimulatedCluster {
     @Override
     public void deliverPacket(int sourceId, int targetId, Message packet) {
       switch (packet) {
-        case Frame frame -> getNode(targetId).receiveFrame(frame);
-        case Request request -> deliverRequest(sourceId, getNode(targetId), request);
+        case Frame frame -> chooseReceiver(sourceId, targetId).receiveFrame(frame);
+        case Request request ->
+            deliverRequest(sourceId, chooseReceiver(sourceId, targetId), request);
         default -> deliverResponse(sourceId, targetId, (Response) packet);
       }
     }
@@ -354,10 +412,19 @@ public final class SimulatedCluster {
       return request.toBuilder().setRequestId(DUPLICATE_REQUEST_ID).build();
     }
 
+    private SimulatedNode chooseReceiver(int sourceId, int nodeId) {
+      SimulatedNode node = getNode(nodeId);
+      SimulatedNode twin = twinsByNodeId.get(nodeId);
+      return twin != null
+              && twin.reachesHost(sourceId)
+              && (!node.reachesHost(sourceId) || random.nextBoolean())
+          ? twin
+          : node;
+    }
+
     private void deliverRequest(int clientId, SimulatedNode node, Request request) {
       if (node.isRunning()) {
-        node.submitRequest(
-            request, response -> network.sendPacket(node.getId(), clientId, response));
+        node.submitRequest(request, response -> node.sendPacket(clientId, response));
       } else if (clientId > nodes.size() && random.nextBoolean()) {
         getTransport(clientId).resetConnection(node.getId());
       }

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.simulation;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -10,16 +12,20 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.loop.SupersededException;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +42,12 @@ public final class SimulatedNode {
   private boolean diskStalled;
   private boolean diskFull;
   private boolean destroyed;
+  private IntPredicate reachableHosts = _ -> true;
+  private int startNumber;
+  private boolean logCorrupted;
+  private boolean refusedStart;
+  // This process has run while another machine had the same node ID.
+  private boolean overlappedTwin;
   // An injected fault of this process may cause an I/O error.
   private boolean diskFaultInjected;
 
@@ -110,6 +122,8 @@ public final class SimulatedNode {
     }
     cluster.logEvent("node " + id + " starts");
     diskFaultInjected = diskFull;
+    overlappedTwin = cluster.hasTwin(id);
+    startNumber = cluster.countStart();
     process = new SimulatedProcess(cluster, this, random);
     try {
       process.start(disk);
@@ -191,10 +205,10 @@ public final class SimulatedNode {
     }
   }
 
-  /** Flips a bit in one log. A running process ends if it reads that bit. */
-  public void corruptLog() {
-    diskFaultInjected = true;
-    disk.logs().get(random.nextInt(disk.logs().size())).corruptBlock(random);
+  /** Flips a bit in the log of one loop. */
+  public void corruptLog(int loopIndex) {
+    logCorrupted = true;
+    disk.logs().get(loopIndex).corruptBlock(random);
   }
 
   /** Returns the disk itself, so that a test can damage a chosen part. */
@@ -252,6 +266,49 @@ public final class SimulatedNode {
     return !destroyed && isListedIn(cluster.getMap()) && !isDecommissionedIn(disk.map());
   }
 
+  /** Returns the position of this node's last start among all starts in the cluster, from 1. */
+  int getStartNumber() {
+    return startNumber;
+  }
+
+  /** Returns whether a start has failed because the only log of a group is corrupt. */
+  boolean hasRefusedStart() {
+    return refusedStart;
+  }
+
+  /** Returns whether the replica of group has a damaged row, or is marked as damaged or lost. */
+  boolean hasDamage(int group) {
+    return disk.getStore(group).hasDamagedRow(group)
+        || !Collections.disjoint(
+            disk.marks().listFiles(), List.of(group + ".damaged", group + ".lost"))
+        || getReplicaStatuses().stream()
+            .anyMatch(status -> status.getGroup() == group && !status.getDamage().isEmpty());
+  }
+
+  /** Permits the current process to exit as superseded. */
+  void reportTwin() {
+    overlappedTwin = true;
+  }
+
+  /** Limits the hosts with which this machine exchanges packets. */
+  void setReachableHosts(IntPredicate hostIds) {
+    reachableHosts = hostIds;
+  }
+
+  boolean reachesHost(int hostId) {
+    return reachableHosts.test(hostId);
+  }
+
+  void sendPacket(int targetId, Message packet) {
+    if (reachesHost(targetId)) {
+      cluster.getNetwork().sendPacket(id, targetId, packet);
+    }
+  }
+
+  void computeDigest(int group, Consumer<ByteString> callback) {
+    runOnProcess(current -> current.getLoopOf(group).computeDigest(group, callback));
+  }
+
   boolean isDestroyed() {
     return destroyed;
   }
@@ -300,14 +357,23 @@ public final class SimulatedNode {
   }
 
   void handleFatalError(String message, Throwable error) {
-    if (!diskFaultInjected
-        || Throwables.getCausalChain(error).stream().noneMatch(IOException.class::isInstance)) {
+    if (overlappedTwin && hasCause(error, SupersededException.class)) {
+      cluster.logEvent("node " + id + " is superseded");
+    } else if (logCorrupted && hasCause(error, CorruptLogException.class)) {
+      cluster.logEvent("node " + id + " refuses to start: " + error);
+      refusedStart = true;
+    } else if (diskFaultInjected && hasCause(error, IOException.class)) {
+      cluster.countEvent("node_stopped_by_disk_error");
+    } else {
       cluster.reportFailure(new SimulationFailure(message + ": " + error, error));
       return;
     }
-    cluster.countEvent("node_stopped_by_disk_error");
     // After a failed sync, the kernel may have discarded the unsynced pages.
     runOnProcess(current -> scheduleExit(current, this::cutPower));
+  }
+
+  private static boolean hasCause(Throwable error, Class<? extends Throwable> type) {
+    return Throwables.getCausalChain(error).stream().anyMatch(type::isInstance);
   }
 
   private boolean isListedIn(ClusterMap map) {

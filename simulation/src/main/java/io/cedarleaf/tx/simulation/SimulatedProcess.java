@@ -179,7 +179,7 @@ final class SimulatedProcess {
     public void sendToNode(int nodeId, Frame frame) {
       // A node knows only the addresses in its stored map.
       if (!ended && nodeId < node.getStoredMap().getNodesCount()) {
-        cluster.getNetwork().sendPacket(node.getId(), nodeId, frame);
+        node.sendPacket(nodeId, frame);
       }
     }
 

@@ -25,9 +25,12 @@ final class SimulatedTransport implements Transport {
             .toList();
   }
 
-  /** Returns the endpoints of the current members. */
+  /** Returns the endpoints of the current members, or all if the only member can be replaced. */
   List<String> getEndpoints() {
-    return cluster.getMembers().stream().map(node -> endpoints.get(node.getId())).toList();
+    List<SimulatedNode> members = cluster.getMembers();
+    return members.size() == 1
+        ? endpoints
+        : members.stream().map(node -> endpoints.get(node.getId())).toList();
   }
 
   @Override

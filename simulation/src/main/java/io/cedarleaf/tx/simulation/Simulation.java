@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
 import com.google.common.base.Throwables;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
@@ -9,14 +8,18 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Scheduler;
+import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.FinalPhase;
 import io.cedarleaf.tx.workload.history.random.RandomWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,56 +35,126 @@ public final class Simulation {
   /** In a run whose seed is a multiple of this, nodes also join, leave and are destroyed. */
   private static final int SEEDS_PER_MEMBERSHIP_RUN = 4;
 
+  /** A membership run whose seed is a multiple of this starts with one node. */
+  private static final int SEEDS_PER_GROWTH_RUN = 12;
+
+  /** In a run whose seed is a multiple of this, groups lose more data than they tolerate. */
+  private static final int SEEDS_PER_UNBOUNDED_LOSS_RUN = 7;
+
+  private static final Duration LOADED_READMISSION_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Covers late packets from the silent voter, an election and the entries of a demotion. */
+  private static final Duration DEMOTION_MARGIN = Duration.ofSeconds(13);
+
   /** Replaces the default of ten minutes, so that abandoned transactions expire within a run. */
   private static final int STAGING_LIFETIME_SECONDS = 4;
 
   private final SplittableRandom random;
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
+  private final DataLossBudget budget;
+  private final BackupWorkload backupWorkload;
+
+  /** Holds cluster, and then the target of the restore. */
+  private final List<SimulatedCluster> clusters = new ArrayList<>();
 
   private Simulation(long seed) {
     random = new SplittableRandom(seed);
     ClusterConfig config = ClusterConfig.createRandom(random);
-    boolean withMoves = seed % SEEDS_PER_MEMBERSHIP_RUN == 0;
-    cluster =
-        new SimulatedCluster(
-            withMoves ? config.withRandomMoves(random) : config, random.nextLong());
+    if (seed % SEEDS_PER_MEMBERSHIP_RUN == 0) {
+      config = config.withRandomMoves(random);
+    }
+    if (seed % SEEDS_PER_GROWTH_RUN == 0) {
+      config = config.withSingleFounder();
+    }
+    cluster = new SimulatedCluster(config, random.nextLong());
+    clusters.add(cluster);
     scheduler = cluster.getEvents()::schedule;
+    budget = new DataLossBudget(cluster, seed % SEEDS_PER_UNBOUNDED_LOSS_RUN == 0);
+    backupWorkload = new BackupWorkload(cluster, random.split());
   }
 
   /** Runs seed on the calling thread. Runs share no state. */
   public static SimulationResult runSeed(long seed) {
     var simulation = new Simulation(seed);
-    SimulatedCluster cluster = simulation.cluster;
     String failure = null;
     try {
       simulation.runPhases();
+      simulation.clusters.forEach(cluster -> new ReplicaChecker(cluster).checkScrubberFindings());
     } catch (RuntimeException | StackOverflowError error) {
       failure = Throwables.getStackTraceAsString(error);
     }
-    Map<String, Long> counts = cluster.getEventCounts();
-    counts.put("simulated_millis", cluster.getEvents().getNowNanos() / 1_000_000);
-    return new SimulationResult(
-        seed, cluster.getEvents().getTraceDigest(), counts, failure, cluster.describeRun());
+    Map<String, Long> counts = new TreeMap<>();
+    long traceDigest = 0;
+    var description = new StringJoiner("The cluster of the restore: ");
+    for (SimulatedCluster cluster : simulation.clusters) {
+      cluster.getEventCounts().forEach((name, count) -> counts.merge(name, count, Long::sum));
+      counts.merge("simulated_millis", cluster.getEvents().getNowNanos() / 1_000_000, Long::sum);
+      traceDigest ^= cluster.getEvents().getTraceDigest();
+      description.add(cluster.describeRun());
+    }
+    return new SimulationResult(seed, traceDigest, counts, failure, description.toString());
   }
 
   private void runPhases() {
-    CompletableFuture<Void> sessions = runSafetyPhase();
-    cluster.waitUntilReady();
-    cluster.waitFor(sessions);
-    cluster.waitUntil("every intent and open record is gone", this::isDrained);
-    CedartxClient client = cluster.createClient();
-    commitOnEveryShard(client);
-    readEverything(client);
-    readFromEveryReplica(client);
-    cluster.waitUntil("the replicas have converged", () -> isDrained() && isConverged());
-    if (cluster.getEventCounts().getOrDefault("replica_mismatch_found", 0L) > 0) {
-      throw new SimulationFailure("a comparison found replicas with different data");
+    try {
+      runLivenessPhase(runSafetyPhase());
+    } catch (RefusalMonitor.ServiceRefusedException _) {
+      cluster.countEvent("service_refused_after_data_loss");
+      cluster.checkHistory();
+      return;
     }
+    List<Backup> backups = backupWorkload.waitForBackups();
+    backups.forEach(backupWorkload::checkBackup);
     CheckResult result = cluster.checkHistory();
     if (!result.isValidAndComplete()) {
       throw new SimulationFailure(result.formatReport());
     }
+    if (!backups.isEmpty() && random.nextInt(3) == 0) {
+      clusters.add(new SimulatedCluster(ClusterConfig.createRandom(random), random.nextLong()));
+      new RestoreRun(clusters.getLast(), backups.getLast(), random.split()).restoreAndCompare();
+    }
+  }
+
+  private void runLivenessPhase(CompletableFuture<Void> sessions) {
+    cluster.waitUntilReady();
+    cluster.waitFor(sessions);
+    backupWorkload.waitForBackups();
+    cluster.waitUntil("every intent and open record is gone", this::isDrained);
+    // A later snapshot could replace a replica that differs.
+    var replicaChecker = new ReplicaChecker(cluster);
+    replicaChecker.compareReplicas();
+    if (random.nextInt(4) == 0 && !budget.hasLosses()) {
+      restartDuringOutage();
+    }
+    cluster.waitUntilReady();
+    CedartxClient client = cluster.createClient();
+    commitOnEveryShard(client);
+    readEverything(client);
+    readFromEveryReplica(client);
+    cluster.waitUntil("the last intents are gone", this::isDrained);
+    replicaChecker.compareReplicas();
+  }
+
+  /** Requires commits with no operator while one voter is down and another has restarted. */
+  private void restartDuringOutage() {
+    if (cluster.getGroups().anyMatch(group -> cluster.getReplicaNodes(group).size() < 3)) {
+      return;
+    }
+    cluster.waitUntilReady();
+    var nodes =
+        new ArrayList<>(
+            cluster.getReplicaNodes(random.nextInt(cluster.getConfig().shardCount() + 1)));
+    Collections.shuffle(nodes, random);
+    nodes.getFirst().cutPower();
+    long demotionTicks = cluster.getConfig().options().raft().demotionTicks();
+    cluster.runFor(DEMOTION_MARGIN.plusMillis(demotionTicks * RaftOptions.TICK_MILLIS));
+    nodes.getLast().cutPower();
+    nodes.getLast().start();
+    cluster.getGroups().forEach(cluster::waitForLeader);
+    commitOnEveryShard(cluster.createClient());
+    cluster.countEvent("restart_during_outage_checked");
+    nodes.getFirst().start();
   }
 
   /** Returns the end of the sessions, which are finishing their last operations. */
@@ -109,25 +182,50 @@ public final class Simulation {
                 random.nextInt(1, 6),
                 maxThinkTime,
                 Duration.ofSeconds(2)));
-    var faults = new FaultInjector(cluster, random.split(), faultGap);
+    var faults = new FaultInjector(cluster, random.split(), faultGap, budget);
     if (random.nextInt(8) != 0) {
       cluster.waitUntilReady();
     }
     faults.start();
-    var membershipFaults = new MembershipFaults(cluster, faults, random.split());
+    var membershipFaults = new MembershipFaults(cluster, budget, random.split());
     if (withMoves) {
       membershipFaults.start();
     }
     CompletableFuture<Void> sessions = workload.start();
+    // A pinned snapshot stops garbage collection, so half of the runs have no backup.
+    boolean takesBackups = random.nextBoolean();
+    if (takesBackups) {
+      backupWorkload.scheduleBackups(
+          random.nextInt(1, 4), faultGap.multipliedBy(MEAN_FAULT_COUNT + 2));
+    }
     cluster.runFor(faultGap.multipliedBy(MEAN_FAULT_COUNT));
     faults.repairAll();
+    budget.getExceededGroups().forEach(group -> new RefusalMonitor(cluster, group).pollGroup());
     if (withMoves) {
       membershipFaults.finishFaults(workload::stop);
     }
+    cluster
+        .getEvents()
+        .schedule(LOADED_READMISSION_TIMEOUT, () -> stopLoadForDemotedVoter(workload));
     cluster.waitUntilReady();
     cluster.runFor(faultGap);
     workload.stop();
+    if (takesBackups) {
+      // Only an idle counter is folded at the timestamp of a snapshot's newest delta.
+      backupWorkload.scheduleBackups(1, faultGap);
+    }
     return sessions;
+  }
+
+  /**
+   * With small messages a voter can catch up more slowly than the load writes, and stays demoted.
+   */
+  private void stopLoadForDemotedVoter(RandomWorkload workload) {
+    if (cluster.getConfig().options().raft().maxMessageBytes()
+            < RaftOptions.DEFAULT.maxMessageBytes()
+        && getAllStatuses().anyMatch(status -> status.getDemotedIdsCount() > 0)) {
+      workload.stop();
+    }
   }
 
   private ClientOptions customizeClient(ClientOptions options) {
@@ -160,11 +258,15 @@ public final class Simulation {
   /** Only leaders serve reads, so each replica leads in turn while all data is read again. */
   private void readFromEveryReplica(CedartxClient client) {
     cluster.disableLeaderBalancing();
-    for (int position = 1; position < cluster.getConfig().replicaCount(); position++) {
+    int replicaCount =
+        cluster.getGroups().map(group -> cluster.getReplicaNodes(group).size()).max().orElseThrow();
+    for (int position = 1; position < replicaCount; position++) {
       int replicaIndex = position;
       cluster.waitUntil(
           "replica " + replicaIndex + " of every group leads",
-          () -> getGroups().filter(group -> !requestLeader(group, replicaIndex)).count() == 0);
+          () ->
+              cluster.getGroups().filter(group -> !requestLeader(group, replicaIndex)).count()
+                  == 0);
       readEverything(client);
     }
   }
@@ -177,8 +279,8 @@ public final class Simulation {
   }
 
   private boolean requestLeader(int group, int replicaIndex) {
-    return cluster.requestLeader(
-        group, Sharding.getReplicaNodes(cluster.getMap(), group).get(replicaIndex));
+    List<SimulatedNode> nodes = cluster.getReplicaNodes(group);
+    return cluster.requestLeader(group, nodes.get(replicaIndex % nodes.size()).getId());
   }
 
   private boolean isDrained() {
@@ -190,23 +292,7 @@ public final class Simulation {
                     && status.getOpenTransactionCount() == 0);
   }
 
-  private boolean isConverged() {
-    return getGroups()
-        .allMatch(
-            group ->
-                cluster.getReplicaStatuses(group).stream()
-                        .flatMap(
-                            status -> Stream.of(status.getAppliedIndex(), status.getLastIndex()))
-                        .distinct()
-                        .count()
-                    == 1);
-  }
-
   private Stream<ReplicaStatus> getAllStatuses() {
     return cluster.getNodes().stream().flatMap(node -> node.getReplicaStatuses().stream());
-  }
-
-  private IntStream getGroups() {
-    return IntStream.rangeClosed(0, cluster.getConfig().shardCount());
   }
 }

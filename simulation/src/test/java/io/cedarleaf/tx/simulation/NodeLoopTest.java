@@ -156,7 +156,7 @@ class NodeLoopTest {
     startCluster(LoopOptions.DEFAULT.retention().maxLogBytes());
     writeFor(SECOND, Duration.ofMillis(10));
     cluster.getNode(2).kill();
-    IntStream.range(0, 20).forEach(_ -> cluster.getNode(2).corruptLog());
+    IntStream.range(0, 20).forEach(_ -> cluster.getNode(2).corruptLog(0));
     cluster.getNode(2).start();
 
     assertThat(getCount("log_corruption_found")).isOne();

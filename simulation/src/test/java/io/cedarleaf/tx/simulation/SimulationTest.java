@@ -20,6 +20,24 @@ class SimulationTest {
   private static final List<String> EXEMPT_EVENTS =
       List.of("tick_offset_overflowed", "step_missing");
 
+  /** Unlike the events of a node, these have no count until they occur. */
+  private static final List<String> SIMULATOR_EVENTS =
+      List.of(
+          "backup_checked",
+          "backup_page_read",
+          "fault_decommission",
+          "fault_destroy",
+          "fault_join",
+          "fault_recommission",
+          "final_digests_compared",
+          "grown_from_one_node",
+          "node_stopped_by_disk_error",
+          "restart_during_outage_checked",
+          "restore_checked",
+          "service_refused_after_data_loss",
+          "several_nodes_damaged",
+          "twins_partitioned");
+
   /** Prints the digests of the repeated seeds, for the comparison between two JVMs. */
   public static void main(String[] arguments) {
     System.out.print(computeDigests());
@@ -39,7 +57,7 @@ class SimulationTest {
             Arrays.stream(Fault.values())
                 .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))
                 .toList())
-        .contains("node_stopped_by_disk_error");
+        .containsAll(SIMULATOR_EVENTS);
     assertThat(counts.keySet().stream().filter(name -> counts.get(name) == 0))
         .as("events that never occurred")
         .isSubsetOf(EXEMPT_EVENTS);

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A store for simulations, on one thread. It stays usable after close and after a crash. */
@@ -76,6 +79,14 @@ public final class MemoryStore implements KeyValueStore {
     current.applyBatch(damage);
     durable.applyBatch(damage);
     return true;
+  }
+
+  /** Returns whether group has a row that {@link #damageRow} damaged, now or after a crash. */
+  public boolean hasDamagedRow(int group) {
+    return Arrays.stream(Table.values())
+        .flatMap(table -> Stream.of(current.getRows(table), durable.getRows(table)))
+        .map(rows -> rows.subMap(Ints.toByteArray(group), Ints.toByteArray(group + 1)))
+        .anyMatch(rows -> rows.containsValue(DAMAGED_VALUE));
   }
 
   public int getRowCount(Table table) {

@@ -1,0 +1,125 @@
+package io.cedarleaf.tx.simulation;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Tracks, for each group, the replicas that have lost durable data and are not yet repaired, and
+ * admits another loss only within the bound that the group tolerates.
+ */
+final class DataLossBudget {
+  /** A loss lasts until a process of nodeId that started after startCount others has recovered. */
+  private record Loss(int nodeId, int group, int startCount) {}
+
+  private final SimulatedCluster cluster;
+  private final boolean unbounded;
+  private final List<Loss> losses = new ArrayList<>();
+  private final Set<Integer> exceededGroups = new TreeSet<>();
+
+  /** If unbounded, every loss that a replica can detect is admitted, and no other. */
+  DataLossBudget(SimulatedCluster cluster, boolean unbounded) {
+    this.cluster = cluster;
+    this.unbounded = unbounded;
+  }
+
+  boolean isUnbounded() {
+    return unbounded;
+  }
+
+  /** Returns the groups that have had more losses at one time than they tolerate. */
+  Set<Integer> getExceededGroups() {
+    return exceededGroups;
+  }
+
+  /** Admits an old copy of node's disk, a second process, or its destruction. */
+  boolean admitUndetectableLoss(SimulatedNode node) {
+    return !unbounded && admitDetectableLoss(node, _ -> true);
+  }
+
+  /** Returns whether node may lose the log of the groups in filter, and if so records the loss. */
+  boolean admitDetectableLoss(SimulatedNode node, IntPredicate filter) {
+    // A move can give node any group before the loss ends.
+    List<Integer> groups =
+        cluster
+            .getGroups()
+            .filter(filter)
+            .filter(
+                group ->
+                    cluster.getConfig().hasMoves() || cluster.getReplicaNodes(group).contains(node))
+            .boxed()
+            .toList();
+    if (!admitDamage(node, groups)) {
+      return false;
+    }
+    groups.forEach(group -> losses.add(new Loss(node.getId(), group, cluster.getStartCount())));
+    return true;
+  }
+
+  /** Returns whether node's stores of groups may be damaged. The disk itself shows that damage. */
+  boolean admitDamage(SimulatedNode node, List<Integer> groups) {
+    List<Integer> exceeded =
+        groups.stream()
+            .filter(
+                group ->
+                    listLostNodeIds(group).filter(id -> id != node.getId()).count()
+                        >= getBound(group))
+            .toList();
+    if (unbounded) {
+      exceededGroups.addAll(exceeded);
+    }
+    return unbounded || exceeded.isEmpty();
+  }
+
+  /** Makes the losses of nodeId last until after its next start. */
+  void extendLosses(int nodeId) {
+    losses.replaceAll(
+        loss ->
+            loss.nodeId == nodeId ? new Loss(nodeId, loss.group, cluster.getStartCount()) : loss);
+  }
+
+  boolean hasLosses() {
+    return cluster.getGroups().flatMap(this::listLostNodeIds).findAny().isPresent();
+  }
+
+  private IntStream listLostNodeIds(int group) {
+    losses.removeIf(this::isRepaired);
+    return IntStream.concat(
+            losses.stream().filter(loss -> loss.group == group).mapToInt(Loss::nodeId),
+            cluster.getNodes().stream()
+                .filter(node -> node.canStart() && node.hasDamage(group))
+                .mapToInt(SimulatedNode::getId))
+        .distinct();
+  }
+
+  private boolean isRepaired(Loss loss) {
+    SimulatedNode node = cluster.getNode(loss.nodeId);
+    if (cluster.hasTwin(loss.nodeId)) {
+      return false;
+    }
+    return node.canStart()
+        ? node.getStartNumber() > loss.startCount
+            && node.isReady()
+            && node.getReplicaStatuses().stream().noneMatch(ReplicaStatus::getRecovering)
+        : SimulatedOperator.listGroups(cluster.getMap(), loss.nodeId).isEmpty();
+  }
+
+  /** A group that has grown counts with its size in the oldest map that a node can start from. */
+  private int getBound(int group) {
+    int voterCount =
+        cluster.getNodes().stream()
+            .filter(SimulatedNode::canStart)
+            .map(
+                node ->
+                    node.getStoredMap().getVersion() > 0 ? node.getStoredMap() : cluster.getMap())
+            .mapToInt(map -> Sharding.getPlacement(map, group).getNodeIdsCount())
+            .min()
+            .orElseThrow();
+    return Math.min(voterCount / 2, cluster.getConfig().changesVoters() ? 1 : Integer.MAX_VALUE);
+  }
+}

@@ -53,8 +53,13 @@ final class TestCluster {
 
   Reply send(int nodeId, String method, String path, String body)
       throws IOException, InterruptedException {
+    return sendRequest(getEndpoint(nodeId), method, path, body);
+  }
+
+  static Reply sendRequest(String endpoint, String method, String path, String body)
+      throws IOException, InterruptedException {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + getEndpoint(nodeId) + path))
+        HttpRequest.newBuilder(URI.create("http://" + endpoint + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .timeout(Duration.ofSeconds(60))
             .build();
@@ -63,8 +68,11 @@ final class TestCluster {
   }
 
   Reply commit(int nodeId, String id, String... steps) throws IOException, InterruptedException {
-    String body = "{\"steps\": [" + String.join(",", steps) + "]}";
-    return send(nodeId, "POST", "/v1/transactions/" + id + "/commit", body);
+    return send(nodeId, "POST", "/v1/transactions/" + id + "/commit", formatCommit(steps));
+  }
+
+  static String formatCommit(String... steps) {
+    return "{\"steps\": [" + String.join(",", steps) + "]}";
   }
 
   JsonNode readRecord(int nodeId, String partition) throws IOException, InterruptedException {

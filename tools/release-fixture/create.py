@@ -1,0 +1,269 @@
+#!/usr/bin/env python3
+"""Writes the archive that ReleaseUpgradeTest opens: data directories and a backup of one release.
+
+Usage: tools/release-fixture/create.py BUILT_CHECKOUT cli/src/test/resources/releases/COMMIT.zip
+
+Needs faketime. The nodes run in 2070, which is above the largest clock reading that the oracle
+follows. No later clock can therefore expire the staged steps.
+"""
+
+import base64
+import itertools
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.request
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
+from pathlib import Path
+
+HOSTS = [f"node{index}.localhost" for index in range(3)]
+CLIENT_PORT = 17400
+PEER_PORT = 17401
+LOOP_COUNT = 2
+WRITER_COUNT = 8
+TIMEOUT_SECONDS = 120
+ADDRESS_PREFIX = f"127.{random.randrange(1, 255)}.{random.randrange(256)}."
+
+
+def send_request(method, path, body=None):
+    """Returns the request and its reply as one exchange."""
+    text = "" if body is None else json.dumps(body)
+    url = f"http://{ADDRESS_PREFIX}1:{CLIENT_PORT}{path}"
+    request = urllib.request.Request(url, text.encode() or None, method=method)
+    try:
+        response = urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        reply = {"status": response.status, "reply": json.load(response)}
+    return {"method": method, "path": path, "body": text} | reply
+
+
+def create_step(operation, partition, item="", **fields):
+    if operation in ("put", "delete"):
+        fields.setdefault("expected_version", "any")
+    return {"op": operation, "partition": partition, "item": item} | fields
+
+
+def commit_steps(transaction_id, *steps, expected="COMMITTED"):
+    exchange = send_request("POST", f"/v1/transactions/{transaction_id}/commit", {"steps": steps})
+    reply = exchange["reply"]
+    assert expected in (reply.get("status"), reply.get("reason"), reply.get("error")), exchange
+    return exchange
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"condition is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.1)
+
+
+def is_serving():
+    keys = [{"partition": f"probe/{index}"} for index in range(100)]
+    try:
+        return send_request("POST", "/v1/read", {"keys": keys})["status"] == 200
+    except OSError:
+        return False
+
+
+def write_records(phase):
+    """Writes each kind of record, also over those of earlier phases. Returns the exchanges."""
+    binary_value = base64.b64encode(bytes(range(256))).decode()
+    transactions = []
+    for index in range(12):
+        notes = f"note/{index}"
+        transactions += [
+            [
+                create_step("put", notes, f"{phase}-small", value=f"é\0 {index}"),
+                create_step("put", notes, f"{phase}-empty", value=""),
+                create_step("put", notes, f"{phase}-é\0", value_base64=binary_value),
+                create_step("put", notes, f"{phase}-large", value=f"{phase} {index} " * 300),
+                create_step("put", notes, "overwritten", value=f"{phase} {index} " * 50),
+                create_step("put", notes, f"{phase}-deleted", value="deleted " * 50),
+                create_step("add", notes, "unfolded-counter", delta=index - 5),
+                create_step("append", notes, "log", value=f"{phase} small"),
+                create_step("append", notes, "log", value=f"{phase} large " * 50),
+                create_step("delete", notes, "cleared-log"),
+                create_step("append", notes, "cleared-log", value=phase),
+            ],
+            [create_step("delete", notes, f"{phase}-deleted")],
+        ]
+    transactions += [[create_step("add", "note/0", "folded-counter", delta=3)]] * 75
+    if phase == "unflushed":
+        transactions.append([create_step("delete", "note/1", "flushed-large")])
+    return [commit_steps(f"{phase}-{index}", *steps) for index, steps in enumerate(transactions)]
+
+
+def write_outcomes(phase):
+    """Causes each outcome that needs no fault. Returns exchanges that can be repeated."""
+    overflow = create_step("add", "note/0", "folded-counter", delta=2**63 - 1)
+    steps_by_reason = {
+        "CONFLICT": create_step("put", "note/0", "overwritten", value="", expected_version="absent"),
+        "WRONG_KIND": create_step("add", "note/0", "overwritten", delta=1),
+        "COUNTER_OVERFLOW": overflow,
+        "SNAPSHOT_EXPIRED": {"op": "check_range", "partition": "empty", "snapshot": "4096"},
+    }
+    send_request("PUT", f"/v1/transactions/{phase}-expired/steps/0?lifetime_seconds=1", overflow)
+    expired_path = f"/v1/transactions/{phase}-expired"
+    wait_until(lambda: "TIMED_OUT" in str(send_request("GET", expired_path)))
+    version_7_id = f"01900000-0000-7000-8000-{len(phase):012x}"
+    return [
+        *(
+            commit_steps(f"{phase}-{reason}", step, expected=reason)
+            for reason, step in steps_by_reason.items()
+        ),
+        send_request("POST", f"{expired_path}/status"),
+        send_request("POST", f"/v1/transactions/{phase}-aborted/abort"),
+        commit_steps(version_7_id, create_step("add", "note/2", "unfolded-counter", delta=1)),
+        commit_steps(version_7_id, overflow, expected="ID_REUSED"),
+    ]
+
+
+def stage_steps(phase):
+    transaction_id = f"{phase}-staged"
+    steps = [
+        create_step("put", f"staged/{phase}/{size}", value="s" * size, expected_version="absent")
+        for size in (1, 100, 5_000, 100_000)
+    ]
+    path = f"/v1/transactions/{transaction_id}/steps/%d?lifetime_seconds=86400"
+    digests = [
+        send_request("PUT", path % index, step)["reply"]["digest"]
+        for index, step in enumerate(steps)
+    ]
+    commit = {"steps": [{"staged": digest} for digest in digests]}
+    return {"id": transaction_id, "steps": steps, "commit": commit}
+
+
+def read_state(writes):
+    """Returns exchanges that read all records and outcomes, and then repeat writes."""
+    scans = [send_request("POST", "/v1/scan", {"partition": f"note/{i}"}) for i in range(12)]
+    outcomes = [send_request("GET", write["path"].rpartition("/")[0]) for write in writes]
+    return scans + outcomes + writes
+
+
+def save_until_killed(writer_index, get_interval_seconds):
+    """Keeps validated intents on the shards. Returns the number of acknowledged saves."""
+    for index in itertools.count():
+        try:
+            commit_steps(
+                f"save-{writer_index}-{index}",
+                create_step("put", f"draft/{writer_index}", value=str(index + 1)),
+                create_step("add", f"citation/{writer_index}", delta=1),
+                create_step("append", f"progress/{writer_index}", value=str(index)),
+            )
+        except (OSError, HTTPException):
+            return index
+        time.sleep(get_interval_seconds())
+
+
+def list_node_options(host):
+    return [
+        f"--client-address={host}:{CLIENT_PORT}",
+        f"--peer-address={host}:{PEER_PORT}",
+        "--peers=" + ",".join(f"{peer}:{PEER_PORT}" for peer in HOSTS),
+        f"--machine-id={host}",
+        f"--loops={LOOP_COUNT}",
+        "--shards=6",
+        "--store-memory-mib=64",
+    ]
+
+
+def kill_nodes(nodes):
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for node in nodes:
+            node.send_signal(signal_number)
+    for node in nodes:
+        node.wait()
+
+
+def populate_cluster(directory, nodes, run_backup):
+    """Writes to the cluster and kills it. Returns the content of expected.json."""
+    wait_until(is_serving)
+    writes = write_records("flushed") + write_outcomes("flushed")
+    staged = [stage_steps("flushed")]
+    run_backup()
+    backup_exchanges = read_state(writes)
+    interval_seconds = 0.15
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        try:
+            save_counts = pool.map(
+                lambda index: save_until_killed(index, lambda: interval_seconds),
+                range(WRITER_COUNT),
+            )
+            old_files = set(directory.rglob("*.sst"))
+            wait_until(
+                lambda: (
+                    len({file.parent for file in set(directory.rglob("*.sst")) - old_files})
+                    == len(HOSTS) * LOOP_COUNT
+                )
+            )
+            flushed_files = set(directory.rglob("*.values"))
+            writes += write_records("unflushed") + write_outcomes("unflushed")
+            staged.append(stage_steps("unflushed"))
+            exchanges = read_state(writes)
+            interval_seconds = 0
+            time.sleep(0.3)
+        finally:
+            kill_nodes(nodes)
+    assert set(directory.rglob("*.values")) <= flushed_files, "the second phase was flushed"
+    return {
+        "nodes": [{"host": host, "options": list_node_options(host)} for host in HOSTS],
+        "client_port": CLIENT_PORT,
+        "exchanges": exchanges,
+        "backup_exchanges": backup_exchanges,
+        "staged": staged,
+        "acknowledged_save_counts": list(save_counts),
+    }
+
+
+def create_fixture(checkout, archive_path, directory):
+    launcher = checkout / "bin/cedartx"
+    hosts_file = directory / "hosts"
+    hosts_file.write_text(
+        "".join(f"{ADDRESS_PREFIX}{index + 1} {host}\n" for index, host in enumerate(HOSTS))
+    )
+    environment = os.environ | {"JAVA_TOOL_OPTIONS": f"-Xmx512m -Djdk.net.hosts.file={hosts_file}"}
+    # The faketime command forks, so a signal to it would not reach the node.
+    library = subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True)
+    node_environment = environment | {
+        "LD_PRELOAD": library.strip(),
+        "FAKETIME": "@2070-01-01 00:00:00",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
+    nodes = [
+        subprocess.Popen(
+            [launcher, "node", "start", "--data-directory", directory / host]
+            + list_node_options(host),
+            env=node_environment,
+        )
+        for host in HOSTS
+    ]
+    backup = [launcher, "backup", directory / "backup", f"--endpoints={HOSTS[0]}:{CLIENT_PORT}"]
+    try:
+        expected = populate_cluster(
+            directory, nodes, lambda: subprocess.run(backup, env=environment, check=True)
+        )
+    finally:
+        kill_nodes(nodes)
+    (directory / "expected.json").write_text(json.dumps(expected))
+    with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
+        for file in sorted(directory.rglob("*")):
+            if file != hosts_file and file.suffix != ".so":
+                archive.write(file, file.relative_to(directory))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        create_fixture(Path(sys.argv[1]), Path(sys.argv[2]), Path(temporary_directory))

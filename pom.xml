@@ -36,6 +36,7 @@
       <dependency><groupId>tools.jackson</groupId><artifactId>jackson-bom</artifactId><version>3.3.0</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-bom</artifactId><version>1.10.0</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-bom</artifactId><version>2.0.20</version><type>pom</type><scope>import</scope></dependency>
+      <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId><version>2.4.1</version></dependency>
       <dependency><groupId>org.junit</groupId><artifactId>junit-bom</artifactId><version>5.14.5</version><type>pom</type><scope>import</scope></dependency>
     </dependencies>
   </dependencyManagement>
@@ -61,7 +62,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -95,6 +96,43 @@
   </build>
 
   <profiles>
+    <!-- Generates the flyweight codecs of a module that has a Simple Binary Encoding schema. -->
+    <profile>
+      <id>sbe</id>
+      <activation><file><exists>src/main/sbe/schema.xml</exists></file></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <dependencies>
+              <dependency><groupId>uk.co.real-logic</groupId><artifactId>sbe-tool</artifactId><version>1.38.1</version></dependency>
+            </dependencies>
+            <executions>
+              <execution>
+                <phase>generate-sources</phase>
+                <goals><goal>exec</goal></goals>
+                <configuration>
+                  <executable>${java.home}/bin/java</executable>
+                  <includePluginDependencies>true</includePluginDependencies>
+                  <sourceRoot>${project.build.directory}/generated-sources/sbe</sourceRoot>
+                  <arguments>
+                    <argument>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argument>
+                    <argument>-Dsbe.output.dir=${project.build.directory}/generated-sources/sbe</argument>
+                    <argument>-Dsbe.validation.warnings.fatal=true</argument>
+                    <argument>-classpath</argument>
+                    <classpath/>
+                    <argument>uk.co.real_logic.sbe.SbeTool</argument>
+                    <argument>src/main/sbe/schema.xml</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- The formatter check and Error Prone on all code, and NullAway on the main sources. -->
     <profile>
       <id>lint</id>

@@ -153,6 +153,7 @@ final class ProcessRun {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
+            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
             "-XX:ActiveProcessorCount=4",
             "-XX:+UseZGC",
             // In so short a run the optimizing compiler would use more CPU time than the load.

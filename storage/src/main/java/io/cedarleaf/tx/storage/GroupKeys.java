@@ -3,8 +3,10 @@ package io.cedarleaf.tx.storage;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -16,6 +18,7 @@ record GroupKeys(int group) {
   private static final int GARBAGE_LIST = 3 << 24;
   private static final int STAGED_STEP = 4 << 24;
   private static final int FINAL_RECORD_FILTER = 5 << 24;
+  private static final int ABORT_INDEX = 7 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
   /** Returns the lower bound of the group's rows in every table. */
@@ -82,6 +85,18 @@ record GroupKeys(int group) {
   static boolean isReplicated(byte[] metadataKey) {
     int type = metadataKey[Integer.BYTES] << 24;
     return type == STATE_ROW || type == STAGED_STEP || type == FINAL_RECORD_FILTER;
+  }
+
+  byte[] createAbortIndexKey(long timestamp, TransactionId id) {
+    ByteBuffer buffer = allocateKey(ABORT_INDEX, Long.BYTES + ID_BYTES).putLong(timestamp);
+    return buffer.putLong(id.getHigh()).putLong(id.getLow()).array();
+  }
+
+  static IndexedAbort.Builder decodeAbortIndexKey(byte[] key) {
+    ByteBuffer buffer = ByteBuffer.wrap(key).position(Table.PREFIX_BYTES);
+    return IndexedAbort.newBuilder()
+        .setTimestamp(buffer.getLong())
+        .setId(TransactionIds.createId(buffer.getLong(), buffer.getLong()));
   }
 
   byte[] createFinalKey(TransactionId id) {

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,22 @@ record MetadataReader(GroupKeys keys, View view) {
               .build());
     }
     return steps;
+  }
+
+  List<IndexedAbort> readIndexedAborts(long maxTimestamp, int sizeBytes) throws IOException {
+    var aborts = new ArrayList<IndexedAbort>();
+    Cursor cursor = view.getCursor(Table.METADATA);
+    byte[] key = cursor.seek(keys.createAbortIndexKey(0, TransactionId.getDefaultInstance()));
+    for (int remainingBytes = sizeBytes; key != null && remainingBytes > 0; key = cursor.next()) {
+      IndexedAbort.Builder abort = GroupKeys.decodeAbortIndexKey(key);
+      if (abort.getTimestamp() > maxTimestamp) {
+        break;
+      }
+      readFinalRecord(abort.getId()).ifPresent(abort::setFinalRecord);
+      aborts.add(abort.build());
+      remainingBytes -= aborts.getLast().getSerializedSize();
+    }
+    return aborts;
   }
 
   List<StateRow> readStateRows() {

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +84,13 @@ public interface ShardStore {
   void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback);
 
   void deleteFinalRecord(TransactionId id);
+
+  void indexAbort(long timestamp, TransactionId id);
+
+  void unindexAbort(long timestamp, TransactionId id);
+
+  /** Loads about sizeBytes of the aborts indexed at or below maxTimestamp, oldest first. */
+  void loadIndexedAborts(long maxTimestamp, int sizeBytes, Consumer<List<IndexedAbort>> callback);
 
   /** Reads the next records of the whole shard at snapshot. Any bytes are a safe cursor. */
   void readRecordPage(

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.Write;
 import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import io.cedarleaf.tx.storage.proto.SliceDigest;
@@ -151,6 +152,24 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void deleteFinalRecord(TransactionId id) {
     store.write(new Write.Delete(Table.FINAL_RECORDS, keys.createFinalKey(id)));
+  }
+
+  @Override
+  public void indexAbort(long timestamp, TransactionId id) {
+    putRow(Table.METADATA, keys.createAbortIndexKey(timestamp, id), ByteString.EMPTY);
+  }
+
+  @Override
+  public void unindexAbort(long timestamp, TransactionId id) {
+    store.write(new Write.Delete(Table.METADATA, keys.createAbortIndexKey(timestamp, id)));
+  }
+
+  @Override
+  public void loadIndexedAborts(
+      long maxTimestamp, int sizeBytes, Consumer<List<IndexedAbort>> callback) {
+    loadRange(
+        view -> new MetadataReader(keys, view).readIndexedAborts(maxTimestamp, sizeBytes),
+        callback);
   }
 
   @Override

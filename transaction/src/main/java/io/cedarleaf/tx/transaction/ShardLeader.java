@@ -11,6 +11,7 @@ import io.cedarleaf.tx.transaction.coordinator.SettleAnswer;
 import io.cedarleaf.tx.transaction.coordinator.Stager;
 import io.cedarleaf.tx.transaction.coordinator.StatusTable;
 import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.maintenance.AbortDetailEraser;
 import io.cedarleaf.tx.transaction.maintenance.Maintainer;
 import io.cedarleaf.tx.transaction.maintenance.OutcomePurger;
 import io.cedarleaf.tx.transaction.participant.Participant;
@@ -38,6 +39,7 @@ final class ShardLeader {
   private final Sweeper sweeper;
   private final Maintainer maintainer;
   private final OutcomePurger purger;
+  private final AbortDetailEraser detailEraser;
   private boolean serving;
 
   /** 0 until this leader has applied one of its own proposals. */
@@ -54,6 +56,7 @@ final class ShardLeader {
     this.sweeper = new Sweeper(coordinator, participant);
     this.maintainer = new Maintainer(leadership);
     this.purger = new OutcomePurger(leadership);
+    this.detailEraser = new AbortDetailEraser(leadership);
   }
 
   /** Every entry of earlier terms must have been applied. */
@@ -184,6 +187,7 @@ final class ShardLeader {
       validator.keys.tick();
       sweeper.tick();
       purger.tick();
+      detailEraser.tick();
       leadership.proposals.flush();
     }
   }

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.transaction.proto.Participants;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.state.AbortDetailTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -136,7 +137,10 @@ public final class StatusTable {
         FinalRecord.newBuilder().setFingerprint(fingerprint).setAbort(abort);
     proposeFinish(
         status,
-        Finish.newBuilder().setFinalRecord(finalRecord),
+        Finish.newBuilder()
+            .setFinalRecord(finalRecord)
+            .setDetailsTimestamp(
+                AbortDetailTable.hasDetails(abort) ? leadership.ticks.getNewestTick() : 0),
         () -> {
           leadership.context.countEvent(Event.ofAbort(abort.getReason()));
           Call call =

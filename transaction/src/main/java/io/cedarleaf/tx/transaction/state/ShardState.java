@@ -42,6 +42,7 @@ public final class ShardState {
       new CheckpointTable<>(4, Participants.parser());
 
   public final MaintenanceTable maintenance;
+  public final AbortDetailTable abortDetails;
   final StagedStepBuffer stagedSteps;
 
   private final List<CheckpointTable<?>> tables =
@@ -54,6 +55,7 @@ public final class ShardState {
   public ShardState(ShardStore store) {
     this.store = store;
     this.maintenance = new MaintenanceTable(store);
+    this.abortDetails = new AbortDetailTable(store, maintenance);
     this.stagedSteps = new StagedStepBuffer(store);
   }
 
@@ -85,6 +87,8 @@ public final class ShardState {
     }
     if (command.hasValidate() || command.hasFinish() || command.hasOpen() || command.hasStage()) {
       maintenance.markWritten();
+    } else if (command.hasRestore() && maintenance.isRestoring()) {
+      abortDetails.restartScan();
     }
     switch (command.getBodyCase()) {
       case VALIDATE ->
@@ -114,6 +118,9 @@ public final class ShardState {
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
           maintenance.advanceOutcomeHorizon(command.getAdvanceOutcomeHorizonMillis());
       case PURGE -> command.getPurge().getIdsList().forEach(this::purgeFinalRecord);
+      case SCAN_ABORTS -> abortDetails.applyScan(command.getScanAborts());
+      case ERASE_DETAILS ->
+          command.getEraseDetails().getAbortsList().forEach(abortDetails::applyErasure);
       case BODY_NOT_SET ->
           throw new VerifyException("unknown command in the entry at index=" + index);
     }
@@ -153,6 +160,9 @@ public final class ShardState {
     verify(unresolvedCommits.get(id) == null, "transaction %s already has a final record", id);
     finishCount++;
     store.putFinalRecord(finish.getId(), finish.getFinalRecord());
+    if (finish.getDetailsTimestamp() != 0) {
+      store.indexAbort(finish.getDetailsTimestamp(), finish.getId());
+    }
     applyEffects(finish.getEffects(), finish.getFinalRecord().getCommitTimestamp(), finish.getId());
     if (finish.hasParticipants()) {
       unresolvedCommits.put(id, finish.getParticipants());
@@ -213,6 +223,7 @@ public final class ShardState {
     tables.forEach(table -> table.writeCheckpoint(store));
     stagedSteps.writeCheckpoint();
     maintenance.writeCheckpoint();
+    abortDetails.writeCheckpoint();
     writeTimestamp(HORIZON_KEY, horizon);
     writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
   }
@@ -225,6 +236,7 @@ public final class ShardState {
     tables.forEach(table -> table.restore(rows));
     stagedSteps.clear();
     maintenance.restore(rows);
+    abortDetails.restore(rows);
     horizon = findTimestamp(rows, HORIZON_KEY);
     newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY);
   }

@@ -57,7 +57,9 @@ A frame holds records of many groups, so the question is whose record was hit.
 A flipped byte in the last frame used to pass as a torn write, which on two nodes silently drops an
 acknowledged commit. Treating every torn frame as a loss would stop a cluster after a power cut. The
 checksum's syndrome separates the two: a torn frame passes as a one-byte error at most once in 1,024, and
-that mistake only marks a replica as lost.
+that mistake marks a replica as lost, or stops an only replica. My first version overlooked that a frame may
+extend into its last sector by one byte, so that a torn write really is a one-byte error; such sectors
+now count as torn.
 
 The log did not know the term of its last released entry, so a replica that lost its store, or crashed
 during an install, also dropped its log and voted as empty. Release records now carry that term.

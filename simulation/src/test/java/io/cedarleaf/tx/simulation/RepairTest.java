@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
@@ -149,6 +151,31 @@ class RepairTest extends ScriptedTest {
     restartAllNodes();
     waitForRepair();
     assertThat(cluster.getEventCounts()).containsEntry("replica_lost", 0L);
+  }
+
+  @Test
+  void haltsWithoutServingIfTheLogOfAnOnlyReplicaIsDamaged() throws IOException {
+    ClusterConfig three = cluster.getConfig();
+    var single =
+        new SimulatedCluster(
+            new ClusterConfig(
+                List.of(1),
+                SHARD_COUNT,
+                1,
+                three.options(),
+                three.networkLatency(),
+                three.diskLatency(),
+                0,
+                three.moveSettings()),
+            1);
+    single.waitUntilReady();
+    Step put = Steps.put(getKey(0, "n0"), ByteString.copyFromUtf8(createValue(0, 0)), Versions.ANY);
+    assertCommitted(single.waitFor(single.sendRequest(0, createCommit(0, put))));
+    SimulatedNode node = single.getNode(0);
+    node.cutPower();
+    damageValue(node.getDisk().logs().getFirst(), 0, 0);
+    node.start();
+    assertThatThrownBy(single::waitUntilReady).hasMessageContaining("group=0 has no other replica");
   }
 
   private void assertShardZeroIsRefused() {

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Determines what damaged bytes of the log held, so that the damage costs few groups. */
@@ -17,6 +18,8 @@ final class DamageLocator {
   private static final long MAX_ERROR_PATTERN_COUNT = 1 << 22;
 
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
+  private static final int SECTOR_BYTES = 512;
+  private static final int MIN_DISTINCTIVE_BYTES = 64;
 
   /** Returns null if bytes fail their checksum. */
   interface Decoder<T> {
@@ -41,10 +44,10 @@ final class DamageLocator {
   }
 
   /**
-   * Returns whether one wrong byte explains why payload lacks expectedChecksum; a torn write
-   * changes whole sectors. Above 16 KiB only one wrong bit counts, and above 512 KiB nothing does.
+   * Returns whether one wrong byte, which no torn write explains, is why payload lacks
+   * expectedChecksum. Above 16 KiB only one wrong bit counts, and above 512 KiB nothing does.
    */
-  static boolean hasSingleByteError(ByteBuffer payload, int expectedChecksum) {
+  static boolean hasSingleByteError(ByteBuffer payload, long filePosition, int expectedChecksum) {
     long length = payload.remaining();
     boolean acceptsAnyByte = 0xFF * length <= MAX_ERROR_PATTERN_COUNT;
     if (Byte.SIZE * length > MAX_ERROR_PATTERN_COUNT) {
@@ -52,13 +55,13 @@ final class DamageLocator {
     }
     // A CRC is linear, so running its register backward from the difference yields the error.
     int register = LogFormat.computeChecksum(payload) ^ expectedChecksum;
-    for (int count = 0; count < length; count++) {
+    for (int index = payload.limit() - 1; index >= 0; index--) {
       for (int bit = 0; bit < Byte.SIZE; bit++) {
         register =
             register < 0 ? ((register ^ REFLECTED_CRC32C_POLYNOMIAL) << 1) | 1 : register << 1;
       }
       if (register >>> Byte.SIZE == 0 && (acceptsAnyByte || Integer.bitCount(register) == 1)) {
-        return true;
+        return isSectorWritten(payload, filePosition, index);
       }
     }
     return false;
@@ -95,6 +98,16 @@ final class DamageLocator {
     } catch (IOException malformedField) {
       return null;
     }
+  }
+
+  /** An unwritten sector that holds zeros, or little of the payload, may differ by one byte too. */
+  private static boolean isSectorWritten(ByteBuffer payload, long filePosition, int index) {
+    int start = index - Math.floorMod(filePosition + index, SECTOR_BYTES);
+    int end = Math.min(payload.limit(), start + SECTOR_BYTES);
+    boolean holdsValidHeader = start < 0;
+    return holdsValidHeader
+        || (end - start >= MIN_DISTINCTIVE_BYTES
+            && IntStream.range(start, end).anyMatch(other -> payload.get(other) != 0));
   }
 
   private static int readFieldNumber(CodedInputStream input) throws IOException {

@@ -143,7 +143,8 @@ final class LogRecovery {
         && mayBeTorn
         && !isAtFirstFrame(segment)
         && findNextFrame(segment, end) < 0
-        && !DamageLocator.hasSingleByteError(payload, header.payloadChecksum())) {
+        && !DamageLocator.hasSingleByteError(
+            payload, position + FRAME_HEADER_BYTES, header.payloadChecksum())) {
       return false;
     }
     if (!replayRecords(segment, payload) && !isIntact) {

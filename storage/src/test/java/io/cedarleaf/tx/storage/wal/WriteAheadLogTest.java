@@ -141,6 +141,21 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void neverTakesAnUnwrittenLastSectorForDamage() throws IOException {
+    for (int dataBytes = 500; dataBytes < 1020; dataBytes++) {
+      var disk = new MemoryDirectory();
+      openLog(disk);
+      log.appendEntries(0, List.of(createEntry(1, 1, dataBytes)));
+      log.sync(() -> {});
+      environment.runUntilIdle();
+      LogDirectory.LogFile file = disk.openFile(disk.listFiles().getFirst());
+      file.write(file.getSize() / 512 * 512, ByteBuffer.allocate(512));
+      openLog(disk);
+      assertThat(log.getRecoveryProblem()).as("dataBytes=%s", dataBytes).isEmpty();
+    }
+  }
+
+  @Test
   void endsAReadBeforeADamagedEntry() throws IOException {
     writeEntries(3);
     flipByte(directory, directory.listFiles().getFirst(), 1100);

@@ -83,6 +83,9 @@ class RepairTest extends ScriptedTest {
     cluster.waitUntil(
         "all damage is found",
         () -> countReplicas(0, status -> !status.getDamage().isEmpty()) == 3);
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertThat(node.getDisk().marks().listFiles()).doesNotContain("0.erased");
+    }
     restartAllNodes();
     cluster.getNodes().forEach(node -> node.trustDisk(/* acceptDataLoss= */ false));
     assertShardZeroIsRefused();

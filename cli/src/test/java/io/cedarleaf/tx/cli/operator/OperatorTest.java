@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,9 +48,13 @@ class OperatorTest {
     corruptStore(corrupted);
     corruptLog(corrupted, 1);
     cluster.start();
-    assertThat(corrupted.getLogFile()).content().contains("loop-0.corrupt-", "corrupt log");
-    assertThat(corrupted.getDataDirectory().resolve("loop-1/log"))
-        .isDirectoryContaining("glob:**.wal.corrupt");
+    processes.waitUntil(status -> status.problems().isEmpty(), START_TIMEOUT);
+    assertThat(corrupted.getLogFile())
+        .content()
+        .contains("group 0 is damaged", "group 1 has lost data");
+    processes.waitUntil(
+        _ -> corrupted.getDataDirectory().resolve("marks").toFile().list().length == 0,
+        START_TIMEOUT);
 
     // Only the two rebuilt replicas remain, and one of them restarts.
     processes.getNode(2).kill();
@@ -90,12 +95,19 @@ class OperatorTest {
     assertThat(runCommand("cluster", "stop", option).text()).startsWith("Stopped 1 nodes");
 
     NodeProcess node = cluster.processes.getNode(0);
-    corruptLog(node, 1);
-    assertThatThrownBy(cluster::start)
-        .hasMessageContainingAll("loop 1", "no other replica to rebuild from");
     corruptStore(node);
-    assertThatThrownBy(cluster::start)
-        .hasMessageContainingAll("loop 0", "no other replica to rebuild from");
+    cluster.processes.startNode(0);
+    cluster.processes.waitUntil(
+        status -> status.problems().toString().contains("no trustworthy replica"), START_TIMEOUT);
+    Reply read = cluster.send(0, "POST", "/v1/read", "{\"keys\": [{\"partition\": \"note\"}]}");
+    assertThat(read.status()).isEqualTo(503);
+    assertThat(read.text()).contains("no trustworthy replica");
+    node.kill();
+    assertThat(node.getDataDirectory().resolve("loop-0/store"))
+        .isDirectoryContaining("glob:**MANIFEST*");
+
+    corruptLog(node, 1);
+    assertThatThrownBy(cluster::start).hasMessageContainingAll("loop-1", "has no other replica");
   }
 
   @Test
@@ -130,10 +142,9 @@ class OperatorTest {
 
   private static void corruptLog(NodeProcess node, int loopIndex) throws Exception {
     try (var segments = Files.list(node.getDataDirectory().resolve("loop-" + loopIndex + "/log"))) {
-      Path firstSegment = segments.sorted().findFirst().orElseThrow();
-      byte[] bytes = Files.readAllBytes(firstSegment);
-      bytes[40] ^= 1;
-      Files.write(firstSegment, bytes);
+      Path lastSegment =
+          segments.filter(file -> file.toString().endsWith(".wal")).sorted().toList().getLast();
+      Files.write(lastSegment, new byte[512], StandardOpenOption.WRITE);
     }
   }
 

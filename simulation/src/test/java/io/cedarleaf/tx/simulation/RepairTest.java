@@ -121,12 +121,11 @@ class RepairTest extends ScriptedTest {
 
   @Test
   void remembersLostReplicasAcrossRestartsUntilTheLossIsAccepted() throws IOException {
-    cluster.runFor(SECOND);
+    cluster.runFor(FLUSH_TIME);
     cluster.getNodes().forEach(SimulatedNode::kill);
-    // Recovery acknowledges this gap in the log, so later starts know of it only from the marks.
+    // The next start writes a new log, so later starts know of the loss only from the marks.
     for (int nodeId = 0; nodeId < 2; nodeId++) {
-      MemoryDirectory files = getLogFiles(nodeId);
-      files.openFile(files.listFiles().getLast()).write(20_480, ByteBuffer.allocate(4096));
+      getLogFiles(nodeId).listFiles().forEach(getLogFiles(nodeId)::deleteFile);
     }
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(SECOND);
@@ -152,8 +151,8 @@ class RepairTest extends ScriptedTest {
       store.flush();
     }
     restartAllNodes();
-    waitForRepair();
     assertThat(cluster.getEventCounts()).containsEntry("replica_lost", 0L);
+    waitForRepair();
   }
 
   @Test

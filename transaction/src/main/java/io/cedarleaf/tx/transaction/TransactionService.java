@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
+import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
@@ -86,8 +87,7 @@ public final class TransactionService {
               message.getLoopIndex(),
               message.getCallId(),
               replica == null ? 0 : replica.getTerm());
-      if (groupsWithDataLoss.get(group)
-          && (message.getCall().hasProbe() || message.getCall().hasGetTick())) {
+      if (needsDataLossReport(group, message.getCall())) {
         responder.sendReply(Reply.newBuilder().setDataLoss(Empty.getDefaultInstance()));
       }
       if (message.getCall().hasRelayTick()) {
@@ -105,6 +105,12 @@ public final class TransactionService {
       router.receiveReply(sourceNodeId, group, message.getCallId(), message.getReply());
     }
     context.runDeferredTasks();
+  }
+
+  private boolean needsDataLossReport(int group, Call call) {
+    return call.hasRelayTick()
+        ? context.dataLossReports.hasReport(group, context.getNowNanos())
+        : (call.hasProbe() || call.hasGetTick()) && groupsWithDataLoss.get(group);
   }
 
   /** Must be called every TICK_INTERVAL_NANOS. */

@@ -14,9 +14,14 @@ public final class DataLossReports {
     reportNanosByGroup.put(group, nowNanos);
   }
 
+  public boolean hasReport(int group, long nowNanos) {
+    Long reportNanos = reportNanosByGroup.get(group);
+    return reportNanos != null && nowNanos - reportNanos <= REPORT_LIFETIME_NANOS;
+  }
+
   /** Returns a suffix for the message of a timeout, which is empty without such groups. */
   public String describeGroups(long nowNanos) {
-    reportNanosByGroup.values().removeIf(nanos -> nowNanos - nanos > REPORT_LIFETIME_NANOS);
+    reportNanosByGroup.keySet().removeIf(group -> !hasReport(group, nowNanos));
     return reportNanosByGroup.isEmpty()
         ? ""
         : " (groups %s have no trustworthy replica after data loss or damage; run 'cedartx status')"

@@ -9,6 +9,9 @@ import io.cedarleaf.tx.api.proto.Version;
 
 /** Creates keys and transaction steps. */
 public final class Steps {
+  /** Above every snapshot, so that it is neutral in a minimum and never expires. */
+  public static final long NO_SNAPSHOT = Long.MAX_VALUE;
+
   private Steps() {}
 
   public static Key key(String partition, String item) {
@@ -54,6 +57,22 @@ public final class Steps {
   /** Returns the size that counts toward {@link Limits#MAX_TRANSACTION_BYTES}. */
   public static int getSizeBytes(Step step) {
     return getSizeBytes(step.getKey()) + step.getValue().size();
+  }
+
+  /** Returns the snapshot of the step's "no write since" condition, or {@link #NO_SNAPSHOT}. */
+  public static long getConditionSnapshot(Step step) {
+    if (step.getOperation() == Operation.CHECK_RANGE) {
+      return step.getSnapshot();
+    }
+    Version expected = step.getExpectedVersion();
+    return expected.hasAbsentSince() ? expected.getAbsentSince() : NO_SNAPSHOT;
+  }
+
+  /** Returns the snapshot or version that the step's condition names, or 0. */
+  public static long getConditionTimestamp(Step step) {
+    Version expected = step.getExpectedVersion();
+    return Math.max(
+        step.getSnapshot(), Math.max(expected.getAbsentSince(), expected.getTimestamp()));
   }
 
   private static Step.Builder createStep(Operation operation, Key key) {

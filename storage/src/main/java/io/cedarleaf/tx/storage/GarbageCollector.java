@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the rows of one group as they become garbage, and deletes them below the horizon. */
+/**
+ * Lists the rows of one group as they become garbage, and deletes them below the horizon.
+ * Tombstones stay until the tombstone horizon has passed them too.
+ */
 final class GarbageCollector {
   private static final int MAX_LIST_KEY_COUNT = 1024;
   private static final int MAX_STEP_DELETE_COUNT = 2048;
@@ -74,12 +77,12 @@ final class GarbageCollector {
     epoch.loadCount--;
   }
 
-  void collectGarbage(long horizon) {
+  void collectGarbage(long horizon, long tombstoneHorizon) {
     if (!collecting) {
       collecting = true;
       LoadEpoch earlierLoads = loadEpoch;
       loadEpoch = new LoadEpoch();
-      runStep(new Sweep(horizon), earlierLoads);
+      runStep(new Sweep(horizon, tombstoneHorizon), earlierLoads);
     }
   }
 
@@ -124,7 +127,9 @@ final class GarbageCollector {
   /** One pass over the lists at or below a horizon. Its steps run in the background, in turn. */
   private final class Sweep {
     private final long horizon;
+    private final long tombstoneHorizon;
     private byte[] listKey = keys.createGarbageKey(0, 0, 0);
+    private byte[] tombstoneListKey = keys.createTombstoneListKey(listKey);
 
     /** The list in progress. It is deleted last, so a crash only repeats work. */
     private @Nullable GarbageList list;
@@ -132,8 +137,9 @@ final class GarbageCollector {
     private int coveringRowIndex;
     private byte @Nullable [] resumeKey;
 
-    Sweep(long horizon) {
+    Sweep(long horizon, long tombstoneHorizon) {
       this.horizon = horizon;
+      this.tombstoneHorizon = tombstoneHorizon;
     }
 
     /** Returns a bounded number of deletes; none at the end of the pass. */
@@ -143,14 +149,12 @@ final class GarbageCollector {
         Cursor cursor = view.getCursor(Table.METADATA);
         byte[] key = cursor.seek(listKey);
         if (key == null || GroupKeys.getGarbageTimestamp(key) > horizon) {
-          return deletes;
+          return findRetainedTombstones(cursor);
         }
         listKey = key;
         list = GarbageList.parseFrom(cursor.getValue());
         coveringRowIndex = 0;
-        for (ByteString row : list.getRowKeysList()) {
-          deletes.add(new Write.Delete(Table.DATA, row.toByteArray()));
-        }
+        addDeletes(list.getRowKeysList(), deletes);
       }
       for (; coveringRowIndex < list.getCoveringRowKeysCount(); coveringRowIndex++) {
         byte[] coveringRow = list.getCoveringRowKeys(coveringRowIndex).toByteArray();
@@ -159,9 +163,44 @@ final class GarbageCollector {
           return deletes;
         }
       }
+      // A tombstone hides the older rows until all of them are gone.
+      deleteOrRetainTombstones(list, deletes);
       deletes.add(new Write.Delete(Table.METADATA, listKey));
       list = null;
       return deletes;
+    }
+
+    private void deleteOrRetainTombstones(GarbageList finishedList, List<Write> writes) {
+      List<ByteString> tombstones =
+          finishedList.getCoveringRowKeysList().stream().filter(Sweep::isTombstone).toList();
+      if (GroupKeys.getGarbageTimestamp(listKey) <= tombstoneHorizon) {
+        addDeletes(tombstones, writes);
+      } else if (!tombstones.isEmpty()) {
+        ByteString retained =
+            GarbageList.newBuilder().addAllRowKeys(tombstones).build().toByteString();
+        writes.add(new Write.Put(Table.METADATA, keys.createTombstoneListKey(listKey), retained));
+      }
+    }
+
+    /** Returns the deletes of one list of tombstones that the tombstone horizon has passed. */
+    private List<Write> findRetainedTombstones(Cursor cursor) throws IOException {
+      var deletes = new ArrayList<Write>();
+      byte[] key = cursor.seek(tombstoneListKey);
+      if (key != null && GroupKeys.getGarbageTimestamp(key) <= tombstoneHorizon) {
+        tombstoneListKey = key;
+        addDeletes(GarbageList.parseFrom(cursor.getValue()).getRowKeysList(), deletes);
+        deletes.add(new Write.Delete(Table.METADATA, key));
+      }
+      return deletes;
+    }
+
+    private static void addDeletes(List<ByteString> rows, List<Write> deletes) {
+      rows.forEach(row -> deletes.add(new Write.Delete(Table.DATA, row.toByteArray())));
+    }
+
+    private static boolean isTombstone(ByteString rowKey) {
+      byte[] row = rowKey.toByteArray();
+      return RecordKey.extractFromRow(row).getType(row) == RecordKey.TOMBSTONE;
     }
 
     /** Returns the row at which the next step must continue, or null if none remains. */
@@ -181,10 +220,6 @@ final class GarbageCollector {
         if (type == RecordKey.COUNTER_BASE && recordKey.getType(row) == RecordKey.COUNTER_BASE) {
           break;
         }
-      }
-      // A tombstone hides the older rows until all of them are gone.
-      if (type == RecordKey.TOMBSTONE) {
-        deletes.add(new Write.Delete(Table.DATA, coveringRow));
       }
       return null;
     }

@@ -18,6 +18,7 @@ record GroupKeys(int group) {
   private static final int GARBAGE_LIST = 3 << 24;
   private static final int STAGED_STEP = 4 << 24;
   private static final int FINAL_RECORD_FILTER = 5 << 24;
+  private static final int TOMBSTONE_LIST = 6 << 24;
   private static final int ABORT_INDEX = 7 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
@@ -53,6 +54,14 @@ record GroupKeys(int group) {
   byte[] createGarbageKey(long timestamp, long checkpointIndex, int listIndex) {
     ByteBuffer buffer = allocateKey(GARBAGE_LIST, 2 * Long.BYTES + Integer.BYTES);
     return buffer.putLong(timestamp).putLong(checkpointIndex).putInt(listIndex).array();
+  }
+
+  /** Returns the key that lists the retained tombstones of the list at garbageKey. */
+  byte[] createTombstoneListKey(byte[] garbageKey) {
+    int suffixBytes = garbageKey.length - Table.PREFIX_BYTES;
+    return allocateKey(TOMBSTONE_LIST, suffixBytes)
+        .put(garbageKey, Table.PREFIX_BYTES, suffixBytes)
+        .array();
   }
 
   static long getGarbageTimestamp(byte[] key) {

@@ -113,8 +113,9 @@ public interface ShardStore {
   void loadStateRows(Consumer<List<StateRow>> callback);
 
   /**
-   * Permits the removal of whatever no read at or above horizon needs. Called about once a second;
-   * the work is paced and happens in the background.
+   * Permits the removal of whatever no read at or above horizon needs, except for a key's newest
+   * tombstone if that is above tombstoneHorizon. Called about once a second; the work is paced and
+   * happens in the background.
    */
-  void collectGarbage(long horizon);
+  void collectGarbage(long horizon, long tombstoneHorizon);
 }

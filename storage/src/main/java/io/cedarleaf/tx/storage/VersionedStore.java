@@ -220,8 +220,8 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public void collectGarbage(long horizon) {
-    collector.collectGarbage(horizon);
+  public void collectGarbage(long horizon, long tombstoneHorizon) {
+    collector.collectGarbage(horizon, tombstoneHorizon);
   }
 
   @Override

@@ -288,6 +288,7 @@ public final class SaveBenchmark {
           SnapshotMetadata.newBuilder().setIndex(logIndexes[group]).build());
       if ((second + group) % 3 == 0) {
         stores[group].collectGarbage(
+            getTimestamp(saveCount - SNAPSHOT_LIFETIME_SECONDS * SAVES_PER_SECOND),
             getTimestamp(saveCount - SNAPSHOT_LIFETIME_SECONDS * SAVES_PER_SECOND));
       }
     }

@@ -46,7 +46,7 @@ class SliceDigesterTest {
       applyRandomWrite();
       applyRandomWrite();
       collecting.writeCheckpoint(SnapshotMetadata.newBuilder().setIndex(timestamp).build());
-      collecting.collectGarbage(timestamp);
+      collecting.collectGarbage(timestamp, timestamp);
       if (round % 50 == 0) {
         collectingLoop.flush(() -> {});
       }

@@ -163,7 +163,7 @@ public final class StoreBenchmark {
       if (count % 10_000 == 0) {
         for (ReplicaStore store : stores) {
           store.writeCheckpoint(SnapshotMetadata.newBuilder().setIndex(count).build());
-          store.collectGarbage(timestamp - 100_000 * 4096L);
+          store.collectGarbage(timestamp - 100_000 * 4096L, timestamp - 100_000 * 4096L);
         }
       }
     }

@@ -91,7 +91,7 @@ abstract class StoreContractTest {
       if (random.nextBoolean()) {
         writeCheckpoint(log.size());
         horizon = Math.max(horizon, log.size() - random.nextInt(60));
-        store.collectGarbage(horizon);
+        store.collectGarbage(horizon, horizon);
         environment.runTasks(random.nextInt(30));
       }
       if (random.nextInt(6) == 0) {
@@ -258,7 +258,7 @@ abstract class StoreContractTest {
         createAppend(ByteString.EMPTY).toBuilder().setClears(true).build(), 5001, ID);
     assertThat(read(request).getReadResult().getRecords(0).getEntriesList()).isEmpty();
     writeCheckpoint(1);
-    store.collectGarbage(5001);
+    store.collectGarbage(5001, 5001);
     for (int step = 0; step < 5; step++) {
       environment.runTasks(4);
       var results = new ArrayList<Response>();
@@ -287,7 +287,7 @@ abstract class StoreContractTest {
           environment.awaitResult(
               callback -> {
                 store.readRecords(request, callback);
-                store.collectGarbage(horizon);
+                store.collectGarbage(horizon, horizon);
               });
       assertThat(response.getReadResult().getRecords(0).getKind()).isEqualTo(RecordKind.VALUE);
     }
@@ -419,7 +419,7 @@ abstract class StoreContractTest {
   private void collectAllGarbage(long horizon) {
     environment.runUntilIdle();
     writeCheckpoint(horizon);
-    store.collectGarbage(horizon);
+    store.collectGarbage(horizon, horizon);
     environment.runUntilIdle();
   }
 

@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Sets;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.Intent;
@@ -51,6 +55,10 @@ final class Commit implements Validation.Listener {
   private final long fingerprint;
   private final long priority;
   private final boolean isRerun;
+
+  /** The highest version, snapshot or priority in the request. */
+  private final long clientTimestamp;
+
   private final List<IndexedStep> homeSteps;
   private final SortedMap<Integer, List<IndexedStep>> participantSteps;
   private final Responder responder;
@@ -67,6 +75,9 @@ final class Commit implements Validation.Listener {
   private final SortedMap<Integer, Validated> replies = new TreeMap<>();
   private @Nullable Validation homeValidation;
 
+  /** A participant's failure that counts once a tick has shown that clientTimestamp was issued. */
+  private @Nullable Outcome deferredFailure;
+
   /** stepsByShard is taken over. responder gets a refusal; outcomes go to the record's requests. */
   Commit(
       Coordinator coordinator,
@@ -80,11 +91,20 @@ final class Commit implements Validation.Listener {
     this.status = status;
     this.fingerprint = fingerprint;
     this.isRerun = request.getCommit().getPriority() != 0;
+    this.clientTimestamp = findHighestTimestamp(request.getCommit());
     this.priority = isRerun ? request.getCommit().getPriority() : coordinator.allocatePriority();
     this.homeSteps = requireNonNullElse(stepsByShard.remove(leadership.shard), List.of());
     this.participantSteps = stepsByShard;
     this.responder = responder;
     this.deadlineNanos = leadership.context.getDeadlineNanos(request.getTimeoutMillis());
+  }
+
+  private static long findHighestTimestamp(CommitRequest request) {
+    long timestamp = request.getPriority();
+    for (Step step : request.getStepsList()) {
+      timestamp = Math.max(timestamp, Steps.getConditionTimestamp(step));
+    }
+    return timestamp;
   }
 
   Set<Integer> getParticipantShards() {
@@ -102,12 +122,25 @@ final class Commit implements Validation.Listener {
 
   private void fetchTick() {
     tick = 0;
-    leadership.ticks.fetchTick(
-        this::isActive,
-        fetched -> {
-          tick = fetched;
-          advanceAttempt();
-        });
+    leadership.ticks.fetchTick(this::isActive, this::receiveTick);
+  }
+
+  private void receiveTick(long fetched) {
+    if (clientTimestamp > fetched) {
+      // Every write up to now would pass "no write since" such a snapshot.
+      confirmRefusal(
+          Messages.createRefusal(
+              RefusalCode.INVALID_ARGUMENT,
+              Messages.describeUnissuedTimestamp(
+                  "version, snapshot or priority", clientTimestamp, fetched)));
+      return;
+    }
+    tick = fetched;
+    if (deferredFailure != null) {
+      onFailed(deferredFailure);
+    } else {
+      advanceAttempt();
+    }
   }
 
   private void startAttempt() {
@@ -141,6 +174,8 @@ final class Commit implements Validation.Listener {
     if (reply.hasValidated()) {
       replies.put(shard, reply.getValidated());
       advanceAttempt();
+    } else if (reply.hasFailure() && clientTimestamp > leadership.ticks.getNewestTick()) {
+      deferredFailure = reply.getFailure();
     } else if (reply.hasFailure()) {
       onFailed(reply.getFailure());
     } else {
@@ -237,7 +272,9 @@ final class Commit implements Validation.Listener {
 
   private void refuseCommit(Response refusal) {
     if (isActive()) {
-      leadership.context.countEvent(Event.STEP_MISSING);
+      if (refusal.getRefusal().getCode() == RefusalCode.STEP_MISSING) {
+        leadership.context.countEvent(Event.STEP_MISSING);
+      }
       cancel();
       status.commit = null;
       coordinator.refuseCommit(status, responder, refusal);

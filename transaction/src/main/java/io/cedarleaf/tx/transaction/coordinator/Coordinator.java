@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -38,6 +39,9 @@ import java.util.function.Consumer;
 public final class Coordinator {
   /** How long a status query lets a running commit continue before it aborts it. */
   private static final long STATUS_WAIT_MILLIS = 500;
+
+  private static final Outcome REQUESTED_ABORT =
+      Messages.createAbort(AbortReason.ABORT_REASON_REQUESTED).build();
 
   public final Validator validator;
   public final Leadership leadership;
@@ -208,8 +212,8 @@ public final class Coordinator {
         deadlineNanos,
         status -> {
           if (status.commit == null) {
-            abort(
-                status, AbortReason.ABORT_REASON_REQUESTED, deadlineNanos, responder::sendResponse);
+            records.abortUnlessFinal(
+                status, REQUESTED_ABORT, deadlineNanos, responder::sendResponse);
             return;
           }
           status.commit.requestAbort(abortNanos);
@@ -217,11 +221,8 @@ public final class Coordinator {
               status,
               deadlineNanos,
               changed ->
-                  abort(
-                      changed,
-                      AbortReason.ABORT_REASON_REQUESTED,
-                      deadlineNanos,
-                      responder::sendResponse));
+                  records.abortUnlessFinal(
+                      changed, REQUESTED_ABORT, deadlineNanos, responder::sendResponse));
         });
   }
 
@@ -229,23 +230,11 @@ public final class Coordinator {
   public void abort(
       TransactionId id, AbortReason reason, int timeoutMillis, Consumer<Response> callback) {
     long deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
-    records.loadRecord(id, deadlineNanos, status -> abort(status, reason, deadlineNanos, callback));
-  }
-
-  private void abort(
-      StatusRecord status, AbortReason reason, long deadlineNanos, Consumer<Response> callback) {
-    if (status.finalRecord != null) {
-      callback.accept(Messages.createResponse(status.finalRecord));
-      return;
-    }
-    if (leadership.state.isExpired(status.id)) {
-      callback.accept(Messages.EXPIRED);
-      return;
-    }
-    if (status.proposedFinish == null) {
-      records.proposeAbort(status, 0, Messages.createAbort(reason).build());
-    }
-    records.waitForChange(
-        status, deadlineNanos, changed -> abort(changed, reason, deadlineNanos, callback));
+    records.loadRecord(
+        id,
+        deadlineNanos,
+        status ->
+            records.abortUnlessFinal(
+                status, Messages.createAbort(reason).build(), deadlineNanos, callback));
   }
 }

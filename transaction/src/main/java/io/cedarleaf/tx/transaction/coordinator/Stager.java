@@ -49,7 +49,11 @@ public final class Stager {
   }
 
   private record StageCall(
-      StageRequest request, StagedStep step, long deadlineNanos, Responder responder) {}
+      StageRequest request, StagedStep step, long deadlineNanos, Responder responder) {
+    long getConditionSnapshot() {
+      return Steps.getConditionSnapshot(request.getStep());
+    }
+  }
 
   public void stage(StageRequest request, int timeoutMillis, Responder responder) {
     StagedStep step =
@@ -65,10 +69,11 @@ public final class Stager {
         () ->
             records.loadRecord(
                 request.getId(), call.deadlineNanos, status -> addToRecord(status, call));
-    if (leadership.state.openRecords.get(Messages.toUuid(request.getId())) != null) {
+    if (leadership.state.openRecords.get(Messages.toUuid(request.getId())) != null
+        && Steps.getConditionTimestamp(request.getStep()) <= leadership.ticks.getNewestTick()) {
       loadRecord.run();
     } else {
-      // The lifetime counts from the newest tick, which on an idle shard may be old.
+      // The lifetime and the condition need the newest tick, which on an idle shard may be old.
       leadership.ticks.fetchTick(
           () -> leadership.isActiveBefore(call.deadlineNanos), _ -> loadRecord.run());
     }
@@ -101,6 +106,9 @@ public final class Stager {
         return;
       }
     }
+    if (refuseCondition(open, call)) {
+      return;
+    }
     int sizeBytes = Steps.getSizeBytes(call.request.getStep());
     long totalBytes =
         open.getSizeBytes()
@@ -128,6 +136,38 @@ public final class Stager {
     } else {
       proposeStep(status, call, sizeBytes);
     }
+  }
+
+  /** Refuses a condition that cannot be checked before it takes an index of the OPEN record. */
+  private boolean refuseCondition(OpenRecord open, StageCall call) {
+    long timestamp = Steps.getConditionTimestamp(call.request.getStep());
+    long tick = leadership.ticks.getNewestTick();
+    if (timestamp > tick) {
+      leadership.sendRefusal(
+          call.responder,
+          RefusalCode.INVALID_ARGUMENT,
+          Messages.describeUnissuedTimestamp("version or snapshot", timestamp, tick));
+      return true;
+    }
+    long snapshot = call.getConditionSnapshot();
+    if (snapshot >= leadership.state.getHorizon() || mayBeRegistered(open, call)) {
+      return false;
+    }
+    leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
+    leadership.sendRefusal(
+        call.responder, RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(snapshot));
+    return true;
+  }
+
+  /** Returns whether an earlier step may have registered the snapshot on the step's shard. */
+  private boolean mayBeRegistered(OpenRecord open, StageCall call) {
+    int shard = getShard(call.step);
+    return call.getConditionSnapshot() >= open.getConditionSnapshot()
+        && open.getStepsList().stream().anyMatch(step -> getShard(step) == shard);
+  }
+
+  private int getShard(StagedStep step) {
+    return leadership.context.getShard(step.getKey().getPartition());
   }
 
   private boolean isOpenMemoryFull() {
@@ -164,6 +204,7 @@ public final class Stager {
             .setDeadline(leadership.ticks.getNewestTick() + Timestamps.toInterval(lifetime))
             .addSteps(call.step)
             .setSizeBytes(sizeBytes)
+            .setConditionSnapshot(call.getConditionSnapshot())
             .build();
     status.proposedSteps.add(addition);
     openBytes += addition.getSerializedSize();
@@ -188,14 +229,28 @@ public final class Stager {
         Stage.newBuilder()
             .setId(call.request.getId())
             .setDeadline(deadline)
+            .setConditionSnapshot(call.getConditionSnapshot())
             .setStep(call.step.toBuilder().clearKey().setStep(call.request.getStep()));
     leadership.router.call(
-        leadership.context.getShard(call.step.getKey().getPartition()),
+        getShard(call.step),
         Call.newBuilder().setStage(stage).build(),
         () -> leadership.isActiveBefore(call.deadlineNanos),
-        _ ->
+        reply -> {
+          if (reply.hasFailure()) {
+            records.loadRecord(
+                call.request.getId(),
+                call.deadlineNanos,
+                status ->
+                    records.abortUnlessFinal(
+                        status,
+                        reply.getFailure(),
+                        call.deadlineNanos,
+                        call.responder::sendResponse));
+          } else {
             call.responder.sendResponse(
-                Response.newBuilder().setDigest(call.step.getDigest()).build()));
+                Response.newBuilder().setDigest(call.step.getDigest()).build());
+          }
+        });
   }
 
   public void inspect(InspectRequest request, int timeoutMillis, Responder responder) {
@@ -228,7 +283,7 @@ public final class Stager {
     Set<Integer> shards = new TreeSet<>();
     for (StagedStep step : open.getStepsList()) {
       steps.put(step.getStepIndex(), step);
-      shards.add(leadership.context.getShard(step.getKey().getPartition()));
+      shards.add(getShard(step));
     }
     Runnable sendSteps =
         () ->

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.coordinator;
 import static com.google.common.base.Verify.verify;
 
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -118,6 +119,26 @@ public final class StatusTable {
           onExpired.run();
           resumeRequests(status);
         });
+  }
+
+  /** Calls back with the final outcome, which is abort unless another was proposed first. */
+  void abortUnlessFinal(
+      StatusRecord status, Outcome abort, long deadlineNanos, Consumer<Response> callback) {
+    if (status.finalRecord != null) {
+      callback.accept(Messages.createResponse(status.finalRecord));
+      return;
+    }
+    if (leadership.state.isExpired(status.id)) {
+      callback.accept(Messages.EXPIRED);
+      return;
+    }
+    if (status.proposedFinish == null) {
+      proposeAbort(status, 0, abort);
+    }
+    waitForChange(
+        status,
+        deadlineNanos,
+        changed -> abortUnlessFinal(changed, abort, deadlineNanos, callback));
   }
 
   /** Ends any running commit, proposes ABORTED, and then tells the shards that may hold intents. */

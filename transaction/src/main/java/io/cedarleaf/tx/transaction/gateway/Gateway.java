@@ -87,16 +87,17 @@ public final class Gateway {
 
   private void finishForwarded(ClientRequest client, Response response, boolean inDoubt) {
     // A refusal speaks for one send only. ID_REUSED and EXPIRED are final, so they speak for all.
-    if (inDoubt
-        && response.hasRefusal()
-        && response.getRefusal().getCode() != RefusalCode.ID_REUSED
-        && response.getRefusal().getCode() != RefusalCode.EXPIRED
-        && client.request.hasCommit()) {
+    boolean hidesEarlierSend =
+        inDoubt
+            && response.hasRefusal()
+            && response.getRefusal().getCode() != RefusalCode.ID_REUSED
+            && response.getRefusal().getCode() != RefusalCode.EXPIRED;
+    if (hidesEarlierSend && (client.request.hasCommit() || client.request.hasStage())) {
+      String cause =
+          "an earlier send is unanswered, and a later one was refused: "
+              + response.getRefusal().getMessage();
       finishRequest(
-          client,
-          createUnknown(
-              "an earlier send is unanswered, and a later one was refused: "
-                  + response.getRefusal().getMessage()));
+          client, client.request.hasCommit() ? createUnknown(cause) : createStageInDoubt(cause));
     } else {
       finishRequest(client, response);
     }
@@ -145,17 +146,19 @@ public final class Gateway {
           createUnknown(
               "home shard %d did not report a final outcome in time%s"
                   .formatted(client.shards[0], dataLoss));
-      case STAGE ->
-          Messages.createRefusal(
-              RefusalCode.UNAVAILABLE,
-              "the request timed out; the step may be staged, and staging it again is harmless"
-                  + dataLoss);
+      case STAGE -> createStageInDoubt("the request timed out" + dataLoss);
       default ->
           Messages.createRefusal(
               RefusalCode.UNAVAILABLE,
               "the request timed out: a shard, the home shard of an unsettled intent or the timestamp oracle did not answer"
                   + dataLoss);
     };
+  }
+
+  private static Response createStageInDoubt(String cause) {
+    return Messages.createRefusal(
+        RefusalCode.UNAVAILABLE,
+        cause + "; the step may be staged, and staging it again is harmless");
   }
 
   private static Response createUnknown(String cause) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.participant;
 
 import com.google.common.math.LongMath;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Operation;
@@ -77,9 +78,7 @@ final class KeySteps {
   long getOldestSnapshot() {
     long oldest = Long.MAX_VALUE;
     for (IndexedStep step : steps) {
-      if (step.getStep().getExpectedVersion().hasAbsentSince()) {
-        oldest = Math.min(oldest, step.getStep().getExpectedVersion().getAbsentSince());
-      }
+      oldest = Math.min(oldest, Steps.getConditionSnapshot(step.getStep()));
     }
     return oldest;
   }

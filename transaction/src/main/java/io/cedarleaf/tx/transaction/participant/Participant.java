@@ -170,7 +170,17 @@ public final class Participant {
   }
 
   public void stage(Stage stage, Responder responder) {
-    leadership.proposals.propose(Command.newBuilder().setStage(stage), _ -> responder.sendDone());
+    leadership.proposals.propose(
+        Command.newBuilder().setStage(stage),
+        _ -> {
+          long snapshot = stage.getConditionSnapshot();
+          if (leadership.state.isConditionRegistered(stage.getId(), snapshot)) {
+            responder.sendDone();
+          } else {
+            responder.sendReply(
+                Reply.newBuilder().setFailure(leadership.createExpiryAbort(snapshot)));
+          }
+        });
   }
 
   public void getStagedSteps(TransactionId id, Responder responder) {

@@ -297,7 +297,7 @@ public final class Validation implements Waiter {
     return true;
   }
 
-  /** Below the horizon, a deletion that would refute "no write since" may have been removed. */
+  /** Below the tombstone horizon, a deletion that refutes "no write since" may be gone. */
   private boolean failOnExpiredSnapshot() {
     long oldest = Long.MAX_VALUE;
     for (KeySteps steps : keys) {
@@ -306,15 +306,15 @@ public final class Validation implements Waiter {
     for (RangeCheck check : rangeChecks) {
       oldest = Math.min(oldest, check.snapshot);
     }
-    if (oldest >= leadership.state.getHorizon()) {
+    if (oldest >= leadership.state.getTombstoneHorizon()) {
+      if (oldest < leadership.state.getHorizon()) {
+        leadership.context.countEvent(Event.CONDITION_OUTLIVED_SNAPSHOT);
+      }
       return false;
     }
     leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
     finishValidation();
-    listener.onFailed(
-        Messages.createAbort(AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED)
-            .setMessage(leadership.describeExpiry(oldest))
-            .build());
+    listener.onFailed(leadership.createExpiryAbort(oldest));
     return true;
   }
 

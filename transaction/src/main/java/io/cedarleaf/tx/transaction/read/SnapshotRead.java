@@ -19,6 +19,7 @@ import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -80,8 +81,7 @@ public final class SnapshotRead {
             leadership.sendRefusal(
                 responder,
                 RefusalCode.INVALID_ARGUMENT,
-                "snapshot %d was not issued by this cluster; the newest timestamp is %d"
-                    .formatted(requested, tick));
+                Messages.describeUnissuedTimestamp("snapshot", requested, tick));
           }
         });
   }

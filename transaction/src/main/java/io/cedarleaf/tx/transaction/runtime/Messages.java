@@ -67,6 +67,12 @@ public final class Messages {
     return "partition=\"%s\" item=\"%s\"".formatted(key.getPartition(), key.getItem());
   }
 
+  /** Describes a timestamp from a client that is above tick, which was fetched for its request. */
+  public static String describeUnissuedTimestamp(String name, long timestamp, long tick) {
+    return "%s %d was not issued by this cluster; the newest timestamp is %d"
+        .formatted(name, timestamp, tick);
+  }
+
   public static Response createStepMissing(int stepIndex) {
     return Messages.createRefusal(
         RefusalCode.STEP_MISSING,

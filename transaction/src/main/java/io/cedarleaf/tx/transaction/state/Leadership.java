@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
@@ -116,6 +118,12 @@ public final class Leadership {
               stored ->
                   callback.accept(Stream.concat(stored.stream(), buffered.stream()).toList())));
     }
+  }
+
+  public Outcome createExpiryAbort(long snapshot) {
+    return Messages.createAbort(AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED)
+        .setMessage(describeExpiry(snapshot))
+        .build();
   }
 
   public String describeExpiry(long snapshot) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
@@ -28,6 +29,7 @@ import java.util.UUID;
 public final class ShardState {
   private static final int TIMESTAMP_TABLE = 0;
   private static final ByteString HORIZON_KEY = ByteString.EMPTY;
+  private static final ByteString TOMBSTONE_HORIZON_KEY = ByteString.copyFromUtf8("tombstone");
   private static final ByteString NEWEST_COMMIT_KEY = ByteString.copyFromUtf8("commit");
 
   public final CheckpointTable<StoredIntent> validatedIntents =
@@ -49,6 +51,7 @@ public final class ShardState {
       List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
   private final ShardStore store;
   private long horizon;
+  private long tombstoneHorizon;
   private long newestCommitTimestamp;
   private long finishCount;
 
@@ -62,6 +65,21 @@ public final class ShardState {
   /** Returns the timestamp below which versions may have been removed. */
   public long getHorizon() {
     return maintenance.isRestoring() ? Long.MAX_VALUE : horizon;
+  }
+
+  /** Returns the timestamp below which a key's newest version may have been removed. */
+  public long getTombstoneHorizon() {
+    return maintenance.isRestoring() ? Long.MAX_VALUE : tombstoneHorizon;
+  }
+
+  /** Returns whether a condition at snapshot stays checkable while id has staged intents here. */
+  public boolean isConditionRegistered(TransactionId id, long snapshot) {
+    return snapshot >= Math.max(tombstoneHorizon, getConditionSnapshot(id));
+  }
+
+  private long getConditionSnapshot(TransactionId id) {
+    OpenRecord staged = stagedIntents.get(Messages.toUuid(id));
+    return staged == null ? Steps.NO_SNAPSHOT : staged.getConditionSnapshot();
   }
 
   public long getNewestCommitTimestamp() {
@@ -108,12 +126,16 @@ public final class ShardState {
         Fold fold = command.getFold();
         store.foldCounter(fold.getKey(), fold.getTimestamp(), fold.getTotal());
       }
-      case ADVANCE_HORIZON -> {
-        horizon = Math.max(horizon, maintenance.limitHorizon(command.getAdvanceHorizon()));
-        store.collectGarbage(horizon);
-      }
+      case ADVANCE_HORIZON ->
+          advanceHorizons(command.getAdvanceHorizon(), findOldestConditionSnapshot());
+      case ADVANCE_BOTH_HORIZONS ->
+          advanceHorizons(command.getAdvanceBothHorizons(), Steps.NO_SNAPSHOT);
       case PIN -> maintenance.applyPin(command.getPin(), horizon);
-      case RESTORE -> horizon = Math.max(horizon, maintenance.applyRestore(command.getRestore()));
+      case RESTORE -> {
+        long restoreHorizon = maintenance.applyRestore(command.getRestore());
+        horizon = Math.max(horizon, restoreHorizon);
+        tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
+      }
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
           maintenance.advanceOutcomeHorizon(command.getAdvanceOutcomeHorizonMillis());
@@ -125,6 +147,19 @@ public final class ShardState {
           throw new VerifyException("unknown command in the entry at index=" + index);
     }
     return true;
+  }
+
+  private void advanceHorizons(long proposedHorizon, long conditionSnapshot) {
+    horizon = Math.max(horizon, maintenance.limitHorizon(proposedHorizon));
+    tombstoneHorizon = Math.max(tombstoneHorizon, Math.min(horizon, conditionSnapshot));
+    store.collectGarbage(horizon, tombstoneHorizon);
+  }
+
+  private long findOldestConditionSnapshot() {
+    return stagedIntents.getRows().values().stream()
+        .mapToLong(OpenRecord::getConditionSnapshot)
+        .min()
+        .orElse(Steps.NO_SNAPSHOT);
   }
 
   private void purgeFinalRecord(TransactionId id) {
@@ -180,11 +215,15 @@ public final class ShardState {
 
   private void applyStage(Stage stage) {
     StagedStep step = stage.getStep();
+    long snapshot = stage.getConditionSnapshot();
+    // If expired snapshots registered, a chain of transactions could retain tombstones forever.
+    boolean expired = snapshot != 0 && snapshot < horizon;
     OpenRecord addition =
         OpenRecord.newBuilder()
             .setId(stage.getId())
             .setDeadline(stage.getDeadline())
             .addSteps(step.toBuilder().clearStep())
+            .setConditionSnapshot(expired ? Steps.NO_SNAPSHOT : snapshot)
             .build();
     if (addSteps(stagedIntents, addition)) {
       stagedSteps.addStep(stage.getId(), step);
@@ -207,6 +246,8 @@ public final class ShardState {
           existing.toBuilder()
               .addAllSteps(addition.getStepsList())
               .setSizeBytes(existing.getSizeBytes() + addition.getSizeBytes())
+              .setConditionSnapshot(
+                  Math.min(existing.getConditionSnapshot(), addition.getConditionSnapshot()))
               .build());
     }
     return true;
@@ -225,6 +266,7 @@ public final class ShardState {
     maintenance.writeCheckpoint();
     abortDetails.writeCheckpoint();
     writeTimestamp(HORIZON_KEY, horizon);
+    writeTimestamp(TOMBSTONE_HORIZON_KEY, tombstoneHorizon);
     writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
   }
 
@@ -237,16 +279,18 @@ public final class ShardState {
     stagedSteps.clear();
     maintenance.restore(rows);
     abortDetails.restore(rows);
-    horizon = findTimestamp(rows, HORIZON_KEY);
-    newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY);
+    horizon = findTimestamp(rows, HORIZON_KEY, 0);
+    // A store of format 3 has no such row, and has removed tombstones up to its horizon.
+    tombstoneHorizon = findTimestamp(rows, TOMBSTONE_HORIZON_KEY, horizon);
+    newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY, 0);
   }
 
-  private static long findTimestamp(List<StateRow> rows, ByteString key) {
+  private static long findTimestamp(List<StateRow> rows, ByteString key, long defaultTimestamp) {
     for (StateRow row : rows) {
       if (row.table() == TIMESTAMP_TABLE && row.key().equals(key)) {
         return Protos.parse(Int64Value.parser(), row.value()).getValue();
       }
     }
-    return 0;
+    return defaultTimestamp;
   }
 }

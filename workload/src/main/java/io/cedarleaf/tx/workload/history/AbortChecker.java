@@ -33,6 +33,7 @@ final class AbortChecker {
           case ABORT_REASON_WRONG_KIND, ABORT_REASON_COUNTER_OVERFLOW ->
               bodies.stream().anyMatch(body -> explainsFailure(transaction, body.getSteps()));
           case ABORT_REASON_REQUESTED -> transaction.isAbortRequested();
+          case ABORT_REASON_SNAPSHOT_EXPIRED -> transaction.hasUnregisteredCondition();
           default -> true;
         };
     if (!explained) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.workload.history;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The stage calls of one transaction, and the inspections that listed its staged steps. */
 final class StagedSteps {
@@ -20,6 +22,9 @@ final class StagedSteps {
 
   private final Map<ByteString, Step> stepsByDigest = new HashMap<>(2);
   private final List<Call> inspections = new ArrayList<>(0);
+
+  /** The steps with a snapshot whose stage call returned no digest. */
+  private final List<Step> failedConditions = new ArrayList<>(0);
 
   void addCall(Call call, Findings findings) {
     StageRequest request = call.request().getStage();
@@ -32,9 +37,28 @@ final class StagedSteps {
         findings.reportViolation(
             Anomaly.WRONG_DEDUPLICATION, "two steps were staged at one index", earlier, call);
       }
-    } else if (!call.response().hasRefusal()) {
-      indeterminateRequests.add(request);
+    } else {
+      if (hasSnapshot(request.getStep())) {
+        failedConditions.add(request.getStep());
+      }
+      if (!call.response().hasRefusal()) {
+        indeterminateRequests.add(request);
+      }
     }
+  }
+
+  /** Returns whether a commit step or a stage call has a snapshot, and was never acknowledged. */
+  boolean hasUnregisteredCondition(Stream<Step> commitSteps) {
+    List<Step> acknowledged =
+        acknowledgedCalls.values().stream()
+            .map(call -> call.request().getStage().getStep())
+            .toList();
+    return Stream.concat(commitSteps, failedConditions.stream())
+        .anyMatch(step -> hasSnapshot(step) && !acknowledged.contains(step));
+  }
+
+  private static boolean hasSnapshot(Step step) {
+    return Steps.getConditionSnapshot(step) != Steps.NO_SNAPSHOT;
   }
 
   /** Checks that each inspection lists the steps that were acknowledged before it started. */

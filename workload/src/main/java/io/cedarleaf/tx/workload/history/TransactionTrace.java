@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,12 @@ final class TransactionTrace {
 
   boolean isAbortRequested() {
     return abortRequested;
+  }
+
+  /** Returns whether a condition can expire, which it cannot once its staging is acknowledged. */
+  boolean hasUnregisteredCondition() {
+    return Objects.requireNonNullElseGet(stagedSteps, StagedSteps::new)
+        .hasUnregisteredCondition(bodies.stream().flatMap(body -> body.getSteps().stream()));
   }
 
   void addCall(int callHistoryIndex, Call call, Findings findings) {

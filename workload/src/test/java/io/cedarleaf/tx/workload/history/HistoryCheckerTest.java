@@ -35,6 +35,7 @@ import static io.cedarleaf.tx.workload.history.HistoryBuilder.createValue;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -346,6 +347,18 @@ class HistoryCheckerTest {
   @Test
   void findsAbortThatNobodyRequested() {
     recordCall(createCommit(1, add(X, 1)), createAborted(AbortReason.ABORT_REASON_REQUESTED));
+    assertAnomalies(Anomaly.FALSE_ABORT);
+  }
+
+  @Test
+  void findsExpiryOfStagedCondition() {
+    Response expired = createAborted(AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED);
+    Step condition = check(X, Versions.ofAbsentSince(5));
+    recordCall(createCommit(1, condition), expired);
+    recordCall(createStage(2, 0, condition), expired);
+    assertAnomalies();
+    recordCall(createStage(3, 0, condition), createDigest("digest"));
+    recordCall(createCommit(3, condition), expired);
     assertAnomalies(Anomaly.FALSE_ABORT);
   }
 

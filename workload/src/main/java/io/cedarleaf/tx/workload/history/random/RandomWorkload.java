@@ -24,7 +24,8 @@ public final class RandomWorkload {
    * The parameters of a run.
    *
    * @param runId the prefix of every partition; no earlier run on the cluster may have used it
-   * @param sessionCount concurrent sequences of operations, spread over the clients
+   * @param sessionCount concurrent sequences of operations, spread over the clients. One more runs
+   *     only stalled writes.
    * @param partitionCount partitions with five contended items each
    * @param maxThinkTime the longest pause between two operations of a session
    * @param maxStall the longest pause between staging and commit
@@ -68,7 +69,7 @@ public final class RandomWorkload {
     this.scheduler = scheduler;
     var random = new SplittableRandom(options.seed());
     var keySpace = new KeySpace(options.runId(), options.partitionCount(), extraPartitions);
-    for (int index = 0; index < options.sessionCount(); index++) {
+    for (int index = 0; index <= options.sessionCount(); index++) {
       CedartxClient client = clients.get(index % clients.size());
       CedartxClient otherClient = clients.get((index + 1) % clients.size());
       var generator = new StepGenerator(keySpace, random.split(), index);
@@ -82,7 +83,12 @@ public final class RandomWorkload {
    */
   public CompletableFuture<Void> start() {
     return AsyncLoops.runLoops(
-        scheduler, sessions.size(), index -> stopped ? null : sessions.get(index).runOperation());
+        scheduler, sessions.size(), index -> stopped ? null : runOperation(index));
+  }
+
+  private CompletableFuture<?> runOperation(int sessionIndex) {
+    Session session = sessions.get(sessionIndex);
+    return sessionIndex == sessions.size() - 1 ? session.runStalledWrite() : session.runOperation();
   }
 
   /** Ends each session after its current operation. */

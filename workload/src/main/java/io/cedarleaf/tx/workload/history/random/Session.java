@@ -66,6 +66,12 @@ final class Session {
         drawDelay(options.maxThinkTime().toNanos()).thenCompose(_ -> startOperation()));
   }
 
+  CompletableFuture<?> runStalledWrite() {
+    var writer = new StalledWriter(client, scheduler, generator, options.maxStall());
+    return ignoreExpectedFailure(
+        drawDelay(MAX_RACE_DELAY_NANOS).thenCompose(_ -> writer.runTransaction()));
+  }
+
   private CompletableFuture<?> startOperation() {
     return switch (random.nextInt(20)) {
       case 0, 1, 2, 3, 4 -> drawStepsAfterRead().thenCompose(this::commitSteps);

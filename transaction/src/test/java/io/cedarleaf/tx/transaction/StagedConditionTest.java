@@ -17,7 +17,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore.Head;
@@ -157,6 +159,9 @@ class StagedConditionTest extends Scenario {
 
   @Test
   void conditionThatHorizonOvertakesDoesNotRegister() {
+    // Another transaction keeps the snapshot checkable, but it can end at any time.
+    var otherStage = StageRequest.newBuilder().setId(createId(HOME)).setStep(rangeCheck);
+    submit(Request.newBuilder().setStage(otherStage)).awaitResponse();
     cluster.advanceMillis(19_500);
     participant.holdCommits();
     Filter intent = network.hold(isCall(STAGE, PARTICIPANT));
@@ -166,7 +171,6 @@ class StagedConditionTest extends Scenario {
     participant.releaseCommits();
 
     staging.awaitAbort(ABORT_REASON_SNAPSHOT_EXPIRED);
-    assertDrained();
   }
 
   @Test

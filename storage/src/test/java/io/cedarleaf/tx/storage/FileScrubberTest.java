@@ -1,8 +1,12 @@
 package io.cedarleaf.tx.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -10,6 +14,7 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
+import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.scrub.FileScrubber;
@@ -20,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +41,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Scrubs the real files of one loop, whose groups 0 and 1 each have NOTE_COUNT notes. */
 class FileScrubberTest {
@@ -119,12 +130,7 @@ class FileScrubberTest {
   })
   void findsDamageAndHasTheFileReplaced(String namePattern, double fraction, String expectedGroups)
       throws IOException {
-    Path file =
-        Collections.max(
-            listFiles(namePattern), Comparator.comparingLong(path -> path.toFile().length()));
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[(int) (fraction * bytes.length)] ^= 1;
-    Files.write(file, bytes);
+    Path file = damageLargestFile(namePattern, fraction);
     scrubber.start();
 
     assertThat(finishPass()).containsEntry("scrub_damage_found", 1L);
@@ -152,6 +158,62 @@ class FileScrubberTest {
     environment.runUntilIdle();
 
     assertThat(store.pollDamage()).containsOnlyKeys(0);
+  }
+
+  @Test
+  void verifiesFilesThatHaveNoStoredChecksums() throws IOException, RocksDBException {
+    store.close();
+    removeBlobChecksums(listFiles(".*[.]values").getFirst());
+    rewriteTablesWithoutChecksums();
+    store = openStore();
+    scrubber =
+        new FileScrubber(OPTIONS, environment, new Random(1), List.of(store::listFileChecks));
+    scrubber.start();
+    assertThat(finishPass()).containsEntry("scrub_damage_found", 0L);
+
+    damageLargestFile(".*[.]values", 0.9);
+    assertThat(finishPass()).containsEntry("scrub_damage_found", 1L);
+    assertThat(store.pollDamage()).containsOnlyKeys(1);
+
+    damageLargestFile(".*[.]sst", 0.1);
+    assertThat(finishPass()).containsEntry("scrub_damage_found", 3L);
+  }
+
+  private static void removeBlobChecksums(Path file) throws IOException {
+    ByteString content = ByteString.copyFrom(Files.readAllBytes(file));
+    int indexStart = 2 * NOTE_COUNT * VALUE.size();
+    var index = BlobIndex.newBuilder().mergeFrom(content.substring(indexStart, content.size() - 8));
+    byte[] bytes = index.setFormatVersion(3).clearChecksums().build().toByteArray();
+    Files.write(
+        file,
+        Bytes.concat(
+            content.substring(0, indexStart).toByteArray(),
+            bytes,
+            Ints.toByteArray(bytes.length),
+            Ints.toByteArray(Hashing.crc32c().hashBytes(bytes).asInt())));
+  }
+
+  private void rewriteTablesWithoutChecksums() throws RocksDBException {
+    var descriptors =
+        Stream.of("default", "data", "final_records")
+            .map(name -> new ColumnFamilyDescriptor(name.getBytes(UTF_8)))
+            .toList();
+    var handles = new ArrayList<ColumnFamilyHandle>();
+    try (var database = RocksDB.open(directory.resolve("store").toString(), descriptors, handles);
+        var options = new CompactRangeOptions()) {
+      options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+      database.compactRange(handles.get(1), null, null, options);
+    }
+  }
+
+  private Path damageLargestFile(String namePattern, double fraction) throws IOException {
+    Path file =
+        Collections.max(
+            listFiles(namePattern), Comparator.comparingLong(path -> path.toFile().length()));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) (fraction * bytes.length)] ^= 1;
+    Files.write(file, bytes);
+    return file;
   }
 
   private LoopStore openStore() throws IOException {

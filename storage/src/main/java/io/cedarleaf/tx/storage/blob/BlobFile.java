@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.cedarleaf.tx.storage.kv.DamageException;
-import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
@@ -22,6 +21,10 @@ final class BlobFile {
   static final String SUFFIX = ".values";
   static final String TEMPORARY_SUFFIX = ".unsealed";
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+  private static final int FORMAT_VERSION = 4;
+
+  /** Its index has no checksums. */
+  private static final int MIN_FORMAT_VERSION = 3;
 
   final int number;
   private final LogDirectory directory;
@@ -66,7 +69,7 @@ final class BlobFile {
 
   /** offset is the end of the last blob. */
   void sealFile(int offset, BlobIndex.Builder index) throws IOException {
-    byte[] bytes = index.setFormatVersion(KeyValueStore.FORMAT_VERSION).build().toByteArray();
+    byte[] bytes = index.setFormatVersion(FORMAT_VERSION).build().toByteArray();
     ByteBuffer footer = ByteBuffer.allocate(bytes.length + TRAILER_BYTES).put(bytes);
     footer.putInt(bytes.length).putInt(BlobReference.computeChecksum(ByteBuffer.wrap(bytes)));
     writeBytes(offset, footer.flip());
@@ -106,11 +109,15 @@ final class BlobFile {
     byte[] bytes = readBytes(reference.offset(), length);
     reference.checkContent(bytes);
     BlobIndex index = BlobIndex.parseFrom(bytes);
-    if (index.getFormatVersion() != KeyValueStore.FORMAT_VERSION) {
+    if (index.getFormatVersion() < MIN_FORMAT_VERSION
+        || index.getFormatVersion() > FORMAT_VERSION) {
       throw new IOException(
-          "blob file %s has format_version=%d; expected %d"
+          "blob file %s has format_version=%d; expected %d to %d"
               .formatted(
-                  formatName(number), index.getFormatVersion(), KeyValueStore.FORMAT_VERSION));
+                  formatName(number),
+                  index.getFormatVersion(),
+                  MIN_FORMAT_VERSION,
+                  FORMAT_VERSION));
     }
     return index;
   }

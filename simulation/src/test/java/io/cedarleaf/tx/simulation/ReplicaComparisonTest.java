@@ -91,7 +91,7 @@ class ReplicaComparisonTest extends ScriptedTest {
   @Test
   void keepsReplicaAfterOneMismatch() {
     MessageRule pause = dropRequests();
-    replaceStoredNote(2, 0, "wrong");
+    replaceStoredNote(2, NOTE_COUNT - 1, "wrong");
     pause.stop();
     cluster.runUntil(
         () -> cluster.getEventCounts().getOrDefault(MISMATCH, 0L) > 0, SECOND.multipliedBy(10));

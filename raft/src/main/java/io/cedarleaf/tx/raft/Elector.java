@@ -168,8 +168,12 @@ final class Elector {
       return;
     }
     if (request.getPreVote()) {
-      boolean candidateHasPriority = logOrder < 0 || candidateId < state.nodeId;
-      if (candidateHasPriority && (state.admission.isRecovering() || !message.getRecovering())) {
+      boolean isRecovering = state.admission.isRecovering();
+      boolean candidateHasPriority =
+          isRecovering != message.getRecovering()
+              ? isRecovering
+              : logOrder < 0 || candidateId < state.nodeId;
+      if (candidateHasPriority) {
         withdrawPreVote();
       }
     } else if (state.recordVote(candidateId, message.getNonce())) {

@@ -38,6 +38,18 @@ final class RecoveryTest {
   }
 
   @Test
+  void recoversWithoutAnyTimeoutWhileTheRemainingVoterCampaigns() {
+    cluster.commitValue();
+    nodeA.stop();
+    nodeB.stop();
+    cluster.runTicks(200);
+    nodeA.start();
+    nodeB.start();
+    cluster.drainIo();
+    assertThat(cluster.nodes).noneMatch(node -> node.replica.isRecovering());
+  }
+
+  @Test
   void electsTheLongestLogAfterPowerCutWithoutAnyTimeout() {
     cluster.isolateNode(nodeB.id);
     long index = cluster.commitValue();

@@ -68,6 +68,19 @@ replicas that had lost the membership.
 With all fixes, 150,000 seeds pass, with 419,196 all-voter memberships and 1.3 million requested membership changes.
 The effect on throughput was not measured. A message grows by one small field, and a commit compares one nonce per voter.
 
+## Restart time
+
+Simulated milliseconds from the start until all three nodes are ready, with 12 shards, over 7 seeds. The nodes were down for 2 s.
+
+| Nodes restarted | Before | First version | Now |
+|---|---|---|---|
+| 1 | 5-9 | 10-12 | 10-12 |
+| 2 | 18-105 | 212-280 | 9-12 |
+| 3 | 10-12 | 11-12 | 11-12 |
+
+The scripted tests missed the 212-280 ms, because they restart at once. After 2 s the remaining voter is campaigning, and
+it split the vote with the restarted preferred leader. A recovering candidate now withdraws for one that is not.
+
 ## Telling the superseded process
 
 Messages are addressed by node ID, and of two connections between nodes the lower ID's is used. An old process with

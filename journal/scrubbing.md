@@ -73,3 +73,9 @@ for a blob index or `node.meta`. Each shard with at most one such replica must a
 holds for all groups, the test finally stops the nodes, and reads every replica from its files.
 
 A template directory was not worth having: founding a cluster took 1.4 s of a seed's 13.5 s.
+
+All 204 seeds passed in their first run. Of those, 133 had to heal completely: 68 with one damaged node, 45
+with two and 20 with three. 156 seeds took 224 s with 12 at a time, and 15.5 CPU minutes. As a control, the scrubber's
+report of a damaged blob was removed; 2 of 16 seeds then failed when they read the stopped replicas.
+
+In 1,500 simulation seeds, the replicas compared 292,714 slices with no mismatch, and 6,501 rounds timed out.

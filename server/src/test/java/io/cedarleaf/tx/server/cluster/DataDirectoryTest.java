@@ -36,6 +36,8 @@ class DataDirectoryTest {
       for (String name : List.of("node.meta", "node.meta.copy", "node.meta")) {
         flipBit(name);
         assertThat(directory.readMetadata().orElseThrow().getLoopCount()).isEqualTo(3);
+        assertThat(path.resolve("node.meta"))
+            .hasSameBinaryContentAs(path.resolve("node.meta.copy"));
       }
     }
   }

@@ -47,7 +47,9 @@ final class LoopGroup implements Closeable {
     this.directory = directory;
     this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
-    resources = new RocksResources(config.storeMemoryBytes());
+    resources =
+        new RocksResources(
+            config.storeMemoryBytes(), baseOptions.retention().erasure().maxFileAge());
     options =
         baseOptions
             .withMaxFrameRate(config.maxFrameRate() / metadata.getLoopCount())

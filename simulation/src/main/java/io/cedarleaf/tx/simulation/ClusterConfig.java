@@ -197,7 +197,8 @@ public record ClusterConfig(
             Duration.ofMillis(chooseValue(random, 250, 1_000, 30_000)),
             chooseValue(random, 4 << 10, 256 << 20),
             Duration.ofMillis(chooseValue(random, 0, 500, 120_000)),
-            chooseValue(random, 32 << 10, 1 << 30, 1 << 30)),
+            chooseValue(random, 32 << 10, 1 << 30, 1 << 30),
+            new LoopOptions.Erasure(Duration.ofSeconds(7), Duration.ofSeconds(10))),
         chooseValue(random, 500, 32 << 20, 32 << 20),
         chooseValue(random, 256, 4 << 10, 512 << 10),
         new LoopOptions.Batching(

@@ -213,7 +213,12 @@ class NodeLoopTest {
             defaults.transactions(),
             defaults.raft(),
             new WriteAheadLog.Options(SEGMENT_BYTES, 0),
-            new Retention(SECOND, 1 << 20, defaults.retention().maxAge(), maxLogBytes),
+            new Retention(
+                SECOND,
+                1 << 20,
+                defaults.retention().maxAge(),
+                maxLogBytes,
+                defaults.retention().erasure()),
             maxStoreBacklogBytes,
             1 << 10,
             defaults.batching(),

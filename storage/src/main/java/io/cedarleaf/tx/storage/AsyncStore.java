@@ -10,6 +10,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Write;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,6 +191,10 @@ final class AsyncStore {
                   store.setReclaiming(false);
                   flush(() -> callback.accept(store.getRetirementCount() > retirementCount));
                 }));
+  }
+
+  void expireBlobFiles(long nowEpochSeconds, Duration period) {
+    flushWorker.submitTask(() -> store.expireFiles(nowEpochSeconds, period));
   }
 
   Map<Integer, String> pollDamage() {

@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.storage;
 
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.Write;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,6 +32,21 @@ public final class LoopStore implements AutoCloseable {
   /** Lists the blob files and RocksDB's files for the scrubber. */
   public void listFileChecks(Consumer<List<FileCheck>> callback) {
     store.listFileChecks(callback);
+  }
+
+  /** Once per period, has the following flushes rewrite all blob files, without their garbage. */
+  public void expireBlobFiles(long nowEpochSeconds, Duration period) {
+    store.expireBlobFiles(nowEpochSeconds, period);
+  }
+
+  /**
+   * Makes the next flush reach RocksDB even if no group writes. Only such a flush closes the idle
+   * iterators that keep compacted files, and drops those files' boundary keys from the MANIFEST. It
+   * also adds a file that overlaps all of level 0, and so leads to that level's compaction. RocksDB
+   * does not merge those files by age while all other levels are empty.
+   */
+  public void forceNextFlush() {
+    Write.createNoOpBatch().forEach(store::write);
   }
 
   /** Returns whether a flush may free disk space, even if nothing was written since the last. */

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -231,6 +232,30 @@ class BlobStoreTest {
     batch.add(new Write.Put(Table.DATA, createKey(lastRow), createValue(lastRow)));
     store.write(batch);
     return deletedRow;
+  }
+
+  @ParameterizedTest(name = "clockDirection={0}")
+  @ValueSource(ints = {1, -1})
+  void erasesOneDeadBlobAfterThePeriodAcrossRestarts(int clockDirection) throws IOException {
+    var period = Duration.ofSeconds(100);
+    store.expireFiles(0, period);
+    fillRows(1_000);
+    long deadRow = 984;
+    liveRows.remove(deadRow);
+    store.write(List.of(new Write.Delete(Table.DATA, createKey(deadRow))));
+    store.expireFiles(99L * clockDirection, period);
+    collectUntilIdle();
+    assertThat(FileSearch.findFilesContaining(directory, createValue(deadRow))).hasSize(1);
+
+    restartStore();
+    store.expireFiles(100L * clockDirection, period);
+    flushAndCollect();
+    assertThat(store.getRetirementCount()).isBetween(1L, 5L);
+    restartStore();
+    collectUntilIdle();
+
+    assertThat(FileSearch.findFilesContaining(directory, createValue(deadRow))).isEmpty();
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
   }
 
   private void fillRows(int rowCount) {

@@ -32,7 +32,11 @@ final class InProcessCluster implements AutoCloseable {
           LoopOptions.DEFAULT.raft(),
           new WriteAheadLog.Options(SEGMENT_BYTES, 0),
           new LoopOptions.Retention(
-              Duration.ofMillis(750), 1 << 20, Duration.ofMinutes(2), 1 << 30),
+              Duration.ofMillis(750),
+              1 << 20,
+              Duration.ofMinutes(2),
+              1 << 30,
+              LoopOptions.Erasure.DEFAULT),
           LoopOptions.DEFAULT.maxStoreBacklogBytes(),
           /* snapshotChunkBytes= */ 16 << 10,
           LoopOptions.DEFAULT.batching(),

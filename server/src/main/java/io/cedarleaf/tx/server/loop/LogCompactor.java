@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import java.util.Collection;
 
 /**
@@ -22,6 +24,7 @@ final class LogCompactor {
   private final LoopOptions.Retention options;
   private boolean flushing;
   private long lastFlushNanos;
+  private long lastErasureNanos;
   private long lastFlushAppendedBytes;
 
   LogCompactor(LoopContext context, LoopDisk disk, Collection<ReplicaDriver> replicas) {
@@ -30,6 +33,7 @@ final class LogCompactor {
     this.replicas = replicas;
     this.options = context.getOptions().retention();
     this.lastFlushNanos = context.getNowNanos();
+    this.lastErasureNanos = lastFlushNanos;
   }
 
   void tick(long tickNumber) {
@@ -40,11 +44,26 @@ final class LogCompactor {
       }
     }
     if (tickNumber % TRUNCATION_INTERVAL_TICKS == 0) {
+      if (!flushing
+          && context.getNowNanos() - lastErasureNanos
+              >= options.erasure().logInterval().toNanos()) {
+        eraseObsoleteFiles();
+      }
       if (!flushing && isFlushDue()) {
         flushStore();
       }
       truncateLog();
     }
+  }
+
+  /** Runs on a loop without writes, or without replicas, too. */
+  private void eraseObsoleteFiles() {
+    lastErasureNanos = context.getNowNanos();
+    if (disk.getLog().expireSegments()) {
+      rewriteOldestEntries();
+    }
+    disk.getStore().forceNextFlush();
+    flushStore();
   }
 
   private boolean isFlushDue() {
@@ -69,6 +88,9 @@ final class LogCompactor {
       replica.writeCheckpoint();
       replica.getRetention().beginFlush(replica.getCheckpointIndex());
     }
+    disk.getStore()
+        .expireBlobFiles(
+            MICROSECONDS.toSeconds(context.getEpochMicros()), options.erasure().maxFileAge());
     disk.getStore()
         .flush(
             () -> {
@@ -99,11 +121,15 @@ final class LogCompactor {
         long index = replica.getRetention().getIndexFlushedBy(nowNanos - ageNanos);
         truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED_BY_SIZE);
       }
-      // A group without a majority cannot apply its last entries, and so never releases them.
-      long maxBytes = Math.min(MAX_REWRITE_BYTES, disk.getMaxLogBytes() / 4);
-      if (disk.getLog().rewriteOldestEntries(maxBytes) > 0) {
-        context.countEvent(LoopEvent.LOG_REWRITTEN);
-      }
+      rewriteOldestEntries();
+    }
+  }
+
+  /** A group without a majority cannot apply its last entries, and so never releases them. */
+  private void rewriteOldestEntries() {
+    long maxBytes = Math.min(MAX_REWRITE_BYTES, disk.getMaxLogBytes() / 4);
+    if (disk.getLog().rewriteOldestEntries(maxBytes) > 0) {
+      context.countEvent(LoopEvent.LOG_REWRITTEN);
     }
   }
 

@@ -52,6 +52,10 @@ final class LoopContext implements StorageEnvironment {
     map = storedMap;
   }
 
+  long getEpochMicros() {
+    return environment.getEpochMicros();
+  }
+
   LoopOptions getOptions() {
     return options;
   }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.RaftOptions;
+import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
@@ -27,7 +28,8 @@ public record LoopOptions(
           TransactionOptions.DEFAULT,
           RaftOptions.DEFAULT,
           WriteAheadLog.Options.DEFAULT,
-          new Retention(Duration.ofSeconds(30), 256L << 20, Duration.ofMinutes(2), 4L << 30),
+          new Retention(
+              Duration.ofSeconds(30), 256L << 20, Duration.ofMinutes(2), 4L << 30, Erasure.DEFAULT),
           32 << 20,
           512 << 10,
           new Batching(1 << 20, Duration.ofMillis(1), 24_000),
@@ -78,5 +80,20 @@ public record LoopOptions(
    *     them
    */
   public record Retention(
-      Duration flushInterval, long flushBytes, Duration maxAge, long maxLogBytes) {}
+      Duration flushInterval,
+      long flushBytes,
+      Duration maxAge,
+      long maxLogBytes,
+      Erasure erasure) {}
+
+  /**
+   * When deleted data leaves the files. docs/deletion.md derives its bounds from the defaults.
+   *
+   * @param logInterval the time between two expiries of the log's newest segment and spare files
+   * @param maxFileAge the age at which the store's files are rewritten; at least one second
+   */
+  public record Erasure(Duration logInterval, Duration maxFileAge) {
+    public static final Erasure DEFAULT =
+        new Erasure(Duration.ofHours(1), RocksResources.DEFAULT_MAX_FILE_AGE);
+  }
 }

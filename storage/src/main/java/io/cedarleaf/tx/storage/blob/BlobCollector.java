@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.blob;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A pass estimates the live share of some files by looking up a sample of their keys. It then
  * relocates the live blobs of the emptiest files and retires those files. An estimate only selects
  * a file; each of its blobs is looked up before it is dropped. Nothing is stored, so a restart
- * simply estimates again.
+ * simply estimates again. A pass also empties a few of the files that {@link BlobExpiry} names.
  */
 final class BlobCollector {
   private static final int SAMPLE_COUNT = 32;
@@ -56,6 +57,9 @@ final class BlobCollector {
 
   private static final int MAX_SMALL_FILE_COUNT = 16;
 
+  /** Throttles the rewriting of expired files to the size of this many full files per pass. */
+  private static final int MAX_PASS_EXPIRED_FILE_COUNT = 4;
+
   private record Blob(ByteString key, int offset, int length) {}
 
   /** liveSamples are those of SAMPLE_COUNT blobs, drawn by size, that were live when looked up. */
@@ -76,6 +80,7 @@ final class BlobCollector {
   private final BlobFiles files;
   private final BlobTable table;
   private final BlobOptions options;
+  private final BlobExpiry expiry;
   private final AtomicBoolean passRequested = new AtomicBoolean();
   private final Queue<BlobFile> requestedFiles = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean rowsChanged = new AtomicBoolean(true);
@@ -93,10 +98,12 @@ final class BlobCollector {
   private int newestListedNumber;
   private int passEstimateCount;
   private long passRelocationBytes;
+  private long passExpiredBytes;
   private volatile int staleEstimateCount;
   private @Nullable Relocation relocation;
 
-  BlobCollector(BlobStore store, BlobFiles files, BlobTable table) {
+  BlobCollector(BlobStore store, BlobFiles files, BlobTable table, BlobExpiry expiry) {
+    this.expiry = expiry;
     this.table = table;
     this.store = store;
     this.files = files;
@@ -150,6 +157,9 @@ final class BlobCollector {
       return true;
     }
     Estimate victim = selectVictim();
+    if (victim == null) {
+      victim = selectExpiredFile();
+    }
     if (victim == null || victim.getLiveBytes() > passRelocationBytes) {
       return false;
     }
@@ -200,6 +210,7 @@ final class BlobCollector {
     staleEstimateCount = Math.min(staleCount, estimates.size() + newFiles.size());
     passEstimateCount =
         reclaiming ? staleEstimateCount : Math.min(staleEstimateCount, MAX_PASS_ESTIMATE_COUNT);
+    passExpiredBytes = (long) MAX_PASS_EXPIRED_FILE_COUNT * options.fileBytes();
     // The originals stay until the next flush, so the copies must not fill the disk.
     LogDirectory directory = options.directory();
     passRelocationBytes =
@@ -296,6 +307,17 @@ final class BlobCollector {
             || liveBytes / totalBytes < (lowSpace ? LOW_SPACE_MIN_LIVE_RATIO : MIN_LIVE_RATIO)
         ? emptiest
         : null;
+  }
+
+  /** Returns the oldest expired file, and charges it to this pass. */
+  private @Nullable Estimate selectExpiredFile() {
+    Estimate oldest =
+        estimates.stream().min(comparingInt(estimate -> estimate.file().number)).orElse(null);
+    if (oldest == null || passExpiredBytes <= 0 || !expiry.isExpired(oldest.file())) {
+      return null;
+    }
+    passExpiredBytes -= oldest.sizeBytes();
+    return oldest;
   }
 
   private void relocateBlobs(Relocation source) {

@@ -141,6 +141,10 @@ final class BlobFiles {
     return files.tailMap(number, false).values().stream().takeWhile(BlobFile::isSealed).toList();
   }
 
+  boolean hasFileThrough(int number) {
+    return files.floorKey(number) != null;
+  }
+
   void deleteFile(BlobFile file) throws IOException {
     files.remove(file.number);
     file.deleteFile();

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.storage.kv.Write;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class BlobStore implements KeyValueStore {
   private final KeyValueStore rows;
   private final BlobTable blobTable;
   private final BlobCollector collector;
+  private final BlobExpiry expiry;
   private final Set<FilePin> pins = ConcurrentHashMap.newKeySet();
   private final Queue<RetiredFile> retiredFiles = new ConcurrentLinkedQueue<>();
   private final NavigableMap<Integer, String> damageByGroup = new ConcurrentSkipListMap<>();
@@ -66,6 +68,7 @@ public final class BlobStore implements KeyValueStore {
     options = base.getBlobOptions();
     try {
       files = new BlobFiles(options, backgroundTasks);
+      expiry = new BlobExpiry(options.directory(), files);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -75,7 +78,7 @@ public final class BlobStore implements KeyValueStore {
             drain -> backgroundTasks.submitTask(drain::run),
             () -> runUnchecked(files::sealFiles));
     blobTable = new BlobTable(options, rows::getWriteBufferBytes);
-    collector = new BlobCollector(this, files, blobTable);
+    collector = new BlobCollector(this, files, blobTable, expiry);
   }
 
   @Override
@@ -131,7 +134,12 @@ public final class BlobStore implements KeyValueStore {
 
   /** Returns whether further flushes may free space, even without further writes. */
   public boolean isCollectionPending() {
-    return !retiredFiles.isEmpty() || collector.hasStaleEstimates();
+    return !retiredFiles.isEmpty() || collector.hasStaleEstimates() || expiry.hasExpiredFiles();
+  }
+
+  /** Once per period, has the collector rewrite all existing files. One call at a time. */
+  public void expireFiles(long nowEpochSeconds, Duration period) throws IOException {
+    expiry.expireFiles(nowEpochSeconds, period);
   }
 
   /** While reclaiming is true, the collector selects every file that holds garbage. */

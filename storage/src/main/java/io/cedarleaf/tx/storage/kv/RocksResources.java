@@ -2,14 +2,18 @@ package io.cedarleaf.tx.storage.kv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.Cache;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.RocksDB;
 
-/** The memory that all RocksDB instances of a node share. Close it after them. */
+/** The memory and the settings that all RocksDB instances of a node share. Close it after them. */
 public final class RocksResources implements AutoCloseable {
+  /** Deleted data outlives at most two such periods; see journal/erasure.md. */
+  public static final Duration DEFAULT_MAX_FILE_AGE = Duration.ofDays(12);
+
   private static final long MIN_MEMORY_BYTES = 16 << 20;
   private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
 
@@ -17,11 +21,18 @@ public final class RocksResources implements AutoCloseable {
   private static final int BUFFERS_PER_STORE = 4;
 
   final Cache cache;
+  final Duration maxFileAge;
   final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
   private final long memoryBytes;
 
   /** Write buffers take up to half of memoryBytes, and the block cache takes the other half. */
   public RocksResources(long memoryBytes) {
+    this(memoryBytes, DEFAULT_MAX_FILE_AGE);
+  }
+
+  /** A table file is compacted once it is older than maxFileAge. */
+  public RocksResources(long memoryBytes, Duration maxFileAge) {
+    this.maxFileAge = maxFileAge;
     checkArgument(
         memoryBytes >= MIN_MEMORY_BYTES,
         "memoryBytes=%s is below the minimum of %s",

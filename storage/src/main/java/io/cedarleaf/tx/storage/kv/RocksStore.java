@@ -49,6 +49,7 @@ public final class RocksStore implements KeyValueStore {
   /** In the metadata table, above the rows of all groups. */
   private static final byte[] VERSION_KEY = {-1, -1, -1, -1, 0, 0, 0, 0};
 
+  private static final int AGE_CHECKS_PER_MAX_FILE_AGE = 100;
   private static final int MIN_BLOB_BYTES = 256;
   private static final int BLOB_FILE_BYTES = 64 << 20;
   private static final Pattern FILE_NAME =
@@ -87,6 +88,9 @@ public final class RocksStore implements KeyValueStore {
     // Records each table file's CRC-32C for the scrubber. The Java API has no setter for it.
     var properties = new Properties();
     properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
+    // A manifest keeps the boundary keys of deleted files, so each change starts a new one.
+    properties.setProperty("max_manifest_file_size", "0");
+    properties.setProperty("max_manifest_space_amp_pct", "0");
     DBOptions options =
         register(DBOptions.getDBOptionsFromProps(properties))
             // Without its CURRENT file, RocksDB would start empty and delete all other files.
@@ -98,6 +102,9 @@ public final class RocksStore implements KeyValueStore {
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(8)
+            // An idle database must also notice that a file has reached maxFileAge.
+            .setMaxCompactionTriggerWakeupSeconds(
+                Math.ceilDiv(resources.maxFileAge.toSeconds(), AGE_CHECKS_PER_MAX_FILE_AGE))
             // Spreads writeback, so that a flush does not delay the write-ahead log's syncs.
             .setBytesPerSync(1 << 20)
             .setMaxLogFileSize(8 << 20)
@@ -273,6 +280,9 @@ public final class RocksStore implements KeyValueStore {
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
             .setMaxBytesForLevelMultiplier(5)
+            // The first moves old deletions down to the last level. The second rewrites that level.
+            .setTtl(resources.maxFileAge.toSeconds())
+            .setPeriodicCompactionSeconds(resources.maxFileAge.toSeconds())
             // Above the size of a drain, which ends with a flush of its own.
             .setWriteBufferSize(256 << 20);
     return pointLookups

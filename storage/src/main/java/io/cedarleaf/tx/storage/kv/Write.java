@@ -1,6 +1,9 @@
 package io.cedarleaf.tx.storage.kv;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One change of a key-value store. The arrays must not be modified afterward. */
 @SuppressWarnings("ArrayRecordComponent") // Writes are never compared, and keys are not copied.
@@ -11,6 +14,16 @@ public sealed interface Write {
 
   /** Deletes from key up to, but excluding, endKey. */
   record DeleteRange(Table table, byte[] key, byte[] endKey) implements Write {}
+
+  /** Returns deletions of two keys that no row has, below and above all rows of each table. */
+  static List<Write> createNoOpBatch() {
+    var batch = new ArrayList<Write>();
+    for (Table table : Table.values()) {
+      batch.add(new Delete(table, Longs.toByteArray(0)));
+      batch.add(new Delete(table, Longs.toByteArray(Long.MAX_VALUE)));
+    }
+    return batch;
+  }
 
   Table table();
 

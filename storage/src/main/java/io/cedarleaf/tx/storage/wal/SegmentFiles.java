@@ -12,7 +12,7 @@ import java.util.Queue;
  * Creates, writes and retires segment files, on one background thread at a time.
  *
  * <p>Retired files are reused, because a sync that allocates no blocks costs less than half as
- * much; see journal/write-ahead-log.md.
+ * much; see journal/write-ahead-log.md. A file holds the bytes of at most one earlier segment.
  */
 final class SegmentFiles {
   private static final int MAX_SPARE_COUNT = 8;
@@ -26,6 +26,9 @@ final class SegmentFiles {
 
   /** The size that the newest segment's file had before its first write. */
   private long recycledBytes;
+
+  /** How many of the oldest spares have been unused since the last deleteUnusedSpares. */
+  private int unusedSpareCount;
 
   SegmentFiles(LogDirectory directory) {
     this.directory = directory;
@@ -48,6 +51,7 @@ final class SegmentFiles {
         spareNames.isEmpty()
             ? Segment.formatName(segment.sequence, Segment.SPARE_SUFFIX)
             : spareNames.remove();
+    unusedSpareCount = Math.max(0, unusedSpareCount - 1);
     segment.setFile(openFile(name));
     recycledBytes = segment.getFile().getSize();
     segment.getFile().write(0, LogFormat.encodeSegmentHeader(segment));
@@ -57,10 +61,16 @@ final class SegmentFiles {
   }
 
   /** Removes the oldest segment durably, so that a crash cannot leave a gap in the sequence. */
-  void retireSegment(Segment segment) throws IOException {
+  void retireSegment(Segment segment, boolean isFull) throws IOException {
+    boolean isReused = isFull && spareNames.size() < MAX_SPARE_COUNT;
+    long tailBytes = segment.getFile().getSize() - segment.sizeBytes;
+    if (isReused && tailBytes > 0) {
+      // No later segment may reach the end of a longer predecessor. That is at most one frame.
+      segment.getFile().write(segment.sizeBytes, ByteBuffer.allocate(Math.toIntExact(tailBytes)));
+    }
     openFiles.remove(segment.getFile());
     segment.getFile().close();
-    if (spareNames.size() < MAX_SPARE_COUNT) {
+    if (isReused) {
       String spareName = Segment.formatName(segment.sequence, Segment.SPARE_SUFFIX);
       directory.renameFile(segment.getName(), spareName);
       spareNames.add(spareName);
@@ -68,6 +78,14 @@ final class SegmentFiles {
       directory.deleteFile(segment.getName());
     }
     directory.sync();
+  }
+
+  /** Deletes the spares that already existed at the previous call. */
+  void deleteUnusedSpares() throws IOException {
+    for (; unusedSpareCount > 0; unusedSpareCount--) {
+      directory.deleteFile(spareNames.remove());
+    }
+    unusedSpareCount = spareNames.size();
   }
 
   void closeFiles() throws IOException {

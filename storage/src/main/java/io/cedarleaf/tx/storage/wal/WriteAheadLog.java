@@ -54,6 +54,10 @@ public final class WriteAheadLog implements AutoCloseable {
   private long nextSyncNanos;
   private int writingBytes;
   private int rewriteCount;
+
+  /** That of the newest segment after the last expireSegments. */
+  private long nextExpiredSequence;
+
   private Optional<String> recoveryProblem = Optional.empty();
 
   private WriteAheadLog(SegmentFiles files, Options options, StorageEnvironment environment) {
@@ -227,6 +231,24 @@ public final class WriteAheadLog implements AutoCloseable {
     sync(() -> callback.accept(checks));
   }
 
+  /**
+   * Ends the newest segment, and deletes the spare files, if they existed at the previous call. So
+   * periodic calls erase released entries from a slow log, and change nothing in a busy one.
+   * Returns whether a segment that had ended by the previous call is still retained.
+   */
+  public boolean expireSegments() {
+    long expiredSequence = nextExpiredSequence;
+    Segment last = segments.getLast();
+    last.closed |= last.sequence <= expiredSequence;
+    if (last.closed && openFrame == null) {
+      openFrame = startSegment();
+      sync(() -> {});
+    }
+    nextExpiredSequence = segments.getLast().sequence;
+    writer.submitTask(files::deleteUnusedSpares);
+    return segments.getFirst().sequence < expiredSequence;
+  }
+
   /** Returns the size of all segments. Flush the store and release entries when it is large. */
   public long getSizeBytes() {
     return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
@@ -277,10 +299,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private void addRecord(LogRecord.Builder builder) {
     if (openFrame == null) {
       Segment last = segments.getLast();
-      openFrame =
-          last.sizeBytes < options.segmentBytes() && !last.closed
-              ? new Frame(last)
-              : startSegment();
+      openFrame = !isFull(last) && !last.closed ? new Frame(last) : startSegment();
     }
     LogRecord record = builder.build();
     index.applyRecord(record, openFrame.segment, openFrame.addRecord(record));
@@ -306,6 +325,10 @@ public final class WriteAheadLog implements AutoCloseable {
       }
     }
     return frame;
+  }
+
+  private boolean isFull(Segment segment) {
+    return segment.sizeBytes >= options.segmentBytes();
   }
 
   private boolean isOldestSegmentUnused() {
@@ -344,7 +367,7 @@ public final class WriteAheadLog implements AutoCloseable {
           files.writeFrame(frame);
           environment.execute(() -> finishBatch(callbacks));
           for (Segment segment : unusedSegments) {
-            files.retireSegment(segment);
+            files.retireSegment(segment, isFull(segment));
           }
         });
   }

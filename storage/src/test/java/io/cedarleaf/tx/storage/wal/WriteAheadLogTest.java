@@ -7,6 +7,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.FileSearch;
 import io.cedarleaf.tx.storage.TestEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,7 +35,7 @@ class WriteAheadLogTest {
   private WriteAheadLog log;
 
   static IntStream generateSeeds() {
-    return IntStream.range(0, 200);
+    return IntStream.range(0, 300);
   }
 
   /** Recovery must yield the state after some prefix of changes that includes all synced ones. */
@@ -54,6 +55,9 @@ class WriteAheadLogTest {
         int group = random.nextInt(GROUP_COUNT);
         states.set(group, changeGroup(group, states.get(group)));
         history.add(List.copyOf(states));
+        if (seed >= 200 && position % 7 == 0) {
+          log.expireSegments();
+        }
         int changePosition = position;
         log.sync(() -> syncedPosition[0] = changePosition);
         environment.runTasks(random.nextInt(4));
@@ -278,6 +282,62 @@ class WriteAheadLogTest {
       entries = environment.awaitResult(done -> log.readEntries(group, first, last, 1 << 20, done));
     }
     return new GroupState(recovered.hardState().getTerm(), entries);
+  }
+
+  @Test
+  void erasesReleasedEntriesFromAnIdleLogAndItsSpares() throws IOException {
+    openLog(directory);
+    Entry secret = createEntry(1, 1, 700);
+    for (int index = 1; index <= 20; index++) {
+      log.appendEntries(0, List.of(secret.toBuilder().setIndex(index).build()));
+      syncLog();
+    }
+    log.releaseEntries(0, 20);
+    syncLog();
+    assertThat(findFilesContaining(secret.getData()))
+        .anyMatch(name -> name.endsWith(Segment.SPARE_SUFFIX))
+        .anyMatch(name -> name.endsWith(Segment.SUFFIX));
+
+    log.expireSegments();
+    log.expireSegments();
+    environment.runUntilIdle();
+
+    assertThat(findFilesContaining(secret.getData())).isEmpty();
+  }
+
+  @Test
+  void erasesTheEndOfALongSegmentFromAFileThatIsReused() throws IOException {
+    openLog(directory);
+    Entry secret = createEntry(1, 1, 30_000);
+    log.appendEntries(0, List.of(secret));
+    syncLog();
+    assertThat(findFilesContaining(secret.getData().substring(29_900))).hasSize(1);
+
+    for (int index = 2; index < 60; index++) {
+      appendAndSync(index);
+      log.releaseEntries(0, index);
+    }
+
+    assertThat(findFilesContaining(secret.getData().substring(29_900))).isEmpty();
+  }
+
+  @Test
+  void reportsAnExpiredSegmentThatARetainedEntryKeeps() throws IOException {
+    writeEntries(1);
+    assertThat(log.expireSegments()).isFalse();
+    assertThat(log.expireSegments()).isFalse();
+    environment.runUntilIdle();
+
+    assertThat(log.expireSegments()).isTrue();
+  }
+
+  private void syncLog() {
+    log.sync(() -> {});
+    environment.runUntilIdle();
+  }
+
+  private List<String> findFilesContaining(ByteString data) throws IOException {
+    return FileSearch.findFilesContaining(directory, data);
   }
 
   private void openLog(LogDirectory logDirectory) throws IOException {

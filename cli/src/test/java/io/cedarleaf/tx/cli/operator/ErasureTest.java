@@ -1,0 +1,198 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.Steps.key;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.Node;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Searches every byte of a real node's data directory for deleted data, with short periods. */
+@Timeout(180)
+class ErasureTest {
+  private static final Duration ERASURE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Random, and so short that compression leaves its first occurrence in a block intact. */
+  private static final int MARKER_LENGTH = 16;
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+  private final List<String> markerEncodings = new ArrayList<>();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private Node node;
+  private CedartxClient client;
+
+  @AfterEach
+  void stopNode() throws IOException {
+    client.close();
+    node.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @ParameterizedTest(name = "isBusy={0}")
+  @ValueSource(booleans = {false, true})
+  void erasesDeletedValuesAndKeysFromAllFiles(boolean isBusy) throws Exception {
+    startNode();
+    List<Step> deletedSteps =
+        List.of(
+            put(key(createMarker(), createMarker()), createMarkedValue(0), ANY),
+            put(key(createMarker(), createMarker()), createMarkedValue(300), ANY),
+            append(key(createMarker(), ""), createMarkedValue(0)),
+            append(key(createMarker(), ""), createMarkedValue(300)),
+            add(key(createMarker(), ""), 1));
+    // These are the only rows of the first table files, and thus their boundary keys.
+    commitSteps(deletedSteps);
+    waitUntilMarkersReach("MANIFEST");
+    var liveSteps = new ArrayList<Step>();
+    for (int index = 0; index < 200; index++) {
+      liveSteps.add(put(key("note/" + index, ""), copyFromUtf8(createText(1_000)), ANY));
+    }
+    commitSteps(List.of(put(key("overwritten", ""), createMarkedValue(300), ANY)));
+    commitSteps(liveSteps);
+    TransactionId stagedId = client.generateId("home");
+    client.stage(stagedId, 0, put(key(createMarker(), ""), createMarkedValue(100_000), ANY)).join();
+    for (int count = 0; count < 40; count++) {
+      commitSteps(deletedSteps);
+    }
+    for (String suffix : List.of(".wal", ".spare", ".sst", ".values")) {
+      waitUntilMarkersReach(suffix);
+    }
+
+    client.abort(stagedId).join();
+    liveSteps.add(put(key("overwritten", ""), copyFromUtf8("new"), ANY));
+    commitSteps(List.of(liveSteps.getLast()));
+    commitSteps(deletedSteps.stream().map(step -> delete(step.getKey(), ANY)).toList());
+    long deadlineNanos = System.nanoTime() + ERASURE_TIMEOUT.toNanos();
+    // One search can miss a file that is renamed or compacted meanwhile.
+    for (int emptyCount = 0; emptyCount < 3 && System.nanoTime() - deadlineNanos < 0; ) {
+      emptyCount = findMarkedFiles(directory.toFile()).isEmpty() ? emptyCount + 1 : 0;
+      if (isBusy) {
+        commitSteps(liveSteps.subList(0, 20));
+      }
+      Thread.sleep(100);
+    }
+
+    assertThat(findMarkedFiles(directory.toFile())).isEmpty();
+    assertThat(client.read(liveSteps.stream().map(Step::getKey).toList()).join().getRecordsList())
+        .zipSatisfy(
+            liveSteps, (record, step) -> assertThat(record.getValue()).isEqualTo(step.getValue()));
+  }
+
+  private void startNode() throws Exception {
+    int port = LocalCluster.Settings.findFreeBasePort(1);
+    var command = new NodeStartCommand();
+    new CommandLine(command)
+        .parseArgs(
+            "--data-directory=" + directory,
+            "--client-address=127.0.0.1:" + port,
+            "--peer-address=127.0.0.1:" + (port + 1),
+            "--peers=127.0.0.1:" + (port + 1),
+            "--shards=4",
+            "--loops=2",
+            "--store-memory-mib=64");
+    LoopOptions defaults = LoopOptions.DEFAULT;
+    var erasure = new LoopOptions.Erasure(Duration.ofSeconds(2), Duration.ofSeconds(3));
+    var options =
+        new LoopOptions(
+            new TransactionOptions(Duration.ofSeconds(3), 1_000, 16 << 20, 1_000, 32, 12),
+            defaults.raft(),
+            new WriteAheadLog.Options(32 << 10, 0),
+            new LoopOptions.Retention(
+                Duration.ofSeconds(30), 1 << 30, Duration.ofMinutes(2), 1 << 30, erasure),
+            defaults.maxStoreBacklogBytes(),
+            defaults.snapshotChunkBytes(),
+            defaults.batching(),
+            defaults.scrub());
+    node = Node.start(command.loadConfig(), options, fatalErrors::add);
+    client = CedartxClient.connect("127.0.0.1:" + port);
+  }
+
+  private void commitSteps(List<Step> steps) {
+    assertThat(client.commit(client.generateId(steps), steps).join().getStatus())
+        .isEqualTo(TransactionStatus.COMMITTED);
+  }
+
+  private String createText(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes).substring(0, length);
+  }
+
+  /** Row keys hold each byte plus one, and RocksDB logs keys in hexadecimal. */
+  private String createMarker() {
+    String marker = createText(MARKER_LENGTH);
+    byte[] rowKey = marker.getBytes(ISO_8859_1);
+    for (int index = 0; index < rowKey.length; index++) {
+      rowKey[index]++;
+    }
+    markerEncodings.addAll(
+        List.of(
+            marker,
+            new String(rowKey, ISO_8859_1),
+            HexFormat.of().withUpperCase().formatHex(rowKey)));
+    return marker;
+  }
+
+  private ByteString createMarkedValue(int paddingLength) {
+    return copyFromUtf8(createText(paddingLength) + createMarker());
+  }
+
+  private void waitUntilMarkersReach(String namePart) throws Exception {
+    while (findMarkedFiles(directory.toFile()).stream()
+        .noneMatch(name -> name.contains(namePart))) {
+      Thread.sleep(50);
+    }
+  }
+
+  private List<String> findMarkedFiles(File parent) throws IOException {
+    var names = new ArrayList<String>();
+    for (File file : parent.listFiles()) {
+      if (file.isDirectory()) {
+        names.addAll(findMarkedFiles(file));
+      } else if (containsMarker(file)) {
+        names.add(file.getName());
+      }
+    }
+    return names;
+  }
+
+  private boolean containsMarker(File file) throws IOException {
+    try {
+      return markerEncodings.stream()
+          .anyMatch(Files.readString(file.toPath(), ISO_8859_1)::contains);
+    } catch (NoSuchFileException deletedMeanwhile) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.cedarleaf.tx.storage.blob;
+
+import io.cedarleaf.tx.storage.wal.LogDirectory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Periodically declares all existing blob files expired. The collector rewrites those however live
+ * they are, which erases every dead blob and its key. The name of an empty file holds the time and
+ * the newest expired number, so a restart neither postpones nor repeats that work.
+ */
+final class BlobExpiry {
+  private static final Pattern MARK_NAME =
+      Pattern.compile("(-?[0-9]{1,18})-([0-9]{1,9})[.]expired");
+
+  private final LogDirectory directory;
+  private final BlobFiles files;
+  private @Nullable String markName;
+  private long markEpochSeconds;
+  private volatile int newestExpiredNumber;
+
+  BlobExpiry(LogDirectory directory, BlobFiles files) throws IOException {
+    this.directory = directory;
+    this.files = files;
+    for (String name : directory.listFiles()) {
+      Matcher matcher = MARK_NAME.matcher(name);
+      if (matcher.matches()) {
+        markName = name;
+        markEpochSeconds = Long.parseLong(matcher.group(1));
+        // The numbers above that of the newest file are used again.
+        newestExpiredNumber = Math.min(Integer.parseInt(matcher.group(2)), files.getNewestNumber());
+      }
+    }
+  }
+
+  /** Blocks. The first call on a directory only starts the period. One call at a time. */
+  void expireFiles(long nowEpochSeconds, Duration period) throws IOException {
+    long elapsedSeconds = nowEpochSeconds - markEpochSeconds;
+    // A mark from a clock that ran ahead must not postpone the next expiry without bound.
+    if (markName != null && Math.abs(elapsedSeconds) < period.toSeconds()) {
+      return;
+    }
+    int number = markName == null ? 0 : files.getNewestNumber();
+    String name = nowEpochSeconds + "-" + number + ".expired";
+    if (markName == null) {
+      directory.openFile(name).close();
+    } else {
+      directory.renameFile(markName, name);
+    }
+    directory.sync();
+    markName = name;
+    markEpochSeconds = nowEpochSeconds;
+    newestExpiredNumber = number;
+  }
+
+  /** Thread-safe. */
+  boolean isExpired(BlobFile file) {
+    return file.number <= newestExpiredNumber;
+  }
+
+  /** Thread-safe. */
+  boolean hasExpiredFiles() {
+    return files.hasFileThrough(newestExpiredNumber);
+  }
+}

@@ -42,6 +42,20 @@ and the room for it. Instead the leader reads its copy once before the receiver 
 doubles the leader's reads for such a snapshot, and yields its size, with which the receiver decides
 whether to rewrite its blob files first.
 
+One run each, with one of three real nodes on a tmpfs that was 85% full:
+
+| Data | Damage | Result |
+|---|---|---|
+| 500 MB of blobs in 3 shards, on 663 MiB | Blobs of every shard | Repaired without an exit; peak use 91.1% |
+| The same | `MANIFEST` | Repaired without an exit; peak use 93.7% |
+| 1.5 million values of 240 bytes, all in SST files, on 552 MiB | Four blocks of one file | **Failed**: the node exited as designed, and its copy then ran out of space |
+
+The 83 MiB that were free are about one SST file. On the store alone, with 5.7 GiB of SST files in 60
+groups, the copy took 33 to 36 s and lost only the damaged group. It needed 1.1 GiB more space when the
+store had been idle for 20 s, and 2.8 GiB after 8 s. I attribute that to level 0 files, which cannot be
+freed early, and to the new instance's compactions, but did not measure the shares. Compacting each group
+right after its copy might lower the second; that is untried.
+
 ## The log
 
 A frame holds records of many groups, so the question is whose record was hit.

@@ -22,7 +22,8 @@ import picocli.CommandLine.Spec;
     description = "Run one node in the foreground. SIGTERM hands leadership over, then stops it.")
 final class NodeStartCommand implements Callable<Integer> {
   // These two prevent a restart. They must differ from the codes of the JVM (1, and 3 for an
-  // exhausted heap), picocli (1, 2), sysexits.h (64 to 78), the shell, signals and systemd (126 up).
+  // exhausted heap), picocli (1, 2), sysexits.h (64 to 78), the shell, signals and systemd (126
+  // up).
   static final int SUPERSEDED_EXIT_CODE = 80;
   static final int DECOMMISSIONED_EXIT_CODE = 81;
 

@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Chooses the replicas and preferred leaders of a new cluster.
@@ -21,7 +24,8 @@ import java.util.List;
  * their replication traffic shares frames.
  */
 public final class Placement {
-  private static final int REPLICA_COUNT = 3;
+  public static final int REPLICA_COUNT = 3;
+  private static final int MAX_METADATA_VOTER_COUNT = 5;
   private static final MoveSettings DEFAULT_MOVE_SETTINGS =
       MoveSettings.newBuilder()
           .setRebuildDelayMillis(Duration.ofMinutes(5).toMillis())
@@ -69,8 +73,29 @@ public final class Placement {
     var map = ClusterMap.newBuilder().setClusterId(clusterId).setVersion(1).addAllNodes(nodes);
     map.setMoveSettings(DEFAULT_MOVE_SETTINGS);
     shards.forEach(group -> map.addShards(GroupPlacement.newBuilder().addAllNodeIds(group)));
-    List<Integer> metadata = placement.placeGroup(replicaCount);
+    List<Integer> metadata =
+        placement.placeGroup(Math.min(computeMetadataVoterCount(nodes, _ -> true), nodes.size()));
     return map.setMetadata(GroupPlacement.newBuilder().addAllNodeIds(metadata)).build();
+  }
+
+  /**
+   * Returns five if the nodes that satisfy isEligible have five machines, and otherwise three. With
+   * three zones or more, only two machines of each count, so that no zone holds a majority.
+   */
+  public static int computeMetadataVoterCount(
+      List<NodeDescriptor> nodes, Predicate<NodeDescriptor> isEligible) {
+    Set<String> machineIds = new HashSet<>();
+    Multiset<String> zoneMachines = HashMultiset.create();
+    int spreadCount = 0;
+    for (NodeDescriptor node : nodes) {
+      if (isEligible.test(node) && machineIds.add(node.getMachineId())) {
+        zoneMachines.add(node.getZone());
+        spreadCount += zoneMachines.count(node.getZone()) <= MAX_METADATA_VOTER_COUNT / 2 ? 1 : 0;
+      }
+    }
+    int machineCount =
+        zoneMachines.elementSet().size() < REPLICA_COUNT ? machineIds.size() : spreadCount;
+    return machineCount < MAX_METADATA_VOTER_COUNT ? REPLICA_COUNT : MAX_METADATA_VOTER_COUNT;
   }
 
   private List<Integer> placeGroup(int replicaCount) {

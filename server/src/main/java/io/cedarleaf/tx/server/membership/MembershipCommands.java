@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.cluster.Placement;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -104,10 +105,11 @@ final class MembershipCommands {
         continue;
       }
       List<Integer> voterIds = Sharding.getPlacement(map, group).getNodeIdsList();
-      if (machineCount < voterIds.size()) {
+      int replicaCount = Math.min(voterIds.size(), Placement.REPLICA_COUNT);
+      if (machineCount < replicaCount) {
         return ("without node %d, %d machines have a live and active node, but %d replicas need"
                 + " %d; add or restart a node first")
-            .formatted(nodeId, machineCount, voterIds.size(), voterIds.size());
+            .formatted(nodeId, machineCount, replicaCount, replicaCount);
       }
       if (!health.hasLiveMajority(voterIds)) {
         return "group %d has no live majority among nodes %s; restart them first"

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.Move;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.cluster.Placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * groups and nodes therefore use arrays and no streams.
  */
 final class MovePlanner {
-  private static final int MIN_REPLICA_COUNT = 3;
   private static final int MAX_INCOMING_MOVE_COUNT = 2;
 
   /** Each of these costs a pass over all groups. */
@@ -89,6 +89,7 @@ final class MovePlanner {
       return;
     }
     countReplicas();
+    shrinkMetadataGroup();
     // A group with a dead replica is one failure away from losing its majority.
     repairGroups(health::isDead);
     repairGroups(nodeId -> nodes.get(nodeId).getState() != MemberState.ACTIVE);
@@ -136,7 +137,7 @@ final class MovePlanner {
       replicaCounts[nodeId] += weight;
     }
     // A move that waits for a node to return transfers nothing, and must not block a repair.
-    if (getPlacement(group).hasMove() && canProgress(group)) {
+    if (isCountedMove(group)) {
       availableMoveCount -= weight;
       listIncomingIds(group).forEach(nodeId -> incomingCounts[nodeId] += weight);
     }
@@ -186,25 +187,54 @@ final class MovePlanner {
     }
   }
 
+  /** A node that is only down still counts, so that an outage does not shrink the group. */
+  private void shrinkMetadataGroup() {
+    int group = groupCount - 1;
+    int voterCount =
+        Placement.computeMetadataVoterCount(nodes, node -> node.getState() == MemberState.ACTIVE);
+    List<Integer> targetIds = new ArrayList<>(getTargetIds(group));
+    if (targetIds.size() <= voterCount || !canChangeTarget(group)) {
+      return;
+    }
+    Comparator<Integer> removalPriority =
+        Comparator.<Integer, Boolean>comparing(id -> !health.isUsable(nodes.get(id)))
+            .thenComparingInt(id -> countPeers(zoneIndexes, targetIds, id, id))
+            .thenComparingInt(targetIds::indexOf);
+    while (targetIds.size() > voterCount) {
+      targetIds.remove(/* element */ Collections.max(targetIds, removalPriority));
+    }
+    setTarget(group, targetIds);
+  }
+
   private void addMissingReplicas() {
+    int metadataVoterCount = Placement.computeMetadataVoterCount(nodes, health::isUsable);
     for (int group = 0; group < groupCount; group++) {
-      if (!getPlacement(group).hasMove() && getTargetIds(group).size() < MIN_REPLICA_COUNT) {
+      int voterCount = group == groupCount - 1 ? metadataVoterCount : Placement.REPLICA_COUNT;
+      if (!getPlacement(group).hasMove() && getTargetIds(group).size() < voterCount) {
         tryMove(group, NO_NODE);
       }
     }
   }
 
-  private void tryMove(int group, int sourceId) {
+  private boolean isCountedMove(int group) {
+    return getPlacement(group).hasMove() && canProgress(group);
+  }
+
+  private boolean canChangeTarget(int group) {
     GroupPlacement placement = getPlacement(group);
-    boolean counted = placement.hasMove() && canProgress(group);
     // During a move the voters are unknown, and may have a majority that node_ids lacks.
-    if ((availableMoveCount <= 0 && !counted)
-        || !(placement.hasMove() || health.hasLiveMajority(placement.getNodeIdsList()))) {
+    return (availableMoveCount > 0 || isCountedMove(group))
+        && (placement.hasMove() || health.hasLiveMajority(placement.getNodeIdsList()));
+  }
+
+  private void tryMove(int group, int sourceId) {
+    if (!canChangeTarget(group)) {
       return;
     }
     int targetId = chooseTarget(group, sourceId);
     // A running move cannot wait for the target's other moves, which may be waiting likewise.
-    if (targetId != NO_NODE && (counted || incomingCounts[targetId] < MAX_INCOMING_MOVE_COUNT)) {
+    if (targetId != NO_NODE
+        && (isCountedMove(group) || incomingCounts[targetId] < MAX_INCOMING_MOVE_COUNT)) {
       startMove(group, sourceId, targetId);
     }
   }
@@ -282,11 +312,17 @@ final class MovePlanner {
     } else {
       targetIds.set(targetIds.indexOf(sourceId), targetId);
     }
+    setTarget(group, targetIds);
+  }
+
+  private void setTarget(int group, List<Integer> targetIds) {
     GroupPlacement.Builder placement = getPlacement(group).toBuilder();
     Move.Builder move = placement.getMoveBuilder().setEpoch(editor.getNextVersion());
     move.clearTargetNodeIds().addAllTargetNodeIds(targetIds);
-    if (!Sharding.getReplicaNodes(editor.getMap(), group).contains(targetId)) {
-      move.addAddedNodeIds(targetId);
+    for (int targetId : targetIds) {
+      if (!Sharding.getReplicaNodes(editor.getMap(), group).contains(targetId)) {
+        move.addAddedNodeIds(targetId);
+      }
     }
     addToCounts(group, -1);
     editor.putPlacement(group, placement);

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,8 +39,11 @@ class PlacementTest {
     List<NodeDescriptor> nodes = createNodes(nodeCount, zoneCount, nodesPerMachine);
     int[] replicaCounts = new int[nodeCount];
     int[] leaderCounts = new int[nodeCount];
-    for (List<Integer> group : listGroups(Placement.createMap("c", nodes, shardCount))) {
-      assertThat(group.stream().map(id -> nodes.get(id).getMachineId()).distinct()).hasSize(3);
+    ClusterMap map = Placement.createMap("c", nodes, shardCount);
+    assertThat(map.getShardsList()).allMatch(shard -> shard.getNodeIdsCount() == 3);
+    assertThat(map.getMetadata().getNodeIdsCount()).isEqualTo(nodeCount < 5 ? 3 : 5);
+    for (List<Integer> group : listGroups(map)) {
+      assertThat(group.stream().map(id -> nodes.get(id).getMachineId())).doesNotHaveDuplicates();
       assertThat(group.stream().map(id -> nodes.get(id).getZone()).distinct())
           .hasSize(Math.min(3, zoneCount));
       group.forEach(id -> replicaCounts[id]++);
@@ -60,10 +64,26 @@ class PlacementTest {
                     .hasSize(3));
   }
 
+  @ParameterizedTest(name = "zones={0}")
+  @CsvSource({"aaabc,abc", "aaaabbcc,aabbc", "aaabbc,aabbc", "aaabcd,aabcd", "aaaab,aaaab"})
+  void givesNoneOfThreeZonesAMetadataMajority(String nodeZones, String expectedZones) {
+    List<NodeDescriptor> nodes =
+        createNodes(nodeZones.length(), 1, 1).stream()
+            .map(node -> node.toBuilder().setZone("" + nodeZones.charAt(node.getNodeId())).build())
+            .toList();
+    List<Integer> voterIds = Placement.createMap("c", nodes, 1).getMetadata().getNodeIdsList();
+    assertThat(
+            voterIds.stream()
+                .map(id -> nodes.get(id).getZone())
+                .sorted()
+                .collect(Collectors.joining()))
+        .isEqualTo(expectedZones);
+  }
+
   @Test
   void reusesTriples() {
     ClusterMap map = Placement.createMap("c", createNodes(60, 3, 1), 600);
-    assertThat(listGroups(map).stream().map(Set::copyOf).distinct()).hasSize(20);
+    assertThat(listGroups(map).stream().limit(600).map(Set::copyOf).distinct()).hasSize(20);
   }
 
   @ParameterizedTest(name = "loops={0}")

@@ -37,7 +37,9 @@ class MovePlannerTest {
     IntStream.range(12, 15).forEach(nodeId -> joinNode(describeNode(nodeId, 1)));
     settleMap();
 
-    assertThat(countPerNode(nodeIds -> nodeIds)).containsOnly(12L);
+    assertThat(countPerNode(nodeIds -> nodeIds))
+        .filteredOn(count -> count != 12)
+        .containsExactly(13L, 13L);
     assertThat(moveCount).isEqualTo(3 * 12);
     assertThat(countPerNode(nodeIds -> nodeIds.subList(0, 1))).allMatch(n -> n >= 3 && n <= 5);
     assertDistinct(NodeDescriptor::getZone);
@@ -73,6 +75,34 @@ class MovePlannerTest {
     IntStream.range(1, 3).forEach(nodeId -> joinNode(describeNode(nodeId, 1)));
     settleMap();
     assertThat(listGroups()).allMatch(nodeIds -> nodeIds.size() == 3);
+  }
+
+  @Test
+  void keepsFiveMetadataVotersWhileThereAreFiveMachines() {
+    createCluster(4, 4, 1);
+    joinNode(describeNode(4, 1));
+    settleMap();
+    assertThat(map.getMetadata().getNodeIdsList()).hasSize(5);
+
+    deadIds.set(0);
+    settleMap();
+    assertThat(map.getMetadata().getNodeIdsList()).hasSize(5);
+
+    var decommission = MembershipCommand.newBuilder().setDecommissionNodeId(0);
+    assertThat(applyCommand(decommission, map.getVersion())).isNull();
+    settleMap();
+    assertThat(map.getNodes(0).getState()).isEqualTo(MemberState.DECOMMISSIONED);
+    assertThat(map.getMetadata().getNodeIdsList()).hasSize(3);
+    assertDistinct(NodeDescriptor::getZone);
+  }
+
+  @Test
+  void raisesAnExistingMetadataGroupToFiveVoters() {
+    createCluster(9, 9, 1);
+    map = map.toBuilder().setMetadata(map.getShards(0)).build();
+    settleMap();
+    assertThat(map.getMetadata().getNodeIdsList()).hasSize(5);
+    assertDistinct(NodeDescriptor::getZone);
   }
 
   @Test
@@ -234,7 +264,12 @@ class MovePlannerTest {
   }
 
   private void assertDistinct(Function<NodeDescriptor, String> attribute) {
-    for (List<Integer> nodeIds : listGroups()) {
+    List<NodeDescriptor> metadataNodes =
+        listGroups().getLast().stream().map(map::getNodes).toList();
+    assertThat(metadataNodes).extracting(NodeDescriptor::getMachineId).doesNotHaveDuplicates();
+    List<String> zones = metadataNodes.stream().map(NodeDescriptor::getZone).toList();
+    assertThat(zones).allMatch(zone -> 2 * Collections.frequency(zones, zone) < zones.size());
+    for (List<Integer> nodeIds : listGroups().subList(0, map.getShardsCount())) {
       assertThat(nodeIds.stream().map(map::getNodes).map(attribute))
           .hasSize(3)
           .doesNotHaveDuplicates();

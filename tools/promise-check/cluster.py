@@ -83,6 +83,11 @@ class Cluster:
             samples = EVENT_PATTERN.findall(text)
             self.event_counts |= {(node, name): int(float(count)) for name, count in samples}
 
+    def found_cluster(self):
+        command = [CEDARTX, "node", "init", f"--data-directory={self.get_data_directory(0)}"]
+        subprocess.check_output(command)
+        self.start_nodes(*self.members)
+
     def start_nodes(self, *nodes):
         founders = ",".join(self.get_address(1, founder) for founder in self.founders)
         for node in nodes:

@@ -92,7 +92,7 @@ def record_history(directory, arguments, history):
     if arguments.max_frame_rate:
         options["max-frame-rate"] = arguments.max_frame_rate
     with Cluster(directory / "source", arguments.base_port, arguments.nodes, options) as cluster:
-        cluster.start_nodes(*cluster.members)
+        cluster.found_cluster()
         cluster.wait_until_ready()
         workload = Workload(cluster, history)
         clients = [workload.run_client] * arguments.clients
@@ -108,7 +108,7 @@ def record_history(directory, arguments, history):
     report_coverage(cluster)
     restored_port = arguments.base_port + PORT_COUNT
     with Cluster(directory / "restored", restored_port, 3, {"shards": 7}) as restored:
-        restored.start_nodes(*restored.members)
+        restored.found_cluster()
         restored.wait_until_ready()
         restored.run_command("restore", cluster.directory / "backup")
         workload = Workload(restored, history)

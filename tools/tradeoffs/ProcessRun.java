@@ -47,6 +47,7 @@ final class ProcessRun {
     for (int offset = 0; offset < BIND_OFFSET; offset++) {
       DelayProxy.startProxy(basePort + offset, basePort + offset + BIND_OFFSET);
     }
+    DataDirectory.requestFounding(directory.resolve("node-0"));
     for (int nodeId = 0; nodeId < Samples.CLUSTER_SIZE; nodeId++) {
       startNode(nodeId);
     }

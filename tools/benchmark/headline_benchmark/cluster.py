@@ -10,6 +10,7 @@ NODE_COUNT = 3
 MEMORY_MIB_PER_CORE = 4096
 PEER_PORT_OFFSET = 64
 START_TIMEOUT_SECONDS = 120
+USAGE_EXIT_CODE = 2
 
 
 def pin_command(cpus: list[int], *command: str | Path) -> list[str]:
@@ -29,6 +30,13 @@ class Node:
         self.pid_file = directory / f"node-{node_id}.pid"
         self.data_directory = directory / "data" / f"node-{node_id}"
         self.process: subprocess.Popen[bytes]
+
+    def request_founding(self, cedartx: Path) -> None:
+        command = [str(cedartx), "node", "init", f"--data-directory={self.data_directory}"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        # A build without this command founds a cluster by itself.
+        if result.returncode not in (0, USAGE_EXIT_CODE):
+            raise SystemExit(f"node init failed: {result.stderr}")
 
     def start_process(
         self, cedartx: Path, peers: list["Node"], jvm_options: list[str], node_options: list[str]

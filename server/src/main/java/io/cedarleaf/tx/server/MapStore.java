@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.server.cluster.MetadataLoader;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
@@ -13,11 +14,13 @@ import java.util.function.Consumer;
 /** The cluster map in a node's data directory. Thread-safe. */
 final class MapStore {
   private final DataDirectory directory;
+  private final MetadataLoader loader;
   private final NodeMetadata metadata;
   private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
   private volatile ClusterMap map;
 
-  MapStore(DataDirectory directory, NodeMetadata metadata) {
+  MapStore(DataDirectory directory, MetadataLoader loader, NodeMetadata metadata) {
+    this.loader = loader;
     this.directory = directory;
     this.metadata = metadata;
     map = metadata.getClusterMap();
@@ -51,8 +54,24 @@ final class MapStore {
         () -> true);
   }
 
+  /** Throws if {@link #storeMap} would be unable to record a second node. */
+  void prepareForJoin() throws IOException {
+    if (map.getNodesCount() == 1) {
+      synchronized (this) {
+        loader.recordGrowth(map, metadata.getNodeId());
+      }
+    }
+  }
+
   /** Blocks until newerMap is durable. */
   synchronized void storeMap(ClusterMap newerMap) {
+    try {
+      if (newerMap.getNodesCount() > 1) {
+        loader.recordGrowth(newerMap, metadata.getNodeId());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     writeMetadata(newerMap);
     map = newerMap;
     listeners.forEach(listener -> listener.accept(newerMap));

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
@@ -9,23 +8,24 @@ import com.google.common.io.Closer;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
-import io.cedarleaf.tx.server.cluster.Bootstrap;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.cluster.ConfigurationException;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
-import io.cedarleaf.tx.server.cluster.DecommissionedException;
-import io.cedarleaf.tx.server.cluster.Joiner;
+import io.cedarleaf.tx.server.cluster.MetadataLoader;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.loop.ReplicaMarks;
+import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
+import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -110,14 +110,11 @@ public final class Node implements Closeable {
         securityDirectory == null ? null : resources.register(new NodeSecurity(securityDirectory));
     PeerSecurity peerSecurity = security == null ? PeerSecurity.NONE : security;
     DataDirectory directory = resources.register(new DataDirectory(config.dataDirectory()));
-    Optional<NodeMetadata> stored = directory.readMetadata();
-    stored.ifPresent(this::checkMetadata);
-    int loopCount = stored.map(NodeMetadata::getLoopCount).orElseGet(this::chooseLoopCount);
+    var loader = new MetadataLoader(config, directory);
+    int loopCount = loader.getLoopCount();
 
-    var peerServer = new PeerServer(Bootstrap.createDescription(config), peerSecurity);
+    var peerServer = new PeerServer(loader.createDescription(), peerSecurity);
     resources.register(peerServer::close);
-    // A node that has a map must never answer that it has none.
-    stored.ifPresent(known -> peerServer.publishMap(known.getClusterMap(), known.getNodeId()));
     var monitor =
         new NodeMonitor(
             metrics, admin::collectStatus, config.dataDirectory(), peerServer, security);
@@ -129,18 +126,24 @@ public final class Node implements Closeable {
             task -> Thread.ofPlatform().name("client-server-start").start(task));
     resources.register(
         () -> clientServer.thenAccept(ClientServer::close).exceptionally(_ -> null).join());
-    if (stored.isEmpty()) {
+    if (!DataDirectory.holdsNode(config.dataDirectory())) {
       // A node must not enter the cluster map with an address on which it cannot listen.
       waitForStart(clientServer);
     }
     bindEndpoint(config.peer(), () -> peerServer.bind(config.peer().resolveBindAddress()));
 
     NodeMetadata metadata =
-        stored.isPresent() ? stored.get() : joinCluster(peerServer, directory, loopCount);
+        loader.obtainMetadata(
+            peerServer::describePeer,
+            peerServer::requestJoin,
+            (map, nodeId) ->
+                ReplicaMarks.markNewReplicas(
+                    new DiskDirectory(directory.getMarkPath()), map, nodeId));
+    peerServer.publishMap(metadata.getClusterMap(), metadata.getNodeId());
     // RocksDB would otherwise leave a copy of its library in /tmp after every crash.
     NativeLibraryLoader.getInstance()
         .loadLibrary(config.dataDirectory().toAbsolutePath().toString());
-    var maps = new MapStore(directory, metadata);
+    var maps = new MapStore(directory, loader, metadata);
     maps.addListener(map -> followMap(map, metadata.getNodeId(), peerServer));
     var loopGroup =
         resources.register(
@@ -151,10 +154,7 @@ public final class Node implements Closeable {
     // Resources close in reverse order. No connection may move to a loop that has stopped.
     resources.register(peerServer::close);
     peerServer.acceptFrames(loopGroup.getThreads());
-    peerServer.acceptJoins(
-        (node, callback) ->
-            loopGroup.changeMembership(
-                MembershipCommand.newBuilder().setJoin(node).build(), callback));
+    peerServer.acceptJoins((node, callback) -> addNode(maps, loopGroup, node, callback));
     dispatcher.attachLoops(loopGroup.getThreads(), metadata.getClusterMap().getShardsCount());
     admin.attachLoops(loopGroup, peerServer);
     waitForStart(clientServer);
@@ -190,24 +190,15 @@ public final class Node implements Closeable {
     }
   }
 
-  private NodeMetadata joinCluster(PeerServer peerServer, DataDirectory directory, int loopCount)
-      throws IOException, InterruptedException {
-    boolean founding = config.joinAddresses().isEmpty();
-    ClusterMap map =
-        founding
-            ? new Bootstrap(config, id -> peerServer.describePeer(config.peers().get(id)))
-                .obtainMap()
-            : new Joiner(config, peerServer::describePeer, peerServer::requestJoin).obtainMap();
-    NodeMetadata metadata =
-        NodeMetadata.newBuilder()
-            .setNodeId(founding ? config.getNodeId() : Joiner.findNodeId(map, config).orElseThrow())
-            .setLoopCount(loopCount)
-            .setClusterMap(map)
-            .build();
-    checkMetadata(metadata);
-    directory.writeMetadata(metadata);
-    peerServer.publishMap(map, metadata.getNodeId());
-    return metadata;
+  private static void addNode(
+      MapStore maps, LoopGroup loopGroup, NodeDescriptor node, Consumer<CommandOutcome> callback) {
+    try {
+      maps.prepareForJoin();
+    } catch (IOException e) {
+      callback.accept(new CommandOutcome.Refused(String.valueOf(e.getMessage())));
+      return;
+    }
+    loopGroup.changeMembership(MembershipCommand.newBuilder().setJoin(node).build(), callback);
   }
 
   private void followMap(ClusterMap map, int nodeId, PeerServer peerServer) {
@@ -215,21 +206,6 @@ public final class Node implements Closeable {
     if (map.getNodes(nodeId).getState() == MemberState.DECOMMISSIONED) {
       decommissioned.countDown();
     }
-  }
-
-  private void checkMetadata(NodeMetadata metadata) {
-    NodeConfig.checkOption("--loops", config.loopCount(), metadata.getLoopCount());
-    ClusterMap map = metadata.getClusterMap();
-    config.checkAgainst(map, metadata.getNodeId());
-    if (map.getNodes(metadata.getNodeId()).getState() == MemberState.DECOMMISSIONED) {
-      throw new DecommissionedException();
-    }
-  }
-
-  private int chooseLoopCount() {
-    return requireNonNullElseGet(
-        config.loopCount(),
-        () -> NodeConfig.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors()));
   }
 
   private interface BindAction {

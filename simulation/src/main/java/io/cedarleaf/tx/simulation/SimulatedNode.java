@@ -12,11 +12,13 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.loop.ReplicaMarks;
 import io.cedarleaf.tx.server.loop.SupersededException;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -56,6 +58,11 @@ public final class SimulatedNode {
     this.id = id;
     this.random = random;
     this.disk = NodeDisk.createEmpty(cluster.getConfig().loopCounts().get(id));
+    try {
+      ReplicaMarks.markNewReplicas(disk.marks(), cluster.getMap(), id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public int getId() {

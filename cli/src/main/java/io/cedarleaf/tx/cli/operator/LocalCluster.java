@@ -7,6 +7,7 @@ import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.security.SecurityStore;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Credentials;
+import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -31,6 +32,10 @@ public final class LocalCluster {
   public static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String SETTINGS_FILE = "cluster.json";
+
+  /** Exists from before the first SETTINGS_FILE until a node is known to hold the cluster. */
+  private static final String FOUNDING_FILE = "cluster.founding";
+
   private static final int MAX_NODE_COUNT = 1_000;
   private static final String CERTIFICATE_NAME = "local";
   private static final int MIN_PEER_PORT_OFFSET = 64;
@@ -171,6 +176,7 @@ public final class LocalCluster {
         Ports.checkFree(settings.basePort() + nodeId);
         Ports.checkFree(getPeerPort(nodeId));
       }
+      requestFoundingIfNew();
       Path temporaryFile = directory.resolve(SETTINGS_FILE + ".tmp");
       new JsonMapper().writerWithDefaultPrettyPrinter().writeValue(temporaryFile, settings);
       Files.move(temporaryFile, directory.resolve(SETTINGS_FILE), StandardCopyOption.ATOMIC_MOVE);
@@ -186,6 +192,7 @@ public final class LocalCluster {
       }
     }
     ClusterStatus status = waitUntil(ClusterStatus::hasRecovered, timeout);
+    Files.deleteIfExists(directory.resolve(FOUNDING_FILE));
     return downNodeIds.stream().filter(nodeId -> !isDecommissioned(status, nodeId)).toList();
   }
 
@@ -212,12 +219,16 @@ public final class LocalCluster {
     options.add("--client-address=" + getEndpoints().get(nodeId));
     options.add("--peer-address=" + peerAddresses.get(nodeId));
     options.add("--peer-bind-address=" + getPeerBindAddresses().get(nodeId));
-    List<String> peers = new ArrayList<>(peerAddresses);
-    if (!usesJoin(nodeId)) {
-      options.add("--peers=" + String.join(",", peers.subList(0, settings.founderCount())));
+    if (usesJoin(nodeId)) {
+      // A sole voter waits for each of its --join addresses, so it gets none that has yet to join.
+      List<String> addresses =
+          listNodeIds()
+              .filter(id -> id != nodeId && (nodeId > 0 || hasData(id)))
+              .mapToObj(peerAddresses::get)
+              .toList();
+      options.add("--join=" + String.join(",", addresses));
     } else {
-      peers.remove(nodeId);
-      options.add("--join=" + String.join(",", peers));
+      options.add("--peers=" + String.join(",", peerAddresses.subList(0, settings.founderCount())));
     }
     options.add("--machine-id=local-" + nodeId);
     options.add("--shards=" + settings.shardCount());
@@ -281,14 +292,33 @@ public final class LocalCluster {
     }
   }
 
-  /** A single founder with an empty disk would otherwise found a second cluster. */
+  private void requestFoundingIfNew() throws IOException {
+    Path foundingFile = directory.resolve(FOUNDING_FILE);
+    if (listNodeIds().anyMatch(this::hasData)) {
+      Files.deleteIfExists(foundingFile);
+    } else if (Files.exists(foundingFile) || !Files.exists(directory.resolve(SETTINGS_FILE))) {
+      Files.write(foundingFile, new byte[0]);
+      DataDirectory.requestFounding(getNode(0).getDataDirectory());
+    } else {
+      throw new CommandException(
+          ("%s has held a cluster, but the data directories of all its nodes are missing or empty;"
+                  + " put them back, or delete %s to create a new, empty cluster")
+              .formatted(directory, directory.resolve(SETTINGS_FILE)));
+    }
+  }
+
+  private boolean hasData(int nodeId) {
+    return DataDirectory.holdsNode(getNode(nodeId).getDataDirectory());
+  }
+
+  /** A single founder has no other address in --peers from which to fetch a lost map. */
   private boolean usesJoin(int nodeId) {
-    return nodeId >= settings.founderCount() || (settings.founderCount() == 1 && nodes.size() > 1);
+    return nodeId >= settings.founderCount()
+        || (settings.founderCount() == 1 && listNodeIds().skip(1).anyMatch(this::hasData));
   }
 
   private boolean needsJoin(int nodeId) {
-    return usesJoin(nodeId)
-        && !Files.exists(getNode(nodeId).getDataDirectory().resolve("node.meta"));
+    return usesJoin(nodeId) && !hasData(nodeId);
   }
 
   /** Nodes join one at a time, so that the ID of each equals its index. */

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
     name = "node",
     description = "Run, drain, remove or repair one node.",
     subcommands = {
+      NodeInitCommand.class,
       NodeStartCommand.class,
       DrainCommand.class,
       SafeToStopCommand.class,

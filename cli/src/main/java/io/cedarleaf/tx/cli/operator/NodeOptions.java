@@ -62,7 +62,7 @@ final class NodeOptions {
       split = ",",
       description =
           "The peer addresses of a new cluster's nodes, in the same order on each of them. Default:"
-              + " this node alone, with one replica.")
+              + " this node alone, with one replica. Creating the cluster also needs 'node init'.")
   private @Nullable List<String> peers;
 
   @Option(

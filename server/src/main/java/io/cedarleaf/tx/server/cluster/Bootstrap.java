@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Obtains the cluster map for a founding node with an empty data directory.
  *
- * <p>The node adopts the map of any peer that has one. Only node 0 creates a map, and only after
- * every peer has answered that it has none, so a wiped node 0 cannot found a second cluster.
+ * <p>The node adopts the map of any peer that has one. Only node 0 creates a map, and only after an
+ * operator has requested that and every peer has then answered that it has none.
  *
  * <p>The other nodes poll their parent in a tree whose root is node 0, so that no node's load grows
  * with the cluster. While its parent does not answer, a node also polls all peers in rotation.
@@ -51,12 +52,14 @@ public final class Bootstrap {
   private final int nodeId;
   private final PeerDescription ownDescription;
   private final IntFunction<CompletableFuture<PeerDescription>> describePeer;
+  private final BooleanSupplier isFoundingRequested;
   private final Map<Integer, CompletableFuture<PeerDescription>> requests = new TreeMap<>();
   private final Map<Integer, NodeDescriptor> nodesWithoutMap = new TreeMap<>();
 
   /** On node 0, the nodes that have neither answered nor a pending request. */
   private final Queue<Integer> unpolledIds = new ArrayDeque<>();
 
+  private boolean founding;
   private boolean parentAnswered = true;
   private int rotationOffset;
   private int roundCount;
@@ -64,22 +67,22 @@ public final class Bootstrap {
 
   /** describePeer asks the node with the given ID, and must complete or fail in bounded time. */
   public Bootstrap(
-      NodeConfig config, IntFunction<CompletableFuture<PeerDescription>> describePeer) {
+      NodeConfig config,
+      long foundingNonce,
+      BooleanSupplier isFoundingRequested,
+      IntFunction<CompletableFuture<PeerDescription>> describePeer) {
     this.config = config;
     this.describePeer = describePeer;
     nodeId = config.getNodeId();
-    ownDescription = createDescription(config);
-    nodesWithoutMap.put(nodeId, ownDescription.getNode());
-    if (nodeId == 0) {
-      unpolledIds.addAll(listSilentNodes());
-    }
+    ownDescription = createDescription(config, foundingNonce);
+    this.isFoundingRequested = isFoundingRequested;
   }
 
   /** Returns what a node with config answers until it has a map. */
-  public static PeerDescription createDescription(NodeConfig config) {
+  public static PeerDescription createDescription(NodeConfig config, long foundingNonce) {
     byte[] hash = Hashing.sha256().hashString(String.join(",", config.peers()), UTF_8).asBytes();
     return PeerDescription.newBuilder()
-        .setNode(config.createDescriptor())
+        .setNode(config.createDescriptor().toBuilder().setFoundingNonce(foundingNonce))
         .setPeerCount(config.peers().size())
         .setPeersHash(ByteString.copyFrom(hash))
         .build();
@@ -101,8 +104,16 @@ public final class Bootstrap {
 
   /** Sends the requests that are due, and handles the answers that have arrived. */
   Optional<ClusterMap> runRound() {
-    if (nodeId == 0) {
+    if (nodeId == 0 && !founding && isFoundingRequested.getAsBoolean()) {
+      startFounding();
+    }
+    if (founding) {
       askSilentNodes();
+    } else if (config.peers().size() == 1) {
+      throw new ConfigurationException(
+          ("--data-directory %s holds no cluster. If its disk is missing, mount it. To enter a running"
+                  + " cluster, pass --join. To create a cluster of this node alone, run 'cedartx node init' first")
+              .formatted(config.dataDirectory()));
     } else {
       pollForMap();
     }
@@ -115,7 +126,7 @@ public final class Bootstrap {
         }
       }
     }
-    if (nodeId != 0 || nodesWithoutMap.size() < config.peers().size()) {
+    if (!founding || nodesWithoutMap.size() < config.peers().size()) {
       return Optional.empty();
     }
     logger.info("All {} nodes have answered; creating the cluster map", nodesWithoutMap.size());
@@ -124,6 +135,15 @@ public final class Bootstrap {
             UUID.randomUUID().toString(),
             new ArrayList<>(nodesWithoutMap.values()),
             requireNonNullElse(config.shardCount(), NodeConfig.DEFAULT_SHARD_COUNT)));
+  }
+
+  /** Discards earlier answers, since those nodes may have been reconfigured or wiped. */
+  private void startFounding() {
+    founding = true;
+    requests.clear();
+    nodesWithoutMap.clear();
+    nodesWithoutMap.put(nodeId, ownDescription.getNode());
+    unpolledIds.addAll(listSilentNodes());
   }
 
   private void askSilentNodes() {
@@ -138,12 +158,14 @@ public final class Bootstrap {
     if (roundCount % Math.clamp(nodeCount / NODES_PER_POLL_ROUND, 1, MAX_POLL_ROUND_COUNT) != 0) {
       return;
     }
-    if (!parentAnswered) {
+    if (!parentAnswered || nodeId == 0) {
       askNode((nodeId + 1 + rotationOffset) % nodeCount);
       rotationOffset = (rotationOffset + 1) % (nodeCount - 1);
     }
     parentAnswered = false;
-    askNode(getParentId());
+    if (nodeId != 0) {
+      askNode(getParentId());
+    }
   }
 
   private void askNode(int peerId) {
@@ -158,7 +180,7 @@ public final class Bootstrap {
     } catch (CompletionException e) {
       logger.debug("Node {} did not answer", peerId, e);
       lastFailure = config.peers().get(peerId) + ": " + Throwables.getRootCause(e);
-      if (nodeId == 0) {
+      if (founding) {
         unpolledIds.add(peerId);
       }
       return Optional.empty();
@@ -182,10 +204,20 @@ public final class Bootstrap {
     String advice = "If these nodes have left a running cluster, replace --peers with --join";
     if (nodeId != 0) {
       logger.info(
-          "Waiting for the cluster map from {}; the log of {} names the nodes that it waits for;"
+          "Waiting for the cluster map from {}; the log of {} says what it waits for;"
               + " last failure: {}. {}",
           config.peers().get(getParentId()),
           config.peers().getFirst(),
+          lastFailure,
+          advice);
+      return;
+    }
+    if (!founding) {
+      logger.warn(
+          "--data-directory {} is empty, and no peer has answered with a cluster map; last failure: {}."
+              + " If disks are missing, mount them. {}. To create a new, empty cluster, run"
+              + " 'cedartx node init' on this machine",
+          config.dataDirectory(),
           lastFailure,
           advice);
       return;

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,15 +15,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
   private static final int FORMAT_VERSION = 1;
+  private static final String METADATA_FILE = "node.meta";
+  private static final String METADATA_COPY_FILE = "node.meta.copy";
+  private static final String LOOP_PREFIX = "loop-";
+  private static final String FOUNDING_PREFIX = "founding.";
+  private static final String FOUNDING_REQUEST_FILE = FOUNDING_PREFIX + "request";
+  private static final String NONCE_PREFIX = FOUNDING_PREFIX + "nonce.";
 
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
 
@@ -33,8 +43,8 @@ public final class DataDirectory implements Closeable {
 
   public DataDirectory(Path directory) throws IOException {
     path = Files.createDirectories(directory).toRealPath();
-    metadataFile = path.resolve("node.meta");
-    metadataFiles = List.of(metadataFile, path.resolve("node.meta.copy"));
+    metadataFile = path.resolve(METADATA_FILE);
+    metadataFiles = List.of(metadataFile, path.resolve(METADATA_COPY_FILE));
     lockFile = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     if (!tryLock()) {
       lockFile.close();
@@ -53,15 +63,74 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns the stored metadata, or nothing if the directory is new. Repairs a damaged copy. */
+  /**
+   * Permits the node in directory, which may be running, to found one cluster. The permission is
+   * stored with the data, so a missing disk lacks it too.
+   */
+  public static void requestFounding(Path directory) throws IOException {
+    if (holdsNode(directory)) {
+      throw new ConfigurationException(
+          "--data-directory %s already belongs to a cluster".formatted(directory));
+    }
+    Files.write(Files.createDirectories(directory).resolve(FOUNDING_REQUEST_FILE), new byte[0]);
+    syncPath(directory);
+  }
+
+  /** Returns whether directory has any trace of a member of a cluster. */
+  public static boolean holdsNode(Path directory) {
+    return Stream.of(METADATA_FILE, METADATA_COPY_FILE, LOOP_PREFIX + 0)
+        .anyMatch(name -> Files.exists(directory.resolve(name)));
+  }
+
+  boolean isFoundingRequested() {
+    return Files.exists(path.resolve(FOUNDING_REQUEST_FILE));
+  }
+
+  /** Returns a positive random number that stays the same until {@link #finishFounding}. */
+  long obtainFoundingNonce() throws IOException {
+    for (String name : listFileNames(NONCE_PREFIX)) {
+      Long nonce = Longs.tryParse(name.substring(NONCE_PREFIX.length()));
+      if (nonce != null) {
+        return nonce;
+      }
+    }
+    long nonce = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    Files.createFile(path.resolve(NONCE_PREFIX + nonce));
+    syncPath(path);
+    syncPath(path.resolve(".."));
+    return nonce;
+  }
+
+  /** Durably removes the founding request and the founding nonce. */
+  void finishFounding() throws IOException {
+    for (String name : listFileNames(FOUNDING_PREFIX)) {
+      Files.delete(path.resolve(name));
+    }
+    syncPath(path);
+  }
+
+  /** Returns the identity in the newest metadata that the node can have used. */
+  Optional<NodeIdentity> readIdentity() throws IOException {
+    return listFileNames(NodeIdentity.FILE_PREFIX).stream()
+        .flatMap(name -> NodeIdentity.parseFileName(name).stream())
+        .max(Comparator.comparingLong(NodeIdentity::mapVersion));
+  }
+
+  /**
+   * Returns the stored metadata, and repairs a damaged copy. Returns nothing if the directory is
+   * new, or if only {@link #readIdentity} is left.
+   */
   public Optional<NodeMetadata> readMetadata() throws IOException {
-    if (metadataFiles.stream().noneMatch(Files::exists)) {
-      if (Files.exists(getLoopPath(0))) {
-        throw createDamageException("is missing");
+    byte[] content = readIntactMetadata();
+    if (content.length == 0) {
+      if (holdsNode(path) && readIdentity().isEmpty()) {
+        throw new ConfigurationException(
+            ("%s is missing or has a wrong checksum, and so does its copy; start the node with an"
+                    + " empty --data-directory to rebuild it from its peers")
+                .formatted(metadataFile));
       }
       return Optional.empty();
     }
-    byte[] content = readIntactMetadata();
     NodeMetadata metadata = NodeMetadata.parseFrom(content);
     if (metadata.getFormatVersion() != FORMAT_VERSION) {
       throw new ConfigurationException(
@@ -69,13 +138,17 @@ public final class DataDirectory implements Closeable {
               .formatted(metadataFile, metadata.getFormatVersion(), FORMAT_VERSION));
     }
     replaceMetadataFiles(content);
+    writeIdentity(metadata);
     return Optional.of(metadata);
   }
 
   /** Replaces the metadata atomically and durably. Returns false if both files had it already. */
   public boolean writeMetadata(NodeMetadata metadata) throws IOException {
-    return replaceMetadataFiles(
-        metadata.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray());
+    boolean changed =
+        replaceMetadataFiles(
+            metadata.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteArray());
+    writeIdentity(metadata);
+    return changed;
   }
 
   /** Returns the directory of one loop's log and store, and creates it durably if necessary. */
@@ -95,7 +168,10 @@ public final class DataDirectory implements Closeable {
     lockFile.close();
   }
 
-  /** After a crash between the writes of the two files, the first is the newer. */
+  /**
+   * After a crash between the writes of the two files, the first is the newer. Empty if neither is
+   * intact.
+   */
   private byte[] readIntactMetadata() throws IOException {
     for (Path file : metadataFiles) {
       byte[] bytes = readFileIfPresent(file);
@@ -104,7 +180,7 @@ public final class DataDirectory implements Closeable {
         return content;
       }
     }
-    throw createDamageException("has a wrong checksum and no intact copy");
+    return new byte[0];
   }
 
   private boolean replaceMetadataFiles(byte[] content) throws IOException {
@@ -128,7 +204,7 @@ public final class DataDirectory implements Closeable {
   }
 
   private Path getLoopPath(int loopIndex) {
-    return path.resolve("loop-" + loopIndex);
+    return path.resolve(LOOP_PREFIX + loopIndex);
   }
 
   private boolean tryLock() throws IOException {
@@ -139,17 +215,32 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private ConfigurationException createDamageException(String problem) {
-    return new ConfigurationException(
-        "%s %s; start the node with an empty --data-directory to rebuild it from its peers"
-            .formatted(metadataFile, problem));
+  private void writeIdentity(NodeMetadata metadata) throws IOException {
+    Path file = path.resolve(NodeIdentity.extractFrom(metadata).formatFileName());
+    Optional<NodeIdentity> previous = readIdentity();
+    if (previous.isPresent()) {
+      Files.move(
+          path.resolve(previous.get().formatFileName()), file, StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.createFile(file);
+    }
+    syncPath(path);
+  }
+
+  private List<String> listFileNames(String prefix) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith(prefix))
+          .toList();
+    }
   }
 
   private static byte[] appendChecksum(byte[] content) {
     return Bytes.concat(content, Hashing.crc32c().hashBytes(content).asBytes());
   }
 
-  private static void syncPath(Path file) throws IOException {
+  static void syncPath(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true);
     }

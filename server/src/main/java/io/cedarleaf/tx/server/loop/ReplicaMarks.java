@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
@@ -14,9 +16,11 @@ import java.util.Set;
  * outside the loop's directory, so it needs no disk space, and has no content that could be
  * damaged.
  */
-final class ReplicaMarks {
+public final class ReplicaMarks {
   /** What a replica has lost. */
   enum Kind {
+    /** Nothing, although it is empty: the cluster is being founded. Ends before its first start. */
+    NEW,
     /** Log entries or votes. Ends when the replica is readmitted. */
     LOST,
     /** Rows of the store. Ends when a snapshot has replaced them. */
@@ -40,6 +44,20 @@ final class ReplicaMarks {
     backgroundTasks = new BackgroundTasks(context);
     writer = new WorkerGroup(backgroundTasks, 1);
     fileNames = new HashSet<>(directory.listFiles());
+  }
+
+  /**
+   * Permits the replicas of nodeId in firstMap to start empty, once. Only for a data directory that
+   * took part in the founding, and on which no loop has started. Blocks until that is durable.
+   */
+  public static void markNewReplicas(LogDirectory directory, ClusterMap firstMap, int nodeId)
+      throws IOException {
+    for (int group = 0; group <= Sharding.getMetadataGroup(firstMap); group++) {
+      if (Sharding.getReplicaNodes(firstMap, group).contains(nodeId)) {
+        directory.openFile(formatName(group, Kind.NEW)).close();
+      }
+    }
+    directory.sync();
   }
 
   boolean hasMark(int group, Kind kind) {
@@ -68,6 +86,7 @@ final class ReplicaMarks {
           for (Kind kind : Kind.values()) {
             boolean applies =
                 switch (kind) {
+                  case NEW -> true;
                   case LOST -> replica.getRaft().isLost();
                   case DAMAGED -> replica.isDamaged();
                   case ERASED -> replica.isErased();
@@ -91,6 +110,11 @@ final class ReplicaMarks {
             directory.sync();
           });
     }
+  }
+
+  /** Runs callback on the loop once all earlier changes are durable. */
+  void sync(Runnable callback) {
+    writer.submitTask(() -> context.execute(callback));
   }
 
   /** Waits for a running write. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
@@ -60,6 +61,7 @@ final class ReplicaSet {
   private final Map<Integer, ReplicaStore> obsoleteStores = new TreeMap<>();
 
   private boolean flushing;
+  private boolean hasLoaded;
 
   ReplicaSet(
       LoopContext context,
@@ -224,8 +226,15 @@ final class ReplicaSet {
     if (!loadingStores.remove(group, store)) {
       return;
     }
+    Runnable start = () -> startReplica(group, store, checkpoint, damage);
+    if (disk.getMarks().hasMark(group, Kind.NEW)) {
+      initializeLog(group, start);
+      return;
+    }
     boolean isLost =
-        disk.getLog().hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
+        isLogMissing(group)
+            || disk.getLog()
+                .hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
     if (isLost && isSoleReplica(group)) {
       context.reportFatalError(
           new CorruptLogException(
@@ -234,7 +243,6 @@ final class ReplicaSet {
                       disk.getLog().getRecoveryProblem().orElse("the log lacks entries"), group)));
       return;
     }
-    Runnable start = () -> startReplica(group, store, checkpoint, damage);
     if (isLost) {
       logger.warn("The replica of group {} has lost data, and waits for its peers", group);
       context.countEvent(LoopEvent.REPLICA_LOST);
@@ -242,6 +250,26 @@ final class ReplicaSet {
     } else {
       start.run();
     }
+  }
+
+  /** Stores a first term, so that from now on a log without one is evidence of a loss. */
+  private void initializeLog(int group, Runnable callback) {
+    disk.getLog().saveHardState(group, HardState.newBuilder().setTerm(1).build());
+    disk.getLog()
+        .sync(
+            () -> {
+              disk.getMarks().removeMark(group, Kind.NEW);
+              disk.getMarks().sync(callback);
+            });
+  }
+
+  /** Only a replica that a move has added since this process started is known to be new. */
+  private boolean isLogMissing(int group) {
+    return !disk.getLog().hasTerm(group)
+        && (!hasLoaded
+            || Sharding.getPlacement(context.getMap(), group)
+                .getNodeIdsList()
+                .contains(context.getNodeId()));
   }
 
   private void startReplica(
@@ -295,6 +323,7 @@ final class ReplicaSet {
 
   private void reportIfLoaded() {
     if (loadingGroups.isEmpty()) {
+      hasLoaded = true;
       host.reportLoaded();
     }
   }

@@ -20,13 +20,35 @@ import org.junit.jupiter.api.Test;
 
 class BootstrapTest {
   private static final List<String> PEERS = List.of("127.0.0.1:11", "127.0.0.1:12", "127.0.0.1:13");
-  private static final ClusterMap EXISTING_MAP =
+  static final ClusterMap EXISTING_MAP =
       Placement.createMap(
           "existing",
           IntStream.range(0, 3).mapToObj(id -> createConfig(id).createDescriptor()).toList(),
           8);
 
   private final Map<Integer, PeerDescription.Builder> runningPeers = new HashMap<>();
+  private boolean isFoundingRequested = true;
+
+  @Test
+  void createsMapOnlyFromAnswersAfterTheRequest() {
+    isFoundingRequested = false;
+    Bootstrap bootstrap = createBootstrap(0);
+    startPeer(1);
+    startPeer(2);
+    for (int round = 0; round < 5; round++) {
+      assertThat(bootstrap.runRound()).isEmpty();
+    }
+    startPeer(2).getNodeBuilder().setFoundingNonce(7);
+    isFoundingRequested = true;
+    assertThat(bootstrap.runRound().orElseThrow().getNodes(2).getFoundingNonce()).isEqualTo(7);
+  }
+
+  @Test
+  void wipedFirstNodeAdoptsMapWithoutARequest() throws InterruptedException {
+    isFoundingRequested = false;
+    startPeer(2).setClusterMap(EXISTING_MAP);
+    assertThat(createBootstrap(0).obtainMap()).isEqualTo(EXISTING_MAP);
+  }
 
   @Test
   void firstNodeCreatesMapOnlyAfterAllAnswered() {
@@ -78,11 +100,13 @@ class BootstrapTest {
       for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
         if (startRounds[nodeId] == round) {
           NodeConfig config = createConfig(peers, nodeId);
-          runningPeers.put(nodeId, Bootstrap.createDescription(config).toBuilder());
+          runningPeers.put(nodeId, Bootstrap.createDescription(config, 0).toBuilder());
           waitingNodes.put(
               nodeId,
               new Bootstrap(
                   config,
+                  0,
+                  () -> true,
                   id -> {
                     requestCounts[id]++;
                     return describePeer(id);
@@ -107,7 +131,8 @@ class BootstrapTest {
 
   @Test
   void refusesDifferentPeerList() {
-    runningPeers.put(1, Bootstrap.createDescription(createConfig(PEERS.reversed(), 1)).toBuilder());
+    runningPeers.put(
+        1, Bootstrap.createDescription(createConfig(PEERS.reversed(), 1), 0).toBuilder());
     assertThatThrownBy(createBootstrap(0)::runRound).hasMessageContaining("--peers is");
   }
 
@@ -124,13 +149,13 @@ class BootstrapTest {
   }
 
   private PeerDescription.Builder startPeer(int nodeId) {
-    var description = Bootstrap.createDescription(createConfig(nodeId)).toBuilder();
+    var description = Bootstrap.createDescription(createConfig(nodeId), 0).toBuilder();
     runningPeers.put(nodeId, description);
     return description;
   }
 
   private Bootstrap createBootstrap(int nodeId) {
-    return new Bootstrap(createConfig(nodeId), this::describePeer);
+    return new Bootstrap(createConfig(nodeId), 0, () -> isFoundingRequested, this::describePeer);
   }
 
   private CompletableFuture<PeerDescription> describePeer(int nodeId) {
@@ -139,7 +164,7 @@ class BootstrapTest {
         : CompletableFuture.failedFuture(new ConnectException());
   }
 
-  private static NodeConfig createConfig(int nodeId) {
+  static NodeConfig createConfig(int nodeId) {
     return createConfig(PEERS, nodeId);
   }
 

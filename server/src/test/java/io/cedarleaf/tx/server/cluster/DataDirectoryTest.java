@@ -25,6 +25,9 @@ class DataDirectoryTest {
       assertThat(directory.readMetadata().orElseThrow().getLoopCount()).isEqualTo(3);
       flipBit("node.meta");
       flipBit("node.meta.copy");
+      assertThat(directory.readMetadata()).isEmpty();
+      assertThat(directory.readIdentity().orElseThrow().loopCount()).isEqualTo(3);
+      Files.delete(path.resolve(directory.readIdentity().orElseThrow().formatFileName()));
       assertThatThrownBy(directory::readMetadata).hasMessageContaining("wrong checksum");
     }
   }

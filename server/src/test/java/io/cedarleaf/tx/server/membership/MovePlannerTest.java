@@ -13,6 +13,7 @@ import io.cedarleaf.tx.server.cluster.Placement;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import io.cedarleaf.tx.server.proto.MapChange;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;

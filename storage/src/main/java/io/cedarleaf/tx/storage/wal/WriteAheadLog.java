@@ -100,6 +100,10 @@ public final class WriteAheadLog implements AutoCloseable {
     return recoveryProblem;
   }
 
+  public boolean hasTerm(int group) {
+    return index.getHardState(group).getTerm() > 0;
+  }
+
   /**
    * Returns whether the log and checkpoint together may lack an entry or a vote that group once
    * had. Record that durably before {@link #recoverGroup}, which discards the evidence.
@@ -109,7 +113,7 @@ public final class WriteAheadLog implements AutoCloseable {
     List<Location> locations = index.getLocations(group);
     return index.isIncomplete(group)
         || index.getReleasedPosition(group).getIndex() > startIndex
-        || (startIndex > 0 && index.getHardState(group).getTerm() == 0)
+        || (startIndex > 0 && !hasTerm(group))
         || (!locations.isEmpty() && locations.getFirst().index() > startIndex + 1)
         || locations.stream().anyMatch(entry -> entry.isDamaged() && entry.index() > startIndex);
   }

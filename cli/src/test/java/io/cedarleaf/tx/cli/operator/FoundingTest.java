@@ -1,0 +1,201 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import io.cedarleaf.tx.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes with missing, empty and old disks serve no empty or stale data. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class FoundingTest {
+  @TempDir private Path directory;
+  private final List<NodeProcess> nodes = new ArrayList<>();
+
+  @AfterEach
+  void killNodes() throws IOException, InterruptedException {
+    for (NodeProcess node : nodes) {
+      node.kill();
+    }
+  }
+
+  @Test
+  void refusesToFoundAClusterWithoutInit() throws Exception {
+    TestCluster stray = createCluster("stray", 1);
+    startWithoutPeers(stray, List.of());
+    assertRefusesService(stray, "holds no cluster");
+
+    String option = "--data-directory=" + stray.processes.getNode(0).getDataDirectory();
+    stray.processes.getNode(0).kill();
+    assertThat(TestCluster.runCommand("node", "init", option).status()).isZero();
+    startWithoutPeers(stray, List.of());
+    stray.processes.waitUntil(ClusterStatus::hasRecovered, LocalCluster.START_TIMEOUT);
+    assertThat(TestCluster.runCommand("node", "init", option).text()).contains("already belongs");
+  }
+
+  @Test
+  void refusesAJoinAddressOfAnotherCluster() throws Exception {
+    TestCluster cluster = startCluster("cluster", 1);
+    TestCluster stray = startCluster("stray", 1);
+    stray.processes.kill();
+    startWithoutPeers(
+        stray, List.of(), "--join=" + cluster.processes.getPeerBindAddresses().getFirst());
+    assertRefusesService(stray, "belongs to cluster");
+  }
+
+  @Test
+  void waitsWhileAllDisksAreMissing() throws Exception {
+    TestCluster cluster = startCluster("cluster", 3);
+    for (NodeProcess node : nodes) {
+      node.killAndWipe();
+    }
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.processes.startNode(nodeId);
+    }
+    assertRefusesService(cluster, "If disks are missing, mount them");
+    assertThatThrownBy(cluster::start).hasMessageContaining("has held a cluster");
+  }
+
+  @Test
+  void twoWipedNodesDoNotElectALaggingThird() throws Exception {
+    TestCluster cluster = startCluster("cluster", 3);
+    nodes.getFirst().kill();
+    putNote(cluster, 1, "second");
+    nodes.get(1).killAndWipe();
+    nodes.get(2).killAndWipe();
+    for (int nodeId : List.of(1, 2, 0)) {
+      cluster.processes.startNode(nodeId);
+    }
+    ClusterStatus status =
+        cluster.processes.waitUntil(
+            current ->
+                current.hasRecovered() || current.problems().toString().contains("trustworthy"),
+            LocalCluster.START_TIMEOUT);
+    assertThat(status.hasRecovered()).isFalse();
+  }
+
+  @Test
+  void keepsItsDataWhenBothMetadataFilesAreMissing() throws Exception {
+    TestCluster cluster = startCluster("cluster", 3);
+    nodes.getFirst().kill();
+    putNote(cluster, 1, "second");
+    cluster.processes.kill();
+    for (NodeProcess node : nodes.subList(1, 3)) {
+      Files.delete(node.getDataDirectory().resolve("node.meta"));
+      Files.deleteIfExists(node.getDataDirectory().resolve("node.meta.copy"));
+    }
+    cluster.start();
+    assertThat(cluster.readRecord(0, "note/1").get("value").asString()).isEqualTo("second");
+  }
+
+  @Test
+  void oldCopyOfASingleFounderWaitsForThePeers() throws Exception {
+    TestCluster cluster = startCluster("cluster", 1);
+    Path dataDirectory = nodes.getFirst().getDataDirectory();
+    Path oldCopy = directory.resolve("old-copy");
+    cluster.processes.kill();
+    Process copy = new ProcessBuilder("cp", "-a", dataDirectory + "", oldCopy + "").start();
+    assertThat(copy.waitFor()).isZero();
+    Path clusterDirectory = dataDirectory.getParent();
+    var grown =
+        new LocalCluster(
+            clusterDirectory,
+            LocalCluster.readSettings(clusterDirectory).orElseThrow().withNodeCount(2));
+    nodes.add(grown.getNode(1));
+    grown.start(LocalCluster.START_TIMEOUT);
+    grown.waitUntil(
+        status -> status.getNode(1).replicaCount() == 2 && status.listMovingGroups().isEmpty(),
+        LocalCluster.START_TIMEOUT);
+    putNote(cluster, 0, "second");
+    grown.kill();
+    grown.getNode(0).killAndWipe();
+    Files.move(oldCopy, dataDirectory);
+
+    startWithoutPeers(cluster, List.of());
+    assertRefusesService(cluster, "may be an old copy");
+    grown.start(LocalCluster.START_TIMEOUT);
+    assertThat(cluster.readRecord(0, "note/1").get("value").asString()).isEqualTo("second");
+  }
+
+  @Test
+  void unitRestartsANodeWhoseHeapIsExhausted() throws Exception {
+    String key = "RestartPreventExitStatus=";
+    List<String> finalCodes =
+        Files.readAllLines(Path.of("../packaging/cedartx.service")).stream()
+            .filter(line -> line.startsWith(key))
+            .flatMap(line -> Splitter.on(' ').splitToStream(line.substring(key.length())))
+            .toList();
+    assertThat(finalCodes).contains(String.valueOf(NodeStartCommand.DECOMMISSIONED_EXIT_CODE));
+
+    TestCluster cluster = startCluster("cluster", 1);
+    cluster.processes.kill();
+    startWithoutPeers(cluster, List.of("-Xmx6m", "-XX:+ExitOnOutOfMemoryError"));
+    NodeProcess node = nodes.getFirst();
+    node.findProcess().ifPresent(process -> process.onExit().join());
+    assertThat(node.getLogFile()).content().contains("OutOfMemoryError");
+    assertThatThrownBy(() -> cluster.processes.waitUntil(_ -> false, Duration.ofSeconds(5)))
+        .isInstanceOf(CommandException.class)
+        .hasMessageMatching(
+            "node 0 exited with code (?!(" + String.join("|", finalCodes) + ") ).*");
+  }
+
+  private TestCluster createCluster(String name, int nodeCount) throws IOException {
+    var cluster = new TestCluster(directory.resolve(name), nodeCount, 1);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      nodes.add(cluster.processes.getNode(nodeId));
+    }
+    return cluster;
+  }
+
+  private TestCluster startCluster(String name, int nodeCount)
+      throws IOException, InterruptedException {
+    TestCluster cluster = createCluster(name, nodeCount);
+    cluster.start();
+    putNote(cluster, 0, "first");
+    return cluster;
+  }
+
+  private static void putNote(TestCluster cluster, int nodeId, String value)
+      throws IOException, InterruptedException {
+    assertThat(
+            cluster.commit(nodeId, value, TestCluster.formatPut("note/1", value, "any")).status())
+        .isEqualTo(200);
+  }
+
+  private static void startWithoutPeers(
+      TestCluster cluster, List<String> jvmOptions, String... extraOptions) throws IOException {
+    List<String> options = new ArrayList<>(List.of(extraOptions));
+    options.add("--client-address=" + cluster.getEndpoint(0));
+    options.add("--peer-address=" + cluster.processes.getPeerBindAddresses().getFirst());
+    options.addAll(List.of("--machine-id=local-0", "--shards=1", "--store-memory-mib=64"));
+    cluster.processes.getNode(0).start(jvmOptions, options);
+  }
+
+  /** Fails if node 0 becomes ready before it logs expectedMessage. */
+  private static void assertRefusesService(TestCluster cluster, String expectedMessage)
+      throws IOException, InterruptedException {
+    while (!Files.readString(cluster.processes.getNode(0).getLogFile()).contains(expectedMessage)) {
+      assertThat(isReady(cluster)).as("node 0 is ready").isFalse();
+      Thread.sleep(100);
+    }
+  }
+
+  private static boolean isReady(TestCluster cluster) throws InterruptedException {
+    try {
+      return cluster.send(0, "GET", "/readyz", "").status() == 200;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

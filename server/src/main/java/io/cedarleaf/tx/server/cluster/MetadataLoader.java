@@ -1,0 +1,126 @@
+package io.cedarleaf.tx.server.cluster;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.proto.NodeMetadata;
+import io.cedarleaf.tx.server.proto.PeerDescription;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Decides with which node ID and cluster map a node starts, from its disk, options and peers. */
+public final class MetadataLoader {
+  /** Prepares the replicas of a data directory that took part in the founding. */
+  public interface FounderInitializer {
+    void initializeReplicas(ClusterMap map, int nodeId) throws IOException;
+  }
+
+  private final NodeConfig config;
+  private final DataDirectory directory;
+  private final Optional<NodeMetadata> stored;
+  private final Optional<NodeIdentity> identity;
+  private final long foundingNonce;
+
+  /** Throws if config contradicts the stored metadata. */
+  public MetadataLoader(NodeConfig config, DataDirectory directory) throws IOException {
+    this.config = config;
+    this.directory = directory;
+    stored = directory.readMetadata();
+    stored.ifPresent(this::checkMetadata);
+    identity = directory.readIdentity();
+    foundingNonce = identity.isEmpty() ? directory.obtainFoundingNonce() : 0;
+  }
+
+  /**
+   * Must succeed before a sole voter accepts a join, and before it uses map. Does nothing on any
+   * other node.
+   */
+  public void recordGrowth(ClusterMap map, int nodeId) throws IOException {
+    if (StoredMapCheck.isSoleVoter(map, nodeId)) {
+      openGrowthRecord(map).writeAddresses(StoredMapCheck.listPeerAddresses(map, nodeId));
+    }
+  }
+
+  public int getLoopCount() {
+    return identity.map(NodeIdentity::loopCount).orElseGet(this::chooseLoopCount);
+  }
+
+  /** Returns what the node first answers its peers. One that has a map must never deny that. */
+  public PeerDescription createDescription() {
+    var description = Bootstrap.createDescription(config, foundingNonce).toBuilder();
+    stored.ifPresent(
+        known ->
+            description
+                .setNode(known.getClusterMap().getNodes(known.getNodeId()))
+                .setClusterMap(known.getClusterMap()));
+    return description.build();
+  }
+
+  /** Blocks until the metadata is durable. The functions are those of {@link Joiner}. */
+  public NodeMetadata obtainMetadata(
+      Function<String, CompletableFuture<PeerDescription>> describePeer,
+      BiFunction<String, NodeDescriptor, CompletableFuture<PeerDescription>> requestJoin,
+      FounderInitializer founderInitializer)
+      throws IOException, InterruptedException {
+    ClusterMap map;
+    int nodeId;
+    if (identity.isPresent()) {
+      var check = new StoredMapCheck(config, identity.get(), describePeer);
+      ClusterMap storedMap = stored.map(NodeMetadata::getClusterMap).orElse(null);
+      map =
+          storedMap == null
+              ? check.recoverMap()
+              : check.verifyMap(storedMap, openGrowthRecord(storedMap));
+      nodeId = identity.get().nodeId();
+    } else if (config.joinAddresses().isEmpty()) {
+      map =
+          new Bootstrap(
+                  config,
+                  foundingNonce,
+                  directory::isFoundingRequested,
+                  id -> describePeer.apply(config.peers().get(id)))
+              .obtainMap();
+      nodeId = config.getNodeId();
+    } else {
+      map = new Joiner(config, describePeer, requestJoin).obtainMap();
+      nodeId = Joiner.findNodeId(map, config).orElseThrow();
+    }
+    NodeMetadata metadata =
+        NodeMetadata.newBuilder()
+            .setNodeId(nodeId)
+            .setLoopCount(getLoopCount())
+            .setClusterMap(map)
+            .build();
+    checkMetadata(metadata);
+    if (identity.isEmpty() && map.getNodes(nodeId).getFoundingNonce() == foundingNonce) {
+      founderInitializer.initializeReplicas(map, nodeId);
+    }
+    directory.writeMetadata(metadata);
+    directory.finishFounding();
+    return metadata;
+  }
+
+  private GrowthRecord openGrowthRecord(ClusterMap map) {
+    return new GrowthRecord(config.dataDirectory(), map.getClusterId());
+  }
+
+  private void checkMetadata(NodeMetadata metadata) {
+    NodeConfig.checkOption("--loops", config.loopCount(), metadata.getLoopCount());
+    ClusterMap map = metadata.getClusterMap();
+    config.checkAgainst(map, metadata.getNodeId());
+    if (map.getNodes(metadata.getNodeId()).getState() == MemberState.DECOMMISSIONED) {
+      throw new DecommissionedException();
+    }
+  }
+
+  private int chooseLoopCount() {
+    return requireNonNullElseGet(
+        config.loopCount(),
+        () -> NodeConfig.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors()));
+  }
+}

@@ -1,0 +1,164 @@
+package io.cedarleaf.tx.server.cluster;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.proto.PeerDescription;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Consults the peers of a starting node where its data directory alone cannot be trusted. */
+final class StoredMapCheck {
+  private static final Logger logger = LoggerFactory.getLogger(StoredMapCheck.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final int ATTEMPTS_PER_LOG_LINE = 25;
+
+  private final NodeConfig config;
+  private final NodeIdentity identity;
+  private final Function<String, CompletableFuture<PeerDescription>> describePeer;
+
+  StoredMapCheck(
+      NodeConfig config,
+      NodeIdentity identity,
+      Function<String, CompletableFuture<PeerDescription>> describePeer) {
+    this.config = config;
+    this.identity = identity;
+    this.describePeer = describePeer;
+  }
+
+  /** Returns whether nodeId could elect itself in some group without any other node. */
+  static boolean isSoleVoter(ClusterMap map, int nodeId) {
+    return IntStream.rangeClosed(0, Sharding.getMetadataGroup(map))
+        .anyMatch(
+            group -> Sharding.getPlacement(map, group).getNodeIdsList().equals(List.of(nodeId)));
+  }
+
+  /** Returns the peer addresses of the members other than nodeId. */
+  static List<String> listPeerAddresses(ClusterMap map, int nodeId) {
+    return map.getNodesList().stream()
+        .filter(node -> node.getNodeId() != nodeId && node.getState() != MemberState.DECOMMISSIONED)
+        .map(NodeDescriptor::getPeerAddress)
+        .toList();
+  }
+
+  /**
+   * Throws if --join leads to another cluster. A sole voter blocks until it has the newest map of
+   * all nodes that may have joined it, because its disk may be a copy from before that.
+   */
+  ClusterMap verifyMap(ClusterMap storedMap, GrowthRecord growth)
+      throws IOException, InterruptedException {
+    List<String> unknownAddresses = new ArrayList<>(config.joinAddresses());
+    storedMap.getNodesList().forEach(node -> unknownAddresses.remove(node.getPeerAddress()));
+    if (!isSoleVoter(storedMap, identity.nodeId())) {
+      unknownAddresses.removeAll(fetchMaps(unknownAddresses).keySet());
+      if (!unknownAddresses.isEmpty()) {
+        logger.warn(
+            "--join lists {}, which do not answer and are no known members of cluster {}",
+            unknownAddresses,
+            identity.clusterId());
+      }
+      return storedMap;
+    }
+    ClusterMap map = storedMap;
+    Set<String> answeredAddresses = new TreeSet<>();
+    for (int attemptCount = 0; isSoleVoter(map, identity.nodeId()); attemptCount++) {
+      Set<String> addresses = new TreeSet<>(unknownAddresses);
+      addresses.addAll(growth.readAddresses());
+      addresses.addAll(listPeerAddresses(map, identity.nodeId()));
+      addresses.removeAll(answeredAddresses);
+      if (addresses.isEmpty()) {
+        break;
+      }
+      waitBeforeAttempt(
+          attemptCount,
+          ("This node is a sole voter by its data directory, which may be an old copy. Waiting for %s,"
+                  + " which --join, the cluster map or %s lists")
+              .formatted(addresses, growth.getFile()));
+      for (var answer : fetchMaps(addresses).entrySet()) {
+        answeredAddresses.add(answer.getKey());
+        map = answer.getValue().getVersion() > map.getVersion() ? answer.getValue() : map;
+      }
+    }
+    return map;
+  }
+
+  /** Blocks until a peer supplies a replacement for the map that this node has lost. */
+  ClusterMap recoverMap() throws InterruptedException {
+    List<String> addresses = new ArrayList<>(config.peers());
+    addresses.addAll(config.joinAddresses());
+    addresses.remove(config.peer().advertisedAddress());
+    String problem =
+        "both copies of node.meta in %s are missing or damaged".formatted(config.dataDirectory());
+    if (addresses.isEmpty()) {
+      throw new ConfigurationException(
+          problem + "; pass --join with other members, or restore a backup if there are none");
+    }
+    for (int attemptCount = 0; ; attemptCount++) {
+      waitBeforeAttempt(
+          attemptCount,
+          "Waiting for a cluster map of version %d or later, because %s"
+              .formatted(identity.mapVersion(), problem));
+      for (ClusterMap map :
+          fetchMaps(List.of(addresses.get(attemptCount % addresses.size()))).values()) {
+        if (identity.acceptsMap(map)) {
+          logger.warn("Fetched the cluster map from a peer, because {}", problem);
+          return map;
+        }
+      }
+    }
+  }
+
+  /** Returns the map of each address that answers, which has version 0 if the node has none. */
+  private Map<String, ClusterMap> fetchMaps(Collection<String> addresses) {
+    Map<String, CompletableFuture<PeerDescription>> requests = new TreeMap<>();
+    addresses.forEach(
+        address -> {
+          var _ = requests.put(address, describePeer.apply(address));
+        });
+    Map<String, ClusterMap> maps = new TreeMap<>();
+    requests.forEach(
+        (address, request) -> {
+          try {
+            maps.put(address, checkClusterId(address, request.join().getClusterMap()));
+          } catch (CompletionException e) {
+            logger.debug("{} did not answer", address, e);
+          }
+        });
+    return maps;
+  }
+
+  private ClusterMap checkClusterId(String address, ClusterMap map) {
+    if (map.getVersion() > 0 && !map.getClusterId().equals(identity.clusterId())) {
+      throw new ConfigurationException(
+          ("--data-directory %s belongs to cluster %s, but the peer %s belongs to cluster %s; correct"
+                  + " --join or --peers, or enter that cluster with an empty data directory")
+              .formatted(
+                  config.dataDirectory(), identity.clusterId(), address, map.getClusterId()));
+    }
+    return map;
+  }
+
+  private static void waitBeforeAttempt(int attemptCount, String message)
+      throws InterruptedException {
+    if (attemptCount % ATTEMPTS_PER_LOG_LINE == 1) {
+      logger.warn(message);
+    }
+    if (attemptCount > 0) {
+      Thread.sleep(RETRY_INTERVAL);
+    }
+  }
+}

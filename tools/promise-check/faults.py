@@ -81,23 +81,25 @@ def wipe_disk(cluster, _workload, node):
 
 
 def roll_back_disk(cluster, workload, _node):
-    """Leaves the oracle a rolled-back replica and a lagging one, which must wait for the third."""
-    node, lagging, current = random.sample(cluster.get_oracle_nodes(), 3)
+    """Leaves the oracle a rolled-back replica and lagging ones, which must wait for the rest."""
+    voters = cluster.get_oracle_nodes()
+    node, *others = random.sample(voters, len(voters))
+    lagging, current = others[::2], others[1::2]
     copy = cluster.directory / "old-disk"
     cluster.kill_nodes(node)
     shutil.copytree(cluster.get_data_directory(node), copy)
     cluster.start_nodes(node)
     cluster.wait_until_ready()
-    cluster.isolate_nodes(lagging)
+    cluster.isolate_nodes(*lagging)
     time.sleep(4)
-    cluster.kill_nodes(node, current)
+    cluster.kill_nodes(node, *current)
     cluster.replace_disk(node, copy)
     with record_interval(workload, "no_majority"):
         cluster.proxies.block_links([])
         cluster.start_nodes(node)
         cluster.wait_until_ready([node], "/livez")
         time.sleep(4)
-    cluster.start_nodes(current)
+    cluster.start_nodes(*current)
 
 
 def take_backup(cluster, workload, node):

@@ -131,6 +131,42 @@ class AvailabilityTest extends ScriptedTest {
     }
   }
 
+  @ParameterizedTest(name = "wipedCount={0}")
+  @ValueSource(ints = {2, 3})
+  void emptyReplicasElectNobody(int wipedCount) {
+    startCluster(3, 1);
+    cluster.getNode(NODE_C).kill();
+    commitAdd(0);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    List<NodeDisk> disks = cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+    cluster.getNodes().stream().limit(wipedCount).forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    assertRefusesService();
+
+    for (int nodeId : List.of(NODE_A, NODE_B)) {
+      cluster.getNode(nodeId).kill();
+      cluster.getNode(nodeId).replaceDisk(disks.get(nodeId));
+      cluster.getNode(nodeId).start();
+    }
+    cluster.waitUntilReady();
+    assertThat(readRecord(0, "counter").getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void foundingCompletesAfterPowerCuts() {
+    for (long micros = 10; micros < 1_000_000; micros += micros / 3) {
+      cluster = new SimulatedCluster(ClusterConfig.create(3, 1), /* seed= */ micros);
+      client = cluster.createClient();
+      for (int cutCount = 0; cutCount < 2; cutCount++) {
+        cluster.runFor(Duration.ofNanos(1_000 * micros));
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::start);
+      }
+      cluster.waitUntilReady();
+      commitAdd(0);
+    }
+  }
+
   @Test
   void trustDiskEndsTheStallAfterLossAndRestart() {
     startCluster(3, 1);

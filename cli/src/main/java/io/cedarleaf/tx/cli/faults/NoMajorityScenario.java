@@ -40,11 +40,12 @@ final class NoMajorityScenario {
 
   private void isolateTwoNodes() throws IOException, InterruptedException {
     ClusterStatus status = run.cluster.fetchStatus();
-    // Two nodes that share a shard, and are not both replicas of the oracle.
+    // Two nodes that share a shard, and without which the oracle keeps a majority.
+    List<Integer> oracleIds = status.metadata().nodeIds();
     List<Integer> isolatedIds =
         status.shards().stream()
             .map(shard -> shard.nodeIds().subList(0, 2))
-            .filter(pair -> !status.metadata().nodeIds().containsAll(pair))
+            .filter(pair -> 2 * pair.stream().filter(oracleIds::contains).count() < oracleIds.size())
             .findFirst()
             .orElseThrow();
     run.proxies.blockLinks(

@@ -187,11 +187,11 @@ final class MovePlanner {
     }
   }
 
-  /** A node that is only down still counts, so that an outage does not shrink the group. */
+  /** A silent node counts until the rebuild delay ends, so a restart does not shrink the group. */
   private void shrinkMetadataGroup() {
     int group = groupCount - 1;
     int voterCount =
-        Placement.computeMetadataVoterCount(nodes, node -> node.getState() == MemberState.ACTIVE);
+        Placement.computeMetadataVoterCount(nodes, node -> node.getState() == MemberState.ACTIVE && !health.isDead(node.getNodeId()));
     List<Integer> targetIds = new ArrayList<>(getTargetIds(group));
     if (targetIds.size() <= voterCount || !canChangeTarget(group)) {
       return;

@@ -45,7 +45,7 @@ class PlacementTest {
     for (List<Integer> group : listGroups(map)) {
       assertThat(group.stream().map(id -> nodes.get(id).getMachineId())).doesNotHaveDuplicates();
       assertThat(group.stream().map(id -> nodes.get(id).getZone()).distinct())
-          .hasSize(Math.min(3, zoneCount));
+          .hasSize(Math.min(group.size(), zoneCount));
       group.forEach(id -> replicaCounts[id]++);
       leaderCounts[group.getFirst()]++;
     }

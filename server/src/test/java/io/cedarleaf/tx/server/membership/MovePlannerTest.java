@@ -87,6 +87,9 @@ class MovePlannerTest {
 
     deadIds.set(0);
     settleMap();
+    assertThat(map.getMetadata().getNodeIdsList()).hasSize(3).doesNotContain(0);
+    deadIds.clear();
+    settleMap();
     assertThat(map.getMetadata().getNodeIdsList()).hasSize(5);
 
     var decommission = MembershipCommand.newBuilder().setDecommissionNodeId(0);

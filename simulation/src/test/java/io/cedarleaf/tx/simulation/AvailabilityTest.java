@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that lack a majority, a current disk or a working disk. */
@@ -131,15 +132,22 @@ class AvailabilityTest extends ScriptedTest {
     }
   }
 
-  @ParameterizedTest(name = "wipedCount={0}")
-  @ValueSource(ints = {2, 3})
-  void emptyReplicasElectNobody(int wipedCount) {
+  @ParameterizedTest(name = "wipedCount={0} keepsMarks={1}")
+  @CsvSource({"2,false", "2,true", "3,false", "3,true"})
+  void emptyReplicasElectNobody(int wipedCount, boolean keepsMarks) {
     startCluster(3, 1);
     cluster.getNode(NODE_C).kill();
     commitAdd(0);
     cluster.getNodes().forEach(SimulatedNode::kill);
     List<NodeDisk> disks = cluster.getNodes().stream().map(SimulatedNode::copyDisk).toList();
-    cluster.getNodes().stream().limit(wipedCount).forEach(SimulatedNode::wipeDisk);
+    for (SimulatedNode node : cluster.getNodes().subList(0, wipedCount)) {
+      node.wipeDisk();
+      if (keepsMarks) {
+        NodeDisk empty = node.copyDisk();
+        NodeDisk old = disks.get(node.getId());
+        node.replaceDisk(new NodeDisk(empty.logs(), empty.stores(), old.marks(), old.map()));
+      }
+    }
     cluster.getNodes().forEach(SimulatedNode::start);
     assertRefusesService();
 

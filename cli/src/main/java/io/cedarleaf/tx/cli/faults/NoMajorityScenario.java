@@ -45,7 +45,8 @@ final class NoMajorityScenario {
     List<Integer> isolatedIds =
         status.shards().stream()
             .map(shard -> shard.nodeIds().subList(0, 2))
-            .filter(pair -> 2 * pair.stream().filter(oracleIds::contains).count() < oracleIds.size())
+            .filter(
+                pair -> 2 * pair.stream().filter(oracleIds::contains).count() < oracleIds.size())
             .findFirst()
             .orElseThrow();
     run.proxies.blockLinks(

@@ -191,7 +191,9 @@ final class MovePlanner {
   private void shrinkMetadataGroup() {
     int group = groupCount - 1;
     int voterCount =
-        Placement.computeMetadataVoterCount(nodes, node -> node.getState() == MemberState.ACTIVE && !health.isDead(node.getNodeId()));
+        Placement.computeMetadataVoterCount(
+            nodes,
+            node -> node.getState() == MemberState.ACTIVE && !health.isDead(node.getNodeId()));
     List<Integer> targetIds = new ArrayList<>(getTargetIds(group));
     if (targetIds.size() <= voterCount || !canChangeTarget(group)) {
       return;

@@ -1,0 +1,51 @@
+# Review of the documented assumptions
+
+The manual of 0.1.0 excused several losses by a warning. Each such statement was either enforced in code, or is
+shown here to be impossible to enforce. Statements that describe only a refusal, a delay or a size limit are omitted.
+
+## Enforced
+
+| The manual said | Now |
+|---|---|
+| Founders that all restart with empty disks create a new cluster | They wait for `node init` ([founding.md](founding.md)) |
+| A single founder without `--join` founds another cluster on an empty disk | It refuses to start |
+| Never restore a single founder's disk from before the growth | It asks the recorded peers first, and catches up |
+| At most one disk of a shard is wiped or damaged | Empty and damaged replicas are lost, and enough of them block the group |
+| Restore or wipe a data directory as a whole | A missing log is a lost replica, and a store behind its log a damaged one ([corruption-repair.md](corruption-repair.md)) |
+| Wipe a node whose `node.meta` is damaged | It keeps its data, and repairs the file |
+| Exit code 3: delete the data directory | No exit code of the JVM has that meaning |
+| At most one process runs as each node | The membership names each voter's process |
+| Disk loss is tolerated only in a group that always had three voters | A voter is added in two entries, so two voters suffice |
+| A read returns the newest 1,000 log entries | Inside a transaction it is complete or fails ([client-defaults.md](client-defaults.md)) |
+| Keep clients away from a cluster before its restore | Running clients refuse the new cluster ID, and `restore` refuses a cluster that was written to |
+
+## Impossible to enforce
+
+Each argument gives two executions in which the reachable nodes have the same state and receive the same messages.
+They must serve in the first, so they also serve in the second.
+
+| Assumption | Must serve | Cannot be told from |
+|---|---|---|
+| At most one disk of a shard is *rolled back* | All three replicas stop at time t, and restart | C stops at t. A and B commit, are restored to their copies from t, and all restart |
+| A single founder's *machine* is not rolled back | The only node restarts | It grew. Then its disks and options were all restored, and its peers are cut off |
+| The disk of a group with one voter is not rolled back, also while its first move is unfinished in every map | The voter restarts | It committed alone, and was restored |
+| No copy of a process's memory is resumed | A leader resumes from a pause | Its copy resumes, with the same nonce and messages. Only the hypervisor could tell them apart |
+| `fsync` is durable | A power cut at t | A later power cut, after which the disks hold only what they held at t |
+| A checksum detects damage | A block was written with this content | Damage produced that content and its checksum |
+
+A witness outside the cluster, or a hardware counter, would be one more disk that is assumed not to roll back.
+The growth record is such a witness where it costs one write per join. Detecting every rollback would cost one
+for every commit.
+
+## Chosen by the caller
+
+None of these happens under default settings.
+
+| Statement | Why it stays |
+|---|---|
+| `trust-disk` on an old disk loses commits | The command exists to replace evidence that the nodes lack. It asks for confirmation, and a lost replica needs `--accept-data-loss` |
+| A restore loses the commits after the backup | They are not in the backup. The new cluster ID tells the clients |
+| An expired ID may have applied | Retention is off by default, and the answer is `EXPIRED`, not a wrong outcome |
+| A data command that is repeated without its ID applies twice | Two requests with different IDs are two transactions |
+| `"any"`, `"absent"`, `allow_stale`, and HTTP reads without conditions | Each is written in the request, and does what it says |
+| `import` is many transactions | Each record is atomic, except a very large log, which a rerun completes |

@@ -105,6 +105,8 @@ class DamagedLogTest {
             .filter(file -> file.toString().contains("loop-0"))
             .toList();
 
+    // A sole voter opens its log only after the nodes that have joined it have answered.
+    processes.startNode(1);
     for (int startCount = 0; startCount < 2; startCount++) {
       processes.startNode(0);
       assertThatThrownBy(() -> processes.waitUntil(_ -> false, Duration.ofSeconds(30)))

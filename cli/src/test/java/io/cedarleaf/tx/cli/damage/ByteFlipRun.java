@@ -67,7 +67,7 @@ final class ByteFlipRun implements AutoCloseable {
   private final List<ByteFlip> flips = new ArrayList<>();
   private final SetMultimap<Integer, Integer> affectedNodeIdsByGroup = TreeMultimap.create();
 
-  ByteFlipRun(int seed, Path directory, int firstPort) {
+  ByteFlipRun(int seed, Path directory, int firstPort) throws IOException {
     this.directory = directory;
     random = new SplittableRandom(seed);
     mode = Mode.values()[seed % Mode.values().length];

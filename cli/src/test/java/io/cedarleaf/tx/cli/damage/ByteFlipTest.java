@@ -80,7 +80,7 @@ class ByteFlipTest {
     }
   }
 
-  private void runSeed(int seed, Path seedDirectory, int firstPort) {
+  private void runSeed(int seed, Path seedDirectory, int firstPort) throws IOException {
     try (var run = new ByteFlipRun(seed, seedDirectory, firstPort)) {
       try {
         if (run.runScenario()) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.damage;
 
 import io.cedarleaf.tx.server.Node;
+import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
@@ -51,10 +52,11 @@ final class InProcessCluster implements AutoCloseable {
   private final Set<Integer> failedNodeIds = ConcurrentHashMap.newKeySet();
   private final List<Throwable> errors = new CopyOnWriteArrayList<>();
 
-  InProcessCluster(Path directory, int firstPort, int loopCount) {
+  InProcessCluster(Path directory, int firstPort, int loopCount) throws IOException {
     this.directory = directory;
     this.firstPort = firstPort;
     this.loopCount = loopCount;
+    DataDirectory.requestFounding(getDataDirectory(0));
   }
 
   Path getDataDirectory(int nodeId) {

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.Node;
+import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
@@ -134,6 +135,7 @@ class ErasureTest {
             defaults.snapshotChunkBytes(),
             defaults.batching(),
             defaults.scrub());
+    DataDirectory.requestFounding(directory);
     node = Node.start(command.loadConfig(), options, fatalErrors::add);
     client = CedartxClient.connect("127.0.0.1:" + port);
   }

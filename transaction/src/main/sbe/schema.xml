@@ -1,0 +1,117 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+    package="io.cedarleaf.tx.transaction.sbe" id="2" version="0" byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader" description="Required by SBE. Never written.">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="ShortBytes">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <composite name="LongBytes">
+      <type name="length" primitiveType="uint32" maxValue="1073741824"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+  </types>
+
+  <sbe:message name="StepRecord" id="1" description="One step. A step list is a concatenation of these.">
+    <field name="conditionTimestamp" id="1" type="int64" description="The expected version, or the snapshot of absent_since or check_range."/>
+    <field name="delta" id="2" type="int64"/>
+    <field name="stepIndex" id="3" type="int32"/>
+    <field name="operation" id="4" type="int8" description="The number of a cedartx.v1.Operation."/>
+    <field name="conditionKind" id="5" type="int8" description="The number of the field that is set in the expected cedartx.v1.Version, or 0."/>
+    <data name="key" id="6" type="ShortBytes" description="An EncodedKey."/>
+    <data name="value" id="7" type="LongBytes" description="For STAGED, the digest."/>
+  </sbe:message>
+
+  <!--
+    Log entries, which are part of the storage format. An entry is its format version in one byte,
+    and then commands. Each command is its CommandType and the matching message.
+  -->
+  <types>
+    <enum name="CommandType" encodingType="uint8">
+      <validValue name="VALIDATE">1</validValue>
+      <validValue name="RESOLVE">2</validValue>
+      <validValue name="COMMIT">3</validValue>
+      <validValue name="WATERMARK">4</validValue>
+      <validValue name="FOLD">5</validValue>
+      <validValue name="PROTOBUF">6</validValue>
+    </enum>
+    <enum name="EffectType" encodingType="uint8">
+      <validValue name="VALUE" description="operand is the version that it replaces.">1</validValue>
+      <validValue name="TOMBSTONE">2</validValue>
+      <validValue name="DELTA" description="operand is the amount.">3</validValue>
+      <validValue name="LOG_ENTRY" description="operand is the step index.">4</validValue>
+      <validValue name="CHECK" description="A condition on a key that no other effect holds exclusively.">5</validValue>
+      <validValue name="CHECK_RANGE" description="The key's item is the prefix.">6</validValue>
+    </enum>
+    <set name="ResolveFlags" encodingType="uint8">
+      <choice name="isFinal" description="The status record is final, so the staged intents go too.">0</choice>
+    </set>
+  </types>
+
+  <sbe:message name="EffectRecord" id="2" description="A row without its timestamp, or a checked key or range.">
+    <field name="operand" id="1" type="int64"/>
+    <field name="effectType" id="2" type="EffectType"/>
+    <field name="previousKind" id="3" type="int8" description="For VALUE, the number of the cedartx.v1.RecordKind that it replaces."/>
+    <data name="key" id="4" type="ShortBytes"/>
+    <data name="value" id="5" type="LongBytes"/>
+  </sbe:message>
+
+  <sbe:message name="ValidateCommand" id="3" description="Adds a validated intent.">
+    <field name="idHigh" id="1" type="int64"/>
+    <field name="idLow" id="2" type="int64"/>
+    <field name="attemptTerm" id="3" type="int64"/>
+    <field name="attemptSequence" id="4" type="int64"/>
+    <field name="priority" id="5" type="int64"/>
+    <field name="minCommitTimestamp" id="6" type="int64"/>
+    <data name="effects" id="7" type="LongBytes" description="Concatenated EffectRecords."/>
+  </sbe:message>
+
+  <sbe:message name="ResolveCommand" id="4" description="Removes the validated intent with this attempt and log index, if it still exists.">
+    <field name="idHigh" id="1" type="int64"/>
+    <field name="idLow" id="2" type="int64"/>
+    <field name="attemptTerm" id="3" type="int64"/>
+    <field name="attemptSequence" id="4" type="int64"/>
+    <field name="logIndex" id="5" type="int64"/>
+    <field name="commitTimestamp" id="6" type="int64" description="Applies the intent at this timestamp. 0 drops it."/>
+    <field name="flags" id="7" type="ResolveFlags"/>
+  </sbe:message>
+
+  <sbe:message name="CommitCommand" id="5" description="Writes the COMMITTED record. This is the commit point.">
+    <field name="idHigh" id="1" type="int64"/>
+    <field name="idLow" id="2" type="int64"/>
+    <field name="fingerprint" id="3" type="int64"/>
+    <field name="commitTimestamp" id="4" type="int64"/>
+    <field name="attemptTerm" id="5" type="int64"/>
+    <field name="attemptSequence" id="6" type="int64"/>
+    <group name="participants" id="7">
+      <field name="logIndex" id="8" type="int64"/>
+      <field name="shard" id="9" type="int32"/>
+    </group>
+    <data name="effects" id="10" type="LongBytes" description="The EffectRecords of the home shard."/>
+  </sbe:message>
+
+  <sbe:message name="WatermarkCommand" id="6" description="A participant has resolved all intents of this home up to a log index.">
+    <field name="logIndex" id="1" type="int64"/>
+    <field name="shard" id="2" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="FoldCommand" id="7" description="The adds of a counter up to timestamp sum to total.">
+    <field name="timestamp" id="1" type="int64"/>
+    <field name="total" id="2" type="int64"/>
+    <data name="key" id="3" type="ShortBytes"/>
+  </sbe:message>
+
+  <sbe:message name="ProtobufCommand" id="8" description="A rare command.">
+    <data name="command" id="1" type="LongBytes" description="A cedartx.transaction.Command."/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -52,11 +52,12 @@ final class DiskFaults {
   }
 
   boolean wipeDisk(SimulatedNode node) {
-    if (!budget.admitUndetectableLoss(node)) {
+    if (!budget.admitDetectableLoss(node, _ -> true)) {
       return false;
     }
     repairs.restartLater(node, SimulatedNode::kill);
     node.wipeDisk();
+    cluster.logEvent("the disk of node " + node.getId() + " is wiped");
     return true;
   }
 
@@ -67,14 +68,34 @@ final class DiskFaults {
       return false;
     }
     node.corruptLog(group % loopCount);
+    cluster.logEvent("the log of group %d is corrupted on node %d".formatted(group, node.getId()));
     repairs.repairLater(() -> repairs.restartLater(node, SimulatedNode::kill));
     return true;
   }
 
   /** The damage stays latent until the row is read. */
   boolean damageStore(SimulatedNode node, int group) {
-    return budget.admitDamage(node, List.of(group))
-        && node.getDisk().getStore(group).damageRow(group, random);
+    if (!budget.admitDamage(node, List.of(group))
+        || !node.getDisk().getStore(group).damageRow(group, random)) {
+      return false;
+    }
+    cluster.logEvent("a row of group %d is damaged on node %d".formatted(group, node.getId()));
+    return true;
+  }
+
+  /** Damages most replicas of group at once, as far as the budget admits, each in its own way. */
+  boolean damageReplicas(int group) {
+    boolean damaged = false;
+    for (SimulatedNode node : cluster.getReplicaNodes(group)) {
+      damaged |=
+          switch (random.nextInt(4)) {
+            case 0 -> wipeDisk(node);
+            case 1 -> corruptLog(node, group);
+            case 2 -> damageStore(node, group);
+            default -> false;
+          };
+    }
+    return damaged;
   }
 
   /** Damages one replica of every group at once, so that each repair reads a damaged disk. */
@@ -83,7 +104,7 @@ final class DiskFaults {
     for (int group : cluster.getGroups().toArray()) {
       SimulatedNode node = chooseValue(random, cluster.getReplicaNodes(group));
       if (random.nextInt(4) == 0 ? corruptLog(node, group) : damageStore(node, group)) {
-        cluster.logEvent("group %d is damaged on node %d".formatted(group, node.getId()));
+
         damagedNodeIds.add(node.getId());
       }
     }

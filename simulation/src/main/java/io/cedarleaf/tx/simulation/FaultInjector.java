@@ -23,7 +23,11 @@ final class FaultInjector {
   private static final long STALE_LEADER_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final List<Fault> DETECTABLE_LOSSES =
       List.of(
-          Fault.CORRUPT_LOG, Fault.DAMAGED_STORE, Fault.DAMAGE_IN_EVERY_GROUP, Fault.EMPTY_DISK);
+          Fault.CORRUPT_LOG,
+          Fault.DAMAGED_STORE,
+          Fault.DAMAGE_IN_EVERY_GROUP,
+          Fault.DAMAGE_IN_ONE_GROUP,
+          Fault.EMPTY_DISK);
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -123,6 +127,7 @@ final class FaultInjector {
       case CORRUPT_LOG -> applied = diskFaults.corruptLog(node, group);
       case DAMAGED_STORE -> applied = diskFaults.damageStore(node, group);
       case DAMAGE_IN_EVERY_GROUP -> applied = diskFaults.damageEveryGroup();
+      case DAMAGE_IN_ONE_GROUP -> applied = diskFaults.damageReplicas(group);
       case EMPTY_DISK -> applied = diskFaults.wipeDisk(node);
       case OLD_DISK -> applied = diskFaults.rollBackDisk(node);
       case EMPTY_TWIN -> applied = twinFaults.startTwin(node, /* clonesDisk= */ false);

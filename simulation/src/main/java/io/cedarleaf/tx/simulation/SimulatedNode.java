@@ -46,7 +46,7 @@ public final class SimulatedNode {
   private boolean destroyed;
   private IntPredicate reachableHosts = _ -> true;
   private int startNumber;
-  private boolean logCorrupted;
+  private boolean logDamaged;
   private boolean refusedStart;
   // This process has run while another machine had the same node ID.
   private boolean overlappedTwin;
@@ -214,7 +214,7 @@ public final class SimulatedNode {
 
   /** Flips a bit in the log of one loop. */
   public void corruptLog(int loopIndex) {
-    logCorrupted = true;
+    logDamaged = true;
     disk.logs().get(loopIndex).corruptBlock(random);
   }
 
@@ -238,6 +238,7 @@ public final class SimulatedNode {
 
   /** Empties the disk. The node must not be running. */
   public void wipeDisk() {
+    logDamaged = true;
     replaceDisk(NodeDisk.createEmpty(disk.logs().size()));
   }
 
@@ -278,7 +279,7 @@ public final class SimulatedNode {
     return startNumber;
   }
 
-  /** Returns whether a start has failed because the only log of a group is corrupt. */
+  /** Returns whether a start has failed because the only log of a group is damaged. */
   boolean hasRefusedStart() {
     return refusedStart;
   }
@@ -366,7 +367,7 @@ public final class SimulatedNode {
   void handleFatalError(String message, Throwable error) {
     if (overlappedTwin && hasCause(error, SupersededException.class)) {
       cluster.logEvent("node " + id + " is superseded");
-    } else if (logCorrupted && hasCause(error, CorruptLogException.class)) {
+    } else if (logDamaged && hasCause(error, CorruptLogException.class)) {
       cluster.logEvent("node " + id + " refuses to start: " + error);
       refusedStart = true;
     } else if (diskFaultInjected && hasCause(error, IOException.class)) {

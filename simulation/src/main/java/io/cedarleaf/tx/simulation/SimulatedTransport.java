@@ -25,12 +25,12 @@ final class SimulatedTransport implements Transport {
             .toList();
   }
 
-  /** Returns the endpoints of the current members, or all if the only member can be replaced. */
+  /** Includes the nodes that have yet to join, because they may replace all current members. */
   List<String> getEndpoints() {
-    List<SimulatedNode> members = cluster.getMembers();
-    return members.size() == 1
-        ? endpoints
-        : members.stream().map(node -> endpoints.get(node.getId())).toList();
+    return cluster.getNodes().stream()
+        .filter(node -> node.isMember() || node.getId() >= cluster.getMap().getNodesCount())
+        .map(node -> endpoints.get(node.getId()))
+        .toList();
   }
 
   @Override

@@ -104,13 +104,22 @@ public final class Simulation {
       cluster.checkHistory();
       return;
     }
-    List<Backup> backups = backupWorkload.waitForBackups();
-    backups.forEach(backupWorkload::checkBackup);
+
     CheckResult result = cluster.checkHistory();
     if (!result.isValidAndComplete()) {
       throw new SimulationFailure(result.formatReport());
     }
-    if (!backups.isEmpty() && random.nextInt(3) == 0) {
+    checkBackups();
+  }
+
+  private void checkBackups() {
+    List<Backup> backups = backupWorkload.waitForBackups();
+    if (backups.isEmpty()) {
+      return;
+    }
+    backups.forEach(backupWorkload::checkBackup);
+    cluster.checkHistory();
+    if (random.nextInt(3) == 0) {
       clusters.add(new SimulatedCluster(ClusterConfig.createRandom(random), random.nextLong()));
       new RestoreRun(clusters.getLast(), backups.getLast(), random.split()).restoreAndCompare();
     }

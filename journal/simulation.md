@@ -84,3 +84,5 @@ Eleven of the patches in `tools/mutations` were applied one at a time, and seeds
 The last row showed a gap. A leader that is cut off steps down before its successor is elected, and one
 that wakes from a pause reads the new term at once, so hardly any run had two leaders serving. The
 stale-leader fault pauses a leader and then withholds only its group's Raft messages.
+
+Later faults and checks are in [Simulating twins, damage and backups](simulation-coverage.md).

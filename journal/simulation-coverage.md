@@ -1,0 +1,71 @@
+# Simulating twins, damage and backups
+
+## Problem
+
+100,000 seeds passed while real processes lost acknowledged commits. Each loss needed something that no seed did:
+two processes under one node ID, damage on several nodes at once, damage while a single node grows, or a backup.
+The simulator had been built from the same assumptions as the system.
+
+## Decisions
+
+**A twin is a second machine behind the same host ID.** The network, its rules and the production code still address
+node IDs. Each machine has the set of hosts that it reaches, and a packet that can reach both goes to a random one.
+A host ID of its own would have changed every message rule and scripted test. A process may exit as superseded only if it
+overlapped a twin, because a false supersession stops a real node for good. That check fired under two mutations below.
+
+**Data loss has a budget per group, not per cluster.** The old budget allowed one damaged node, which excluded three
+flipped bytes in three shards. Store damage is read off the disks and not recorded, because a damaged row can stay
+latent, be overwritten, or return with an old disk. A corrupt log or a surviving twin counts until a later start has recovered.
+
+**Every seventh seed has no budget.** Its losses are only the detectable ones. The run may end early only when a group
+that exceeded its bound itself reports the loss; a group that serves gets every check. 159 of 300 such seeds ended early.
+Their histories keep unresolved transactions, so the checker skips later reads of those keys.
+
+**A backup is checked as a read.** Its records become one read of every key at its snapshot, so the history
+checker needs no second model. The commands block on threads and files, so the simulator sends their requests itself;
+pins, pages, cursors and loads are the production code.
+
+## What did not work
+
+| Attempt | Result | Change |
+|---|---|---|
+| One pause of up to 25 s at a random page | The known loss of a counter at a page boundary appeared in none of 1,300 seeds. It needs the cursor on a counter that is then folded with no newer add | After the pause, every earlier cursor is used again, and one backup follows the load: 4 of 300 |
+| Unbounded flipped bits and damaged rows | `raft-lost-quorum` survived 300 seeds. One bit seldom makes a replica lost | A fault damages most replicas of one group, and may wipe their disks: 11 of 100 unbounded seeds |
+
+## Failures without a mutation
+
+The first 1,300 seeds had 12 failures, and the next 4,000 had one. Those examined had four causes, all in the simulator's expectations.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A backup never ended | Every node that its idle client knew had been replaced | Clients also list the spare nodes |
+| A join or a move timed out | One of two voters was destroyed during growth | A node is destroyed only when every group has three voters |
+| No leader after a restart 30 s into an outage | The silent voter was not yet demoted. The run had packets up to 10 s late, which presumably restarted the 25 s | The restart comes 13 s after the demotion timeout |
+| A node was not ready after two minutes | With 200-byte messages, its demoted replica was 2,200 entries behind the load. Admitting it would delay commits | The load stops after 20 s for a demoted voter with reduced messages, as it already did for learners |
+
+## Does it detect bugs?
+
+One rule was removed at a time. Names are patches in `tools/mutations`; the others were temporary edits.
+
+| Fault or check | Rule removed | Failing seeds | First |
+|---|---|---|---|
+| Twins | `raft-retire-before-admit` | 6 of 300 | 101 |
+| Twins | `raft-recovering-acknowledgment` | 4 of 300 | 101 |
+| Restart during an outage | No voter is demoted | 10 of 60 | 1 |
+| Damaged store | A snapshot ends at a damaged row | 5 of 100 | 4 |
+| Unbounded loss | `raft-lost-quorum` | 11 of 100 multiples of 7 | 14 |
+| Unbounded loss | `founding-empty-replica` | 14 of 100 multiples of 7 | 14 |
+| Unbounded loss | `repair-lost-mark` | 1 of 100 multiples of 7 | 616 |
+| Growth | A sole replica ignores its loss once another node has joined | 5 of 50 multiples of 84 | 672 |
+| Backup | Cursors name a row that a fold can replace (the real defect) | 4 of 300 | 86 |
+| Backup | `transaction-backup-intents` | 2 of 200 | 15 |
+| Restore | Fingerprints are not restored | 3 of 30 | 13 |
+| Digests | Replicas store different retry delays in aborts | 8 of 10 | 1 |
+
+Not detected in these small samples, and so covered only by their scripted tests:
+
+| Patch | Seeds |
+|---|---|
+| `raft-concurrent-twins`, `repair-verified-snapshot` | 300 |
+| `repair-log-outlives-store` | 200. No fault deletes only a store |
+| `raft-committed-position-recheck`, `raft-committed-position-vote`, `raft-return-vacant-slot` | 100 multiples of 12 |

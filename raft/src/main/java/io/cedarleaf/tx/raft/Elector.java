@@ -5,12 +5,16 @@ import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when this replica campaigns, and whom it votes for. */
 final class Elector {
   private static final int MAX_BACKOFF_EXPONENT = 3;
+
+  /** A voter that has not yet found the leader down would ignore an earlier pre-vote. */
+  private static final int DETECTION_SKEW_TICKS = 2;
 
   private final ReplicaState state;
   private final RandomGenerator random;
@@ -68,6 +72,23 @@ final class Elector {
       deadlineTick =
           Math.min(
               deadlineTick, state.nowTick + random.nextInt(2 * heartbeatTicks, 4 * heartbeatTicks));
+    }
+  }
+
+  /** Ends the wait for the leader if that is nodeId. See {@link RaftReplica#reportNodeDown}. */
+  void handleNodeDown(int nodeId, int successorIndex) {
+    if (nodeId != leaderId || nodeId == state.nodeId) {
+      return;
+    }
+    leaderId = RaftReplica.NO_NODE;
+    List<Integer> survivorIds = state.getVoterIds().stream().filter(id -> id != nodeId).toList();
+    int index = survivorIds.indexOf(state.nodeId);
+    if (index >= 0) {
+      long rank = Math.floorMod(index - successorIndex, survivorIds.size());
+      deadlineTick =
+          Math.min(
+              deadlineTick,
+              state.nowTick + DETECTION_SKEW_TICKS + rank * state.options.heartbeatTicks());
     }
   }
 

@@ -116,6 +116,15 @@ public final class RaftReplica {
     applier.flush(effects, options.maxMessageBytes());
   }
 
+  /**
+   * Reports that nodeId has no running process. If it was the leader, the other voters campaign in
+   * turn without an election timeout, from successorIndex modulo their count on. A wrong report
+   * deposes nobody unless a majority gets it.
+   */
+  public void reportNodeDown(int nodeId, int successorIndex) {
+    elector.handleNodeDown(nodeId, successorIndex);
+  }
+
   /** Reports that the write with writeId and all earlier writes are durable. */
   public void reportDurable(long writeId) {
     log.getWrites().reportDurable(writeId);

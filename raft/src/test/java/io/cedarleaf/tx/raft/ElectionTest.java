@@ -42,6 +42,17 @@ final class ElectionTest {
   }
 
   @Test
+  void keepsTheLeaderWhenOneFollowerWronglyFindsItDown() {
+    long term = nodeA.replica.getTerm();
+    for (int tick = 0; tick < 200; tick++) {
+      nodeC.replica.reportNodeDown(nodeA.id, 1);
+      cluster.runTicks(1);
+    }
+    assertThat(nodeA.replica.isLeader()).isTrue();
+    assertThat(nodeA.replica.getTerm()).isEqualTo(term);
+  }
+
+  @Test
   void stepsDownWithoutAMajority() {
     cluster.isolateNode(nodeA.id);
     long round = nodeA.requestConfirmation();

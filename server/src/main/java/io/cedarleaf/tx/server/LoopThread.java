@@ -160,6 +160,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     deliverFrame(frame);
   }
 
+  @Override
+  public void reportNodeDown(int nodeId) {
+    runOnLoop(target -> target.reportNodeDown(nodeId));
+  }
+
   private void deliverFrame(Frame frame) {
     runGuarded(
         () -> {

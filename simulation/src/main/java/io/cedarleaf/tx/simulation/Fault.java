@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 /** The faults of a random run. Each is counted as "fault_" and its name in lower case. */
 enum Fault {
   KILL,
+  REFUSED_CONNECTIONS,
   POWER_LOSS,
   POWER_LOSS_ON_ALL,
   GRACEFUL_RESTART,

@@ -101,6 +101,7 @@ final class FaultInjector {
     boolean applied = true;
     switch (fault) {
       case KILL -> repairs.restartLater(node, SimulatedNode::kill);
+      case REFUSED_CONNECTIONS -> refuseConnections(node);
       case POWER_LOSS -> repairs.restartLater(node, SimulatedNode::cutPower);
       case POWER_LOSS_ON_ALL ->
           cluster
@@ -136,6 +137,18 @@ final class FaultInjector {
       case LEADER_CHANGES -> changeLeaders(random.nextInt(1, 30));
     }
     return applied;
+  }
+
+  /** Most nodes find node down. It may still run, as behind a firewall that rejects connections. */
+  private void refuseConnections(SimulatedNode node) {
+    if (random.nextBoolean()) {
+      repairs.restartLater(node, SimulatedNode::kill);
+    }
+    for (SimulatedNode other : cluster.getNodes()) {
+      if (other.getId() != node.getId() && random.nextInt(4) > 0) {
+        other.reportNodeDown(node.getId());
+      }
+    }
   }
 
   private int chooseGroup() {

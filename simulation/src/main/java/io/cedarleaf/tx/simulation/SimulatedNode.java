@@ -108,6 +108,11 @@ public final class SimulatedNode {
     runOnProcess(current -> current.getLoops().forEach(loop -> loop.setDraining(draining)));
   }
 
+  /** Tells this node that nodeId has refused a connection. */
+  public void reportNodeDown(int nodeId) {
+    runOnProcess(current -> current.getLoops().forEach(loop -> loop.reportNodeDown(nodeId)));
+  }
+
   /**
    * Starts a process unless one exists or the node cannot start. An empty disk gets the map of a
    * random node, however stale. On a full disk the start may fail.

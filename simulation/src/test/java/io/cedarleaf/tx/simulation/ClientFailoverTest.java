@@ -29,6 +29,24 @@ class ClientFailoverTest extends ScriptedTest {
     cluster.getNetwork().unblockAllLinks();
   }
 
+  @Test
+  void dividesTheShardsOfAKilledNodeWithoutAnElectionTimeout() {
+    startCluster(3, 6);
+    commitAdd(0);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode(0).kill();
+    cluster.getNode(1).reportNodeDown(0);
+    cluster.getNode(2).reportNodeDown(0);
+    CompletableFuture<Response> response = cluster.sendRequest(2, createAdd(0));
+    cluster.runFor(Duration.ofMillis(150));
+
+    assertThat(response).isDone();
+    assertCommitted(response.join());
+    assertThat(Stream.of(0, 3).map(shard -> cluster.findLeader(shard).orElseThrow()))
+        .containsExactly(1, 2);
+    cluster.getNode(0).start();
+  }
+
   /** After a failover, clients resend a hot shard's backlog to a node that leads other shards. */
   @Test
   void admitsOtherShardsAheadOfBacklogOfOneShard() {

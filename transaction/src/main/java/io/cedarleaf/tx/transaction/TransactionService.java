@@ -70,6 +70,10 @@ public final class TransactionService {
     ticks.updateRoute();
   }
 
+  public void reportNodeDown(int nodeId) {
+    router.reportNodeDown(nodeId);
+  }
+
   /** Validates and runs a client request. Calls callback exactly once, by the request's timeout. */
   public void submit(Request request, Consumer<Response> callback) {
     gateway.submit(request, callback);

@@ -166,6 +166,19 @@ public final class NodeLoop implements AutoCloseable {
         });
   }
 
+  /** Reports that nodeId has refused a connection, so that its groups need not wait for it. */
+  public void reportNodeDown(int nodeId) {
+    context.runTask(
+        () -> {
+          transactions.reportNodeDown(nodeId);
+          for (ReplicaDriver replica : replicasByGroup.values()) {
+            // Consecutive groups of this loop get different successors.
+            replica.getRaft().reportNodeDown(nodeId, replica.getGroup() / identity.loopCount());
+            replica.markRaftChanged();
+          }
+        });
+  }
+
   /** Runs a client request. Calls callback exactly once, by the request's timeout. */
   public void submit(Request request, Consumer<Response> callback) {
     if (started) {

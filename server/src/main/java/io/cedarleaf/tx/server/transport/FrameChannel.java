@@ -40,6 +40,9 @@ public abstract class FrameChannel extends MessageChannel {
   /** Takes the frames that arrive on a channel. */
   public interface FrameListener {
     void receiveFrame(Frame frame, int sizeBytes);
+
+    /** Called whenever the machine of nodeId answers that nothing listens on the peer port. */
+    default void reportNodeDown(int nodeId) {}
   }
 
   FrameChannel(LinkTimeouts timeouts) {

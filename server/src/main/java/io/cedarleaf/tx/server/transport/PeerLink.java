@@ -7,8 +7,10 @@ import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -142,8 +144,12 @@ public final class PeerLink {
       if (!equals(connection)) {
         return;
       }
+      int delayMillis = connected ? 0 : timeouts.get().reconnectMillis();
+      nextConnectNanos = System.nanoTime() + MILLISECONDS.toNanos(delayMillis);
       detachFromLink();
-      nextConnectNanos = System.nanoTime() + MILLISECONDS.toNanos(timeouts.get().reconnectMillis());
+      if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+        receiver.reportNodeDown(hello.getTargetNodeId());
+      }
       if (!failureLogged && !eventLoop.isShuttingDown()) {
         logger.warn(
             "No connection to node {} at {}: {}",

@@ -113,6 +113,11 @@ public final class Router {
     return routes.get(shard).leaderId;
   }
 
+  /** Starts to search for the next leader of each shard that nodeId led. */
+  public void reportNodeDown(int nodeId) {
+    routes.forEach(route -> route.serving &= route.leaderId != nodeId);
+  }
+
   /** Sends call until a leader replies or isActive turns false. call is evaluated for each send. */
   public void call(int shard, Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
     startCall(shard, new PendingCall(call, isActive, callback), 0);

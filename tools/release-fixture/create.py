@@ -107,7 +107,9 @@ def write_outcomes(phase):
     """Causes each outcome that needs no fault. Returns exchanges that can be repeated."""
     overflow = create_step("add", "note/0", "folded-counter", delta=2**63 - 1)
     steps_by_reason = {
-        "CONFLICT": create_step("put", "note/0", "overwritten", value="", expected_version="absent"),
+        "CONFLICT": create_step(
+            "put", "note/0", "overwritten", value="", expected_version="absent"
+        ),
         "WRONG_KIND": create_step("add", "note/0", "overwritten", delta=1),
         "COUNTER_OVERFLOW": overflow,
         "SNAPSHOT_EXPIRED": {"op": "check_range", "partition": "empty", "snapshot": "4096"},

@@ -88,7 +88,6 @@ class Benchmark:
             subprocess.check_output([launcher, "--version"])
         self.cleanup.callback(shutil.rmtree, self.directory / "data", ignore_errors=True)
         self.nodes[0].request_founding(cedartx)
-        self.nodes[0].request_founding(cedartx)
         for node in self.nodes:
             node.start_process(cedartx, self.nodes, arguments.jvm_option, arguments.node_option)
             self.cleanup.callback(node.kill_process)

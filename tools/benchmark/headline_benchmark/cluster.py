@@ -38,12 +38,6 @@ class Node:
         if result.returncode not in (0, USAGE_EXIT_CODE):
             raise SystemExit(f"node init failed: {result.stderr}")
 
-    def request_founding(self, cedartx: Path) -> None:
-        # Release 0.1.0, the baseline, founds a cluster without this command.
-        if b"\n  init " in subprocess.check_output([cedartx, "node", "--help"]):
-            option = f"--data-directory={self.data_directory}"
-            subprocess.check_output([cedartx, "node", "init", option])
-
     def start_process(
         self, cedartx: Path, peers: list["Node"], jvm_options: list[str], node_options: list[str]
     ) -> None:

@@ -19,12 +19,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(40)
 class RocksErasureTest {
+  private static final Duration ERASURE_TIMEOUT = Duration.ofSeconds(20);
   private static final String MARKER = "Zq7vKp2Xw9LmT4eH";
 
   @TempDir Path directory;
@@ -50,7 +52,7 @@ class RocksErasureTest {
   /** A range deletion is how a replica is removed. */
   @ParameterizedTest(name = "deletesRange={0}")
   @ValueSource(booleans = {false, true})
-  void ageErasesDeletedKeyFromTheLastLevel(boolean deletesRange) throws Exception {
+  void ageErasesDeletedKeyFromTheLastLevel(boolean deletesRange) throws Throwable {
     // Twice the file count at which level 0 is compacted.
     for (int count = 0; count < 24; count++) {
       forceFlush();
@@ -61,17 +63,21 @@ class RocksErasureTest {
                 ? new Write.DeleteRange(table, new byte[4], new byte[] {0, 0, 0, 1})
                 : new Write.Delete(table, key));
 
-    while (hasMarkedFile("*.sst")) {
-      Thread.sleep(50);
-    }
+    waitForErasure("*.sst", () -> Thread.sleep(50));
   }
 
   @Test
-  void forcedFlushesEraseDeletedKeyFromLevel0AndTheManifest() throws Exception {
+  void forcedFlushesEraseDeletedKeyFromLevel0AndTheManifest() throws Throwable {
     writeToAllTables(table -> new Write.Delete(table, key));
 
-    while (hasMarkedFile("*")) {
-      forceFlush();
+    waitForErasure("*", this::forceFlush);
+  }
+
+  private void waitForErasure(String glob, Executable step) throws Throwable {
+    long deadlineNanos = System.nanoTime() + ERASURE_TIMEOUT.toNanos();
+    while (hasMarkedFile(glob)) {
+      assertThat(deadlineNanos - System.nanoTime()).as("time left to erase %s", glob).isPositive();
+      step.execute();
     }
   }
 

@@ -13,7 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The version of the row layout, on disk and in exports. */
-  int FORMAT_VERSION = 3;
+  int FORMAT_VERSION = 4;
+
+  /** Later versions only add rows and fields, so a store of this version needs no conversion. */
+  int MIN_FORMAT_VERSION = 3;
+
+  static boolean isReadableVersion(int formatVersion) {
+    return formatVersion >= MIN_FORMAT_VERSION && formatVersion <= FORMAT_VERSION;
+  }
 
   /** Reads for one thread at a time. Sees at least the batches written before it was opened. */
   interface View extends AutoCloseable {

@@ -292,12 +292,13 @@ public final class RocksStore implements KeyValueStore {
 
   private void checkFormatVersion() throws RocksDBException {
     byte[] version = database.get(VERSION_KEY);
-    if (version == null) {
-      database.put(writeOptions, VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
-    } else if (Ints.fromByteArray(version) != FORMAT_VERSION) {
+    if (version != null && !KeyValueStore.isReadableVersion(Ints.fromByteArray(version))) {
       throw new RocksDBException(
           "format version is %d; expected %d"
               .formatted(Ints.fromByteArray(version), FORMAT_VERSION));
+    }
+    if (version == null || Ints.fromByteArray(version) != FORMAT_VERSION) {
+      database.put(writeOptions, VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
     }
   }
 

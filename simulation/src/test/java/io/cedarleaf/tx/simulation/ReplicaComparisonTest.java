@@ -16,9 +16,8 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,7 +181,7 @@ class ReplicaComparisonTest extends ScriptedTest {
         key = cursor.next();
       }
       store.write(
-          List.of(new Write.Put(Table.DATA, requireNonNull(key), ByteString.copyFromUtf8(value))));
+          new WriteBatch().addPut(Table.DATA, requireNonNull(key), ByteString.copyFromUtf8(value)));
     }
     store.flush();
     node.replaceDisk(disk);

@@ -1,13 +1,14 @@
 package io.cedarleaf.tx.storage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class AsyncStore {
   private static final long WRITE_DELAY_NANOS = 20_000_000;
   private static final int WRITE_BATCH_BYTES = 256 << 10;
+  private static final int MAX_REUSED_BATCH_COUNT = 4;
+  private static final int MAX_REUSED_BATCH_BYTES = 4 << 20;
   private static final long COLLECTION_STEP_DELAY_NANOS = 5_000_000;
 
   /** Also the most loads that wait behind one cold read. */
@@ -53,11 +57,14 @@ final class AsyncStore {
   }
 
   private static final class Batch {
-    final List<Write> writes = new ArrayList<>();
+    final WriteBatch writes;
     final List<Load<?>> pointLoads = new ArrayList<>();
     final List<Load<?>> rangeLoads = new ArrayList<>();
     final List<Consumer<KeyValueStore>> barriers = new ArrayList<>();
-    long sizeBytes;
+
+    Batch(WriteBatch writes) {
+      this.writes = writes;
+    }
 
     boolean isEmpty() {
       return writes.isEmpty() && pointLoads.isEmpty() && rangeLoads.isEmpty() && barriers.isEmpty();
@@ -71,12 +78,14 @@ final class AsyncStore {
   private final WorkerGroup rangeWorkers;
   private final WorkerGroup flushWorker;
   private final AtomicLong submittedBytes = new AtomicLong();
+  private final Queue<WriteBatch> freeWriteBatches =
+      new ArrayBlockingQueue<>(MAX_REUSED_BATCH_COUNT);
 
   /** The head is being written. Guarded by itself. */
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
 
   private final List<Runnable> collectionCallbacks = new ArrayList<>();
-  private Batch openBatch = new Batch();
+  private Batch openBatch = new Batch(new WriteBatch());
   private List<Runnable> readyCallbacks = new ArrayList<>();
   private boolean submitRequested;
   private boolean timerStarted;
@@ -93,10 +102,9 @@ final class AsyncStore {
     flushWorker = new WorkerGroup(backgroundTasks, 1);
   }
 
-  void write(Write write) {
-    openBatch.writes.add(write);
-    openBatch.sizeBytes += write.getSizeBytes();
-    if (openBatch.sizeBytes >= WRITE_BATCH_BYTES) {
+  /** Returns the batch to which the caller adds writes at once, and schedules its submission. */
+  WriteBatch openWrites() {
+    if (openBatch.writes.getSizeBytes() >= WRITE_BATCH_BYTES) {
       requestSubmit();
     } else if (!timerStarted) {
       timerStarted = true;
@@ -107,6 +115,7 @@ final class AsyncStore {
             submitBatch();
           });
     }
+    return openBatch.writes;
   }
 
   /** Returns the value of a data row if that needs neither I/O nor a pending write. */
@@ -214,7 +223,7 @@ final class AsyncStore {
   }
 
   long getBacklogBytes() {
-    return openBatch.sizeBytes + submittedBytes.get();
+    return openBatch.writes.getSizeBytes() + submittedBytes.get();
   }
 
   boolean pollLoadProgress() {
@@ -273,8 +282,8 @@ final class AsyncStore {
     if (batch.isEmpty()) {
       return;
     }
-    openBatch = new Batch();
-    submittedBytes.addAndGet(batch.sizeBytes);
+    openBatch = new Batch(requireNonNullElseGet(freeWriteBatches.poll(), WriteBatch::new));
+    submittedBytes.addAndGet(batch.writes.getSizeBytes());
     synchronized (submittedBatches) {
       submittedBatches.add(batch);
       if (submittedBatches.size() > 1) {
@@ -289,8 +298,9 @@ final class AsyncStore {
     while (batch != null) {
       if (!batch.writes.isEmpty()) {
         store.write(batch.writes);
-        submittedBytes.addAndGet(-batch.sizeBytes);
+        submittedBytes.addAndGet(-batch.writes.getSizeBytes());
       }
+      reuseWriteBatch(batch.writes);
       batch.barriers.forEach(barrier -> barrier.accept(store));
       Batch nextBatch;
       synchronized (submittedBatches) {
@@ -299,6 +309,13 @@ final class AsyncStore {
       }
       startLoads(batch, /* writerIsIdle= */ nextBatch == null);
       batch = nextBatch;
+    }
+  }
+
+  private void reuseWriteBatch(WriteBatch writes) {
+    if (writes.getSizeBytes() <= MAX_REUSED_BATCH_BYTES) {
+      writes.clear();
+      freeWriteBatches.offer(writes);
     }
   }
 

@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.GarbageList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GarbageCollector {
   private static final int MAX_LIST_KEY_COUNT = 1024;
-  private static final int MAX_STEP_DELETE_COUNT = 2048;
+  private static final int MAX_STEP_BYTES = 128 << 10;
   private static final long STEP_DELAY_NANOS = 5_000_000;
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
@@ -62,7 +62,7 @@ final class GarbageCollector {
     for (int index = 0; index < pendingLists.size(); index++) {
       PendingList list = pendingLists.get(index);
       byte[] key = keys.createGarbageKey(list.timestamp, checkpointIndex, index);
-      store.write(new Write.Put(Table.METADATA, key, list.keys.build().toByteString()));
+      store.openWrites().addPut(Table.METADATA, key, list.keys.build().toByteString());
     }
     pendingLists.clear();
   }
@@ -118,7 +118,7 @@ final class GarbageCollector {
         deletes -> {
           collecting = !stopped && !deletes.isEmpty();
           if (collecting) {
-            deletes.forEach(store::write);
+            store.openWrites().addWrites(deletes);
             environment.schedule(STEP_DELAY_NANOS, nextStep);
           }
         });
@@ -143,8 +143,8 @@ final class GarbageCollector {
     }
 
     /** Returns a bounded number of deletes; none at the end of the pass. */
-    List<Write> findDeletes(View view) throws IOException {
-      var deletes = new ArrayList<Write>();
+    WriteBatch findDeletes(View view) throws IOException {
+      var deletes = new WriteBatch();
       if (list == null) {
         Cursor cursor = view.getCursor(Table.METADATA);
         byte[] key = cursor.seek(listKey);
@@ -165,12 +165,12 @@ final class GarbageCollector {
       }
       // A tombstone hides the older rows until all of them are gone.
       deleteOrRetainTombstones(list, deletes);
-      deletes.add(new Write.Delete(Table.METADATA, listKey));
+      deletes.addDelete(Table.METADATA, listKey);
       list = null;
       return deletes;
     }
 
-    private void deleteOrRetainTombstones(GarbageList finishedList, List<Write> writes) {
+    private void deleteOrRetainTombstones(GarbageList finishedList, WriteBatch writes) {
       List<ByteString> tombstones =
           finishedList.getCoveringRowKeysList().stream().filter(Sweep::isTombstone).toList();
       if (GroupKeys.getGarbageTimestamp(listKey) <= tombstoneHorizon) {
@@ -178,24 +178,24 @@ final class GarbageCollector {
       } else if (!tombstones.isEmpty()) {
         ByteString retained =
             GarbageList.newBuilder().addAllRowKeys(tombstones).build().toByteString();
-        writes.add(new Write.Put(Table.METADATA, keys.createTombstoneListKey(listKey), retained));
+        writes.addPut(Table.METADATA, keys.createTombstoneListKey(listKey), retained);
       }
     }
 
     /** Returns the deletes of one list of tombstones that the tombstone horizon has passed. */
-    private List<Write> findRetainedTombstones(Cursor cursor) throws IOException {
-      var deletes = new ArrayList<Write>();
+    private WriteBatch findRetainedTombstones(Cursor cursor) throws IOException {
+      var deletes = new WriteBatch();
       byte[] key = cursor.seek(tombstoneListKey);
       if (key != null && GroupKeys.getGarbageTimestamp(key) <= tombstoneHorizon) {
         tombstoneListKey = key;
         addDeletes(GarbageList.parseFrom(cursor.getValue()).getRowKeysList(), deletes);
-        deletes.add(new Write.Delete(Table.METADATA, key));
+        deletes.addDelete(Table.METADATA, key);
       }
       return deletes;
     }
 
-    private static void addDeletes(List<ByteString> rows, List<Write> deletes) {
-      rows.forEach(row -> deletes.add(new Write.Delete(Table.DATA, row.toByteArray())));
+    private static void addDeletes(List<ByteString> rows, WriteBatch deletes) {
+      rows.forEach(row -> deletes.addDelete(Table.DATA, row.toByteArray()));
     }
 
     private static boolean isTombstone(ByteString rowKey) {
@@ -205,16 +205,16 @@ final class GarbageCollector {
 
     /** Returns the row at which the next step must continue, or null if none remains. */
     private byte @Nullable [] findCoveredRows(
-        Cursor cursor, byte[] coveringRow, List<Write> deletes) {
+        Cursor cursor, byte[] coveringRow, WriteBatch deletes) {
       var recordKey = RecordKey.extractFromRow(coveringRow);
       byte type = recordKey.getType(coveringRow);
       byte[] firstKey = recordKey.createRow(recordKey.getTimestamp(coveringRow), (byte) (type + 1));
       byte[] row = cursor.seek(resumeKey != null ? resumeKey : firstKey);
       for (; row != null && recordKey.containsRow(row); row = cursor.next()) {
-        if (deletes.size() >= MAX_STEP_DELETE_COUNT) {
+        if (deletes.getSizeBytes() >= MAX_STEP_BYTES) {
           return row;
         }
-        deletes.add(new Write.Delete(Table.DATA, row));
+        deletes.addDelete(Table.DATA, row);
         // The previous base has its own list entry. Going past it would step over the deletion
         // markers of every earlier fold.
         if (type == RecordKey.COUNTER_BASE && recordKey.getType(row) == RecordKey.COUNTER_BASE) {

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.storage;
 
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class LoopStore implements AutoCloseable {
    * does not merge those files by age while all other levels are empty.
    */
   public void forceNextFlush() {
-    Write.createNoOpBatch().forEach(store::write);
+    store.openWrites().addWrites(WriteBatch.createNoOpBatch());
   }
 
   /** Returns whether a flush may free disk space, even if nothing was written since the last. */

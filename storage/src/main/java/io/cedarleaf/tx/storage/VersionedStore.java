@@ -21,7 +21,6 @@ import io.cedarleaf.tx.storage.AsyncStore.Query;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
 import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
@@ -151,7 +150,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void deleteFinalRecord(TransactionId id) {
-    store.write(new Write.Delete(Table.FINAL_RECORDS, keys.createFinalKey(id)));
+    store.openWrites().addDelete(Table.FINAL_RECORDS, keys.createFinalKey(id));
   }
 
   @Override
@@ -161,7 +160,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void unindexAbort(long timestamp, TransactionId id) {
-    store.write(new Write.Delete(Table.METADATA, keys.createAbortIndexKey(timestamp, id)));
+    store.openWrites().addDelete(Table.METADATA, keys.createAbortIndexKey(timestamp, id));
   }
 
   @Override
@@ -196,7 +195,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void deleteStagedStep(TransactionId id, int stepIndex, ByteString digest) {
-    store.write(new Write.Delete(Table.METADATA, keys.createStagedKey(id, stepIndex, digest)));
+    store.openWrites().addDelete(Table.METADATA, keys.createStagedKey(id, stepIndex, digest));
   }
 
   @Override
@@ -211,7 +210,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void deleteStateRow(int table, ByteString key) {
-    store.write(new Write.Delete(Table.METADATA, keys.createStateKey(table, key)));
+    store.openWrites().addDelete(Table.METADATA, keys.createStateKey(table, key));
   }
 
   @Override
@@ -312,7 +311,7 @@ final class VersionedStore implements ReplicaStore {
   }
 
   private void putRow(Table table, byte[] key, ByteString value) {
-    store.write(new Write.Put(table, key, value));
+    store.openWrites().addPut(table, key, value);
   }
 
   private <T> void completeLoad(T result, Consumer<T> callback) {

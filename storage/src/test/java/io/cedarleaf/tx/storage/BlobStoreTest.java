@@ -13,7 +13,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -140,14 +140,14 @@ class BlobStoreTest {
   void relocationDoesNotRestoreRowDeletedAfterItsLookup(boolean deletesRange) throws IOException {
     fillRows(60);
     while (liveRows.size() > 1) {
-      store.write(List.of(new Write.Delete(Table.DATA, createKey(liveRows.removeLast()))));
+      store.write(new WriteBatch().addDelete(Table.DATA, createKey(liveRows.removeLast())));
     }
     store.flush();
     byte[] key = createKey(liveRows.getFirst());
-    Write delete =
+    WriteBatch delete =
         deletesRange
-            ? new Write.DeleteRange(Table.DATA, key, END_KEY)
-            : new Write.Delete(Table.DATA, key);
+            ? new WriteBatch().addRangeDeletion(Table.DATA, key, END_KEY)
+            : new WriteBatch().addDelete(Table.DATA, key);
     // The collector closes its view between its lookups and its writes.
     var actions = new ArrayList<Runnable>();
     store =
@@ -160,7 +160,7 @@ class BlobStoreTest {
     actions.add(
         () -> {
           actions.set(0, () -> {});
-          store.write(List.of(delete));
+          store.write(delete);
         });
     store.collectBlobs();
     assertThat(readRows()).isEmpty();
@@ -181,7 +181,7 @@ class BlobStoreTest {
 
   @Test
   void neverRepeatsAFailedDrain() {
-    store.write(List.of(new Write.Put(Table.METADATA, createKey(1), ByteString.EMPTY)));
+    store.write(new WriteBatch().addPut(Table.METADATA, createKey(1), ByteString.EMPTY));
     disk.setFull(true);
     assertThatThrownBy(store::flush).hasMessageContaining("No space");
     disk.setFull(false);
@@ -222,14 +222,14 @@ class BlobStoreTest {
 
   /** Adds a row. If that makes more than rowCount, deletes another and returns it. */
   private long replaceRandomRow(int rowCount) {
-    var batch = new ArrayList<Write>();
+    var batch = new WriteBatch();
     long deletedRow = 0;
     if (liveRows.size() >= rowCount) {
       deletedRow = liveRows.remove(random.nextInt(liveRows.size()));
-      batch.add(new Write.Delete(Table.DATA, createKey(deletedRow)));
+      batch.addDelete(Table.DATA, createKey(deletedRow));
     }
     liveRows.add(++lastRow);
-    batch.add(new Write.Put(Table.DATA, createKey(lastRow), createValue(lastRow)));
+    batch.addPut(Table.DATA, createKey(lastRow), createValue(lastRow));
     store.write(batch);
     return deletedRow;
   }
@@ -242,7 +242,7 @@ class BlobStoreTest {
     fillRows(1_000);
     long deadRow = 984;
     liveRows.remove(deadRow);
-    store.write(List.of(new Write.Delete(Table.DATA, createKey(deadRow))));
+    store.write(new WriteBatch().addDelete(Table.DATA, createKey(deadRow)));
     store.expireFiles(99L * clockDirection, period);
     collectUntilIdle();
     assertThat(FileSearch.findFilesContaining(directory, createValue(deadRow))).hasSize(1);
@@ -266,7 +266,7 @@ class BlobStoreTest {
   }
 
   private void deleteAllRows() {
-    store.write(List.of(new Write.DeleteRange(Table.DATA, createKey(0), END_KEY)));
+    store.write(new WriteBatch().addRangeDeletion(Table.DATA, createKey(0), END_KEY));
     liveRows.clear();
   }
 

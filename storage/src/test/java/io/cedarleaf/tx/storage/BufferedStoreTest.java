@@ -12,7 +12,7 @@ import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ class BufferedStoreTest {
       try (View snapshot = store.openSnapshot(END_KEY);
           View expectedSnapshot = model.openSnapshot(END_KEY)) {
         for (int count = random.nextInt(20); count > 0; count--) {
-          List<Write> batch = generateBatch(random.nextInt(50) == 0 ? 200_000 : 1000);
+          WriteBatch batch = generateBatch(random.nextInt(50) == 0 ? 200_000 : 1000);
           store.write(batch);
           model.write(batch);
           if (!drains.isEmpty() && random.nextInt(8) == 0) {
@@ -74,8 +74,8 @@ class BufferedStoreTest {
                   return method.invoke(disk, arguments);
                 });
     var store = new BufferedStore(unflushable, Runnable::run, () -> {});
-    List<Write> batch =
-        Stream.generate(() -> generateBatch(9000)).limit(99).flatMap(List::stream).toList();
+    var batch = new WriteBatch();
+    Stream.generate(() -> generateBatch(9000)).limit(99).forEach(batch::addWrites);
     model.write(batch);
     assertThatThrownBy(() -> store.write(batch)).hasMessage("crash");
     int partialCount = 0;
@@ -125,25 +125,26 @@ class BufferedStoreTest {
     }
   }
 
-  private static List<Write> moveWindow(int number) {
-    var batch = new ArrayList<Write>(List.of(new Write.Delete(Table.DATA, createKey(0, number))));
+  private static WriteBatch moveWindow(int number) {
+    var batch = new WriteBatch().addDelete(Table.DATA, createKey(0, number));
     ByteString value = ByteString.copyFrom(ByteBuffer.allocate(1000).putInt(number).array());
     for (int row = 1; row <= 8; row++) {
-      batch.add(new Write.Put(Table.DATA, createKey(0, number + row), value));
+      batch.addPut(Table.DATA, createKey(0, number + row), value);
     }
     return batch;
   }
 
-  private List<Write> generateBatch(int maxValueBytes) {
-    var batch = new ArrayList<Write>();
+  private WriteBatch generateBatch(int maxValueBytes) {
+    var batch = new WriteBatch();
     for (int count = 0; count < 10; count++) {
       byte[] value = new byte[random.nextInt(4) == 0 ? 0 : random.nextInt(maxValueBytes)];
       random.nextBytes(value);
       Table table = List.of(Table.values()).get(random.nextInt(Table.values().length));
-      batch.add(
-          random.nextInt(3) == 0
-              ? new Write.Delete(table, generateKey())
-              : new Write.Put(table, generateKey(), ByteString.copyFrom(value)));
+      if (random.nextInt(3) == 0) {
+        batch.addDelete(table, generateKey());
+      } else {
+        batch.addPut(table, generateKey(), ByteString.copyFrom(value));
+      }
     }
     return batch;
   }

@@ -12,7 +12,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +89,7 @@ class RepairableStoreTest {
     openStore();
     try (View view = store.openPrefixView()) {
       store.repairFiles();
-      store.write(List.of(new Write.Delete(Table.DATA, createKey(0, 0))));
+      store.write(new WriteBatch().addDelete(Table.DATA, createKey(0, 0)));
       assertThat(view.getValue(Table.DATA, createKey(0, 0))).isNull();
     }
   }
@@ -130,7 +130,7 @@ class RepairableStoreTest {
   private void writeGroup(int group) {
     for (int row = 0; row < ROW_COUNT; row++) {
       ByteString value = ByteString.copyFrom(createValue(group, row));
-      store.write(List.of(new Write.Put(Table.DATA, createKey(group, row), value)));
+      store.write(new WriteBatch().addPut(Table.DATA, createKey(group, row), value));
     }
   }
 

@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -38,7 +38,7 @@ class RocksErasureTest {
   @BeforeEach
   void storeKey() throws IOException {
     store = RocksStore.open(directory, resources);
-    writeToAllTables(table -> new Write.Put(table, key, ByteString.EMPTY));
+    writeToAllTables(table -> new WriteBatch().addPut(table, key, ByteString.EMPTY));
     assertThat(hasMarkedFile("*.sst")).isTrue();
     assertThat(hasMarkedFile("MANIFEST-*")).isTrue();
   }
@@ -60,15 +60,15 @@ class RocksErasureTest {
     writeToAllTables(
         table ->
             deletesRange
-                ? new Write.DeleteRange(table, new byte[4], new byte[] {0, 0, 0, 1})
-                : new Write.Delete(table, key));
+                ? new WriteBatch().addRangeDeletion(table, new byte[4], new byte[] {0, 0, 0, 1})
+                : new WriteBatch().addDelete(table, key));
 
     waitForErasure("*.sst", () -> Thread.sleep(50));
   }
 
   @Test
   void forcedFlushesEraseDeletedKeyFromLevel0AndTheManifest() throws Throwable {
-    writeToAllTables(table -> new Write.Delete(table, key));
+    writeToAllTables(table -> new WriteBatch().addDelete(table, key));
 
     waitForErasure("*", this::forceFlush);
   }
@@ -81,13 +81,13 @@ class RocksErasureTest {
     }
   }
 
-  private void writeToAllTables(Function<Table, Write> createWrite) {
-    store.write(Stream.of(Table.values()).map(createWrite).toList());
+  private void writeToAllTables(Function<Table, WriteBatch> createWrite) {
+    Stream.of(Table.values()).map(createWrite).forEach(store::write);
     store.flush();
   }
 
   private void forceFlush() throws InterruptedException {
-    store.write(Write.createNoOpBatch());
+    store.write(WriteBatch.createNoOpBatch());
     store.flush();
     Thread.sleep(20);
   }

@@ -7,10 +7,9 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +35,7 @@ class RocksStoreTest extends StoreContractTest {
     try (var store = RocksStore.open(otherDirectory, RESOURCES)) {
       byte[] versionKey = {-1, -1, -1, -1, 0, 0, 0, 0};
       ByteString version = ByteString.fromHex("00000063");
-      store.write(List.of(new Write.Put(Table.METADATA, versionKey, version)));
+      store.write(new WriteBatch().addPut(Table.METADATA, versionKey, version));
       store.flush();
     }
     assertThatThrownBy(() -> RocksStore.open(otherDirectory, RESOURCES))

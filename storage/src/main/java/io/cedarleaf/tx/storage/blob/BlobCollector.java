@@ -12,7 +12,7 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import java.io.IOException;
@@ -324,7 +324,7 @@ final class BlobCollector {
     Deque<Blob> blobs = source.blobs();
     List<ByteString> keys = blobs.stream().limit(MAX_STEP_LOOKUP_COUNT).map(Blob::key).toList();
     store.beginRelocation(keys);
-    var puts = new ArrayList<Write>();
+    var puts = new WriteBatch();
     try (View view = store.openRowView()) {
       int sizeBytes = 0;
       for (int count = 0; count < keys.size() && sizeBytes < MAX_STEP_BYTES; count++) {
@@ -333,7 +333,7 @@ final class BlobCollector {
           BlobReference reference = findReference(view, source.file(), blob);
           if (reference != null) {
             byte[] key = blob.key().toByteArray();
-            puts.add(new Write.Put(Table.DATA, key, unsafeWrap(store.readBlob(key, reference))));
+            puts.addPut(Table.DATA, key, unsafeWrap(store.readBlob(key, reference)));
             sizeBytes += reference.length();
           }
         } catch (DamageException damage) {

@@ -12,7 +12,8 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
-import io.cedarleaf.tx.storage.kv.Write;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,8 +58,10 @@ public final class BlobStore implements KeyValueStore {
   private final NavigableMap<Integer, String> damageByGroup = new ConcurrentSkipListMap<>();
   private volatile long retirementCount;
 
-  /** Held from the append of a blob to the write of its row. Guards unchangedKeys. */
+  /** Held from the append of a blob to the write of its row. Guards the fields below. */
   private final Object writeLock = new Object();
+
+  private final WriteBatch rowWrites = new WriteBatch();
 
   /** The keys of the relocation in progress that have not been written since it began. */
   private final Set<ByteString> unchangedKeys = new HashSet<>();
@@ -82,13 +85,19 @@ public final class BlobStore implements KeyValueStore {
   }
 
   @Override
-  public void write(List<Write> batch) {
-    var rowWrites = new ArrayList<Write>(batch.size());
+  public void write(WriteBatch batch) {
     boolean dataChanged = false;
     synchronized (writeLock) {
-      for (Write write : batch) {
-        dataChanged |= write.table() == Table.DATA;
-        rowWrites.add(write.table() == Table.DATA ? convertDataWrite(write) : write);
+      rowWrites.clear();
+      for (int position = 0;
+          position < batch.getSizeBytes();
+          position = batch.getNextPosition(position)) {
+        if (batch.getTable(position) == Table.DATA) {
+          dataChanged = true;
+          addDataWrite(batch, position);
+        } else {
+          rowWrites.addWrite(batch, position);
+        }
       }
       rows.write(rowWrites);
     }
@@ -241,12 +250,18 @@ public final class BlobStore implements KeyValueStore {
   }
 
   /** Stores the values again, except where that would undo a write since beginRelocation. */
-  void finishRelocation(List<Write> puts) {
+  void finishRelocation(WriteBatch batch) {
     synchronized (writeLock) {
-      List<Write> batch =
-          puts.stream().filter(put -> unchangedKeys.contains(unsafeWrap(put.key()))).toList();
+      var puts = new WriteBatch();
+      for (int position = 0;
+          position < batch.getSizeBytes();
+          position = batch.getNextPosition(position)) {
+        if (unchangedKeys.contains(unsafeWrap(batch.copyKey(position)))) {
+          puts.addWrite(batch, position);
+        }
+      }
       unchangedKeys.clear();
-      write(batch);
+      write(puts);
     }
   }
 
@@ -269,30 +284,36 @@ public final class BlobStore implements KeyValueStore {
         });
   }
 
-  private Write convertDataWrite(Write write) {
-    if (write instanceof Write.DeleteRange range) {
+  private void addDataWrite(WriteBatch batch, int position) {
+    Operation operation = batch.getOperation(position);
+    if (operation == Operation.DELETE_RANGE) {
       blobTable.forgetReferences();
       var order = ByteString.unsignedLexicographicalComparator();
+      ByteString startKey = unsafeWrap(batch.copyKey(position));
+      ByteString endKey = unsafeWrap(batch.copyValue(position));
       unchangedKeys.removeIf(
-          key ->
-              order.compare(unsafeWrap(range.key()), key) <= 0
-                  && order.compare(key, unsafeWrap(range.endKey())) < 0);
+          key -> order.compare(startKey, key) <= 0 && order.compare(key, endKey) < 0);
     } else if (!unchangedKeys.isEmpty()) {
-      unchangedKeys.remove(unsafeWrap(write.key()));
+      unchangedKeys.remove(unsafeWrap(batch.copyKey(position)));
     }
-    if (write instanceof Write.Delete) {
-      blobTable.removeReference(write.key());
-    } else if (write instanceof Write.Put(_, byte[] key, ByteString value)
+    ByteString value =
+        unsafeWrap(
+            batch.getArray(), batch.getValueOffset(position), batch.getValueLength(position));
+    if (operation == Operation.DELETE) {
+      blobTable.removeReference(batch.copyKey(position));
+    } else if (operation == Operation.PUT
         && (value.size() >= options.minBlobBytes() || BlobReference.isAmbiguous(value))) {
       try {
+        byte[] key = batch.copyKey(position);
         BlobReference reference = files.appendBlob(key, value);
         blobTable.putReference(key, reference);
-        return new Write.Put(Table.DATA, key, reference.encodeRowValue());
+        rowWrites.addPut(Table.DATA, key, reference.encodeRowValue());
+        return;
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }
     }
-    return write;
+    rowWrites.addWrite(batch, position);
   }
 
   private byte[] resolveValue(byte[] key, byte[] rowValue) {

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.storage.kv;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,9 @@ public final class BufferedStore implements KeyValueStore {
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
 
+  private final IntArrayList drainPositions = new IntArrayList();
+  private final WriteBatch drainBatch = new WriteBatch();
+
   private WriteBuffer active = new WriteBuffer();
   private @Nullable WriteBuffer frozen;
   private @Nullable WriteBuffer drained;
@@ -47,8 +50,8 @@ public final class BufferedStore implements KeyValueStore {
 
   /** Blocks while both buffers are full. A batch with a range deletion costs a flush. */
   @Override
-  public void write(List<Write> batch) {
-    if (hasRangeDeletion(batch)) {
+  public void write(WriteBatch batch) {
+    if (batch.hasRangeDeletion()) {
       flush();
       changeBase(
           () -> {
@@ -110,16 +113,7 @@ public final class BufferedStore implements KeyValueStore {
     base.close();
   }
 
-  private static boolean hasRangeDeletion(List<Write> batch) {
-    for (Write write : batch) {
-      if (write instanceof Write.DeleteRange) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private synchronized long addWrites(List<Write> batch) {
+  private synchronized long addWrites(WriteBatch batch) {
     active.addWrites(batch);
     return active.getSizeBytes();
   }
@@ -137,7 +131,7 @@ public final class BufferedStore implements KeyValueStore {
     if (!active.isEmpty()) {
       frozen = active;
       active = drained != null && drained.readerCount == 0 ? drained : new WriteBuffer();
-      active.clear(getWriteBufferBytes());
+      active.clear();
       drained = null;
     }
     return true;
@@ -178,22 +172,17 @@ public final class BufferedStore implements KeyValueStore {
 
   /** Ends a batch at the first change of the prefix after batchBytes. */
   private void drainTable(WriteBuffer buffer, Table table, long batchBytes) {
-    WriteBuffer.Cursor cursor = buffer.openOrderedCursor(table, buffer.getLimit(), Long.MAX_VALUE);
-    var batch = new ArrayList<Write>();
-    long sizeBytes = 0;
-    byte[] key = cursor.seek(new byte[0]);
-    while (key != null) {
-      ByteString value = cursor.getValue();
-      Write write = value == null ? new Write.Delete(table, key) : new Write.Put(table, key, value);
-      batch.add(write);
-      sizeBytes += write.getSizeBytes();
-      key = cursor.next();
-      if (key == null
-          || (sizeBytes >= batchBytes
-              && WriteBuffer.getPrefix(key) != WriteBuffer.getPrefix(write.key()))) {
-        base.write(batch);
-        batch.clear();
-        sizeBytes = 0;
+    WriteBatch writes = buffer.getWrites();
+    buffer.listPositions(table, drainPositions);
+    for (int index = 0; index < drainPositions.size(); index++) {
+      int position = drainPositions.getInt(index);
+      drainBatch.addWrite(writes, position);
+      if (index + 1 == drainPositions.size()
+          || (drainBatch.getSizeBytes() >= batchBytes
+              && writes.getKeyPrefix(position)
+                  != writes.getKeyPrefix(drainPositions.getInt(index + 1)))) {
+        base.write(drainBatch);
+        drainBatch.clear();
       }
     }
   }
@@ -221,8 +210,7 @@ public final class BufferedStore implements KeyValueStore {
       for (Layer layer : layers.reversed()) {
         WriteBuffer.Cursor cursor = layer.buffer().openPrefixCursor(table, layer.limit());
         if (Arrays.equals(cursor.seek(key), key)) {
-          ByteString value = cursor.getValue();
-          return value == null ? null : value.toByteArray();
+          return cursor.isDelete() ? null : cursor.getValue();
         }
       }
       return baseView.getValue(table, key);

@@ -54,20 +54,18 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
   }
 
   private long copyRows(Table table, Cursor cursor, byte[] startKey) {
-    var batch = new ArrayList<Write>();
-    long sizeBytes = 0;
+    var batch = new WriteBatch();
     long writtenBytes = 0;
     for (byte[] key = cursor.seek(startKey); key != null; key = cursor.next()) {
-      batch.add(new Write.Put(table, key, UnsafeByteOperations.unsafeWrap(cursor.getValue())));
-      sizeBytes += batch.getLast().getSizeBytes();
-      if (sizeBytes - writtenBytes >= BATCH_BYTES) {
+      batch.addPut(table, key, UnsafeByteOperations.unsafeWrap(cursor.getValue()));
+      if (batch.getSizeBytes() >= BATCH_BYTES) {
         target.getRows().write(batch);
+        writtenBytes += batch.getSizeBytes();
         batch.clear();
-        writtenBytes = sizeBytes;
       }
     }
     target.getRows().write(batch);
-    return sizeBytes;
+    return writtenBytes + batch.getSizeBytes();
   }
 
   private void completeGroups(List<Integer> groups) throws IOException {

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
 import io.cedarleaf.tx.storage.scrub.FileCheck;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -49,17 +48,17 @@ public interface KeyValueStore extends AutoCloseable {
     }
   }
 
-  /** Applies batch atomically. One call at a time. The caller may then reuse the values. */
-  void write(List<Write> batch);
+  /** Applies batch atomically. One call at a time. The caller may then reuse it. */
+  void write(WriteBatch batch);
 
   /** Deletes a key range from all tables, as one call of write. */
   default void deleteRows(byte[] startKey, byte[] endKey) {
     // Every iterator pays for range tombstones, so a table without such rows gets none.
-    var deletes = new ArrayList<Write>();
+    var deletes = new WriteBatch();
     try (View view = openSnapshot(endKey)) {
       for (Table table : Table.values()) {
         if (mayHaveRows(view.getCursor(table), startKey)) {
-          deletes.add(new Write.DeleteRange(table, startKey, endKey));
+          deletes.addRangeDeletion(table, startKey, endKey);
         }
       }
     }

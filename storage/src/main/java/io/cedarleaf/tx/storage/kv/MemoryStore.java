@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
@@ -26,7 +28,7 @@ public final class MemoryStore implements KeyValueStore {
 
   private Tables current = new Tables();
   private Tables durable = new Tables();
-  private final List<List<Write>> unflushedBatches = new ArrayList<>();
+  private final List<WriteBatch> unflushedBatches = new ArrayList<>();
   private MemoryDirectory blobDirectory = new MemoryDirectory();
   private boolean full;
 
@@ -60,7 +62,7 @@ public final class MemoryStore implements KeyValueStore {
    * deleted. Returns false if the group has no flushed row.
    */
   public boolean damageRow(int group, RandomGenerator random) {
-    var candidates = new ArrayList<Write>();
+    var candidates = new ArrayList<WriteBatch>();
     for (Table table : Table.values()) {
       durable
           .getRows(table)
@@ -68,14 +70,14 @@ public final class MemoryStore implements KeyValueStore {
           .forEach(
               (key, value) -> {
                 if (value.equals(current.getRows(table).get(key))) {
-                  candidates.add(new Write.Put(table, key, DAMAGED_VALUE));
+                  candidates.add(new WriteBatch().addPut(table, key, DAMAGED_VALUE));
                 }
               });
     }
     if (candidates.isEmpty()) {
       return false;
     }
-    List<Write> damage = List.of(candidates.get(random.nextInt(candidates.size())));
+    WriteBatch damage = candidates.get(random.nextInt(candidates.size()));
     current.applyBatch(damage);
     durable.applyBatch(damage);
     return true;
@@ -94,9 +96,10 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   @Override
-  public void write(List<Write> batch) {
+  public void write(WriteBatch batch) {
     checkSpace();
-    List<Write> copy = batch.stream().map(MemoryStore::copyValue).toList();
+    var copy = new WriteBatch();
+    copy.addWrites(batch);
     current.applyBatch(copy);
     unflushedBatches.add(copy);
   }
@@ -135,12 +138,6 @@ public final class MemoryStore implements KeyValueStore {
   @Override
   public void close() {}
 
-  private static Write copyValue(Write write) {
-    return write instanceof Write.Put put
-        ? new Write.Put(put.table(), put.key(), ByteString.copyFrom(put.value().toByteArray()))
-        : write;
-  }
-
   private static byte[] readValue(byte[] key, ByteString value) {
     if (value.equals(DAMAGED_VALUE)) {
       throw new DamageException(key, new IOException(value.toStringUtf8()));
@@ -161,13 +158,16 @@ public final class MemoryStore implements KeyValueStore {
       return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
     }
 
-    void applyBatch(List<Write> batch) {
-      for (Write write : batch) {
-        NavigableMap<byte[], ByteString> rows = getRows(write.table());
-        switch (write) {
-          case Write.Put put -> rows.put(put.key(), put.value());
-          case Write.Delete delete -> rows.remove(delete.key());
-          case Write.DeleteRange range -> rows.subMap(range.key(), range.endKey()).clear();
+    void applyBatch(WriteBatch batch) {
+      for (int position = 0;
+          position < batch.getSizeBytes();
+          position = batch.getNextPosition(position)) {
+        NavigableMap<byte[], ByteString> rows = getRows(batch.getTable(position));
+        byte[] key = batch.copyKey(position);
+        switch (batch.getOperation(position)) {
+          case PUT -> rows.put(key, unsafeWrap(batch.copyValue(position)));
+          case DELETE -> rows.remove(key);
+          case DELETE_RANGE -> rows.subMap(key, batch.copyValue(position)).clear();
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.storage.kv;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +12,8 @@ final class MergedCursor implements Cursor {
   private byte @Nullable [] newerKey;
   private byte @Nullable [] olderKey;
 
-  /** Null if the current row is that of older. */
-  private @Nullable ByteString newerValue;
+  /** False if the current row is that of older. */
+  private boolean newerSelected;
 
   /** older must itself end at endKey, if there is one. */
   MergedCursor(WriteBuffer.Cursor newer, Cursor older, byte @Nullable [] endKey) {
@@ -32,7 +31,7 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte @Nullable [] next() {
-    if (newerValue != null) {
+    if (newerSelected) {
       newerKey = newer.next();
     } else {
       olderKey = older.next();
@@ -42,11 +41,11 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte[] getValue() {
-    return newerValue != null ? newerValue.toByteArray() : older.getValue();
+    return newerSelected ? newer.getValue() : older.getValue();
   }
 
   private byte @Nullable [] selectRow() {
-    newerValue = null;
+    newerSelected = false;
     while (newerKey != null && (endKey == null || Arrays.compareUnsigned(newerKey, endKey) < 0)) {
       int order = olderKey == null ? -1 : Arrays.compareUnsigned(newerKey, olderKey);
       if (order > 0) {
@@ -55,8 +54,8 @@ final class MergedCursor implements Cursor {
       if (order == 0) {
         olderKey = older.next();
       }
-      newerValue = newer.getValue();
-      if (newerValue != null) {
+      newerSelected = !newer.isDelete();
+      if (newerSelected) {
         return newerKey;
       }
       newerKey = newer.next();

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,13 +54,17 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
-  public synchronized void write(List<Write> batch) {
+  public synchronized void write(WriteBatch batch) {
     changeRows(rows -> rows.write(batch));
-    for (Write write : batch) {
-      if (write instanceof Write.DeleteRange range
-          && range.table() == Table.METADATA
-          && range.key().length == Integer.BYTES) {
-        changeRows(_ -> finishGroupDeletion(range));
+    for (int position = 0;
+        position < batch.getSizeBytes();
+        position = batch.getNextPosition(position)) {
+      if (batch.getOperation(position) == Operation.DELETE_RANGE
+          && batch.getTable(position) == Table.METADATA
+          && batch.getKeyLength(position) == Integer.BYTES) {
+        byte[] startKey = batch.copyKey(position);
+        byte[] endKey = batch.copyValue(position);
+        changeRows(_ -> finishGroupDeletion(startKey, endKey));
       }
     }
   }
@@ -219,9 +224,9 @@ public final class RepairableStore implements KeyValueStore {
     }
   }
 
-  private void finishGroupDeletion(Write.DeleteRange range) throws IOException {
-    current.completeGroups(List.of(Ints.fromByteArray(range.key())));
-    current.getRows().deleteFiles(range.key(), range.endKey());
+  private void finishGroupDeletion(byte[] startKey, byte[] endKey) throws IOException {
+    current.completeGroups(List.of(Ints.fromByteArray(startKey)));
+    current.getRows().deleteFiles(startKey, endKey);
   }
 
   private void deleteOlderFiles() throws IOException {

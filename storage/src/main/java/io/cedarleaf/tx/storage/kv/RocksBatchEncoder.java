@@ -1,8 +1,10 @@
 package io.cedarleaf.tx.storage.kv;
 
+import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
+
 import com.google.protobuf.CodedOutputStream;
+import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Builds the serialized form of a RocksDB WriteBatch, so that a batch costs a constant number of
@@ -17,40 +19,50 @@ final class RocksBatchEncoder {
   private RocksBatchEncoder() {}
 
   /** columnFamilyIds is indexed by table ID. */
-  static byte[] encodeBatch(List<Write> batch, int[] columnFamilyIds) throws IOException {
-    long sizeBytes = Long.BYTES + Integer.BYTES;
-    for (Write write : batch) {
-      sizeBytes +=
-          1L
-              + CodedOutputStream.computeUInt32SizeNoTag(columnFamilyIds[write.table().getId()])
-              + CodedOutputStream.computeByteArraySizeNoTag(write.key())
-              + switch (write) {
-                case Write.Put put -> CodedOutputStream.computeBytesSizeNoTag(put.value());
-                case Write.Delete _ -> 0;
-                case Write.DeleteRange range ->
-                    CodedOutputStream.computeByteArraySizeNoTag(range.endKey());
-              };
+  static byte[] encodeBatch(WriteBatch batch, int[] columnFamilyIds) throws IOException {
+    int sizeBytes = Long.BYTES + Integer.BYTES;
+    int writeCount = 0;
+    for (int position = 0;
+        position < batch.getSizeBytes();
+        position = batch.getNextPosition(position)) {
+      writeCount++;
+      sizeBytes += 1 + computeUInt32SizeNoTag(columnFamilyIds[batch.getTable(position).getId()]);
+      sizeBytes += computeStringBytes(batch.getKeyLength(position));
+      if (batch.getOperation(position) != Operation.DELETE) {
+        sizeBytes += computeStringBytes(batch.getValueLength(position));
+      }
     }
-    byte[] bytes = new byte[Math.toIntExact(sizeBytes)];
+    byte[] bytes = new byte[sizeBytes];
     var output = CodedOutputStream.newInstance(bytes);
     output.writeFixed64NoTag(0);
-    output.writeFixed32NoTag(batch.size());
-    for (Write write : batch) {
+    output.writeFixed32NoTag(writeCount);
+    for (int position = 0;
+        position < batch.getSizeBytes();
+        position = batch.getNextPosition(position)) {
+      Operation operation = batch.getOperation(position);
       output.writeRawByte(
-          switch (write) {
-            case Write.Put _ -> PUT_TAG;
-            case Write.Delete _ -> DELETE_TAG;
-            case Write.DeleteRange _ -> DELETE_RANGE_TAG;
+          switch (operation) {
+            case PUT -> PUT_TAG;
+            case DELETE -> DELETE_TAG;
+            case DELETE_RANGE -> DELETE_RANGE_TAG;
           });
-      output.writeUInt32NoTag(columnFamilyIds[write.table().getId()]);
-      output.writeByteArrayNoTag(write.key());
-      if (write instanceof Write.Put put) {
-        output.writeBytesNoTag(put.value());
-      } else if (write instanceof Write.DeleteRange range) {
-        output.writeByteArrayNoTag(range.endKey());
+      output.writeUInt32NoTag(columnFamilyIds[batch.getTable(position).getId()]);
+      writeString(output, batch, batch.getKeyOffset(position), batch.getKeyLength(position));
+      if (operation != Operation.DELETE) {
+        writeString(output, batch, batch.getValueOffset(position), batch.getValueLength(position));
       }
     }
     output.checkNoSpaceLeft();
     return bytes;
+  }
+
+  private static int computeStringBytes(int length) {
+    return computeUInt32SizeNoTag(length) + length;
+  }
+
+  private static void writeString(
+      CodedOutputStream output, WriteBatch batch, int offset, int length) throws IOException {
+    output.writeUInt32NoTag(length);
+    output.writeRawBytes(batch.getArray(), offset, length);
   }
 }

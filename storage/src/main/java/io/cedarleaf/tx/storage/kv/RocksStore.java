@@ -38,7 +38,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -204,8 +203,9 @@ public final class RocksStore implements KeyValueStore {
   }
 
   @Override
-  public void write(List<Write> batch) {
-    try (var rocksBatch = new WriteBatch(RocksBatchEncoder.encodeBatch(batch, columnFamilyIds))) {
+  public void write(WriteBatch batch) {
+    try (var rocksBatch =
+        new org.rocksdb.WriteBatch(RocksBatchEncoder.encodeBatch(batch, columnFamilyIds))) {
       database.write(writeOptions, rocksBatch);
       iteratorPools.forEach(IteratorPool::invalidateIterators);
     } catch (RocksDBException | IOException error) {

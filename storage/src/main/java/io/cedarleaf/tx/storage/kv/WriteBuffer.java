@@ -3,34 +3,26 @@ package io.cedarleaf.tx.storage.kv;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import java.util.Arrays;
-import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts and deletes in primitive arrays: a hash table from the table and key prefix to a skip list.
- * Most prefixes have one row, so an insertion costs about one cache miss. Thread-safe.
+ * Puts and deletes in the order of their arrival, and a hash table from the table and key prefix to
+ * a skip list of them. Most prefixes have one row, so an insertion costs about one cache miss.
+ * Thread-safe.
  *
- * <p>A node is an index into nodes, and 0 is null. Nodes are only appended, and the newest of equal
- * keys comes first, so a cursor reads at one point by ignoring the nodes above a limit.
+ * <p>A node is an index into nodes, and 0 is null. Its links start at that index, and the position
+ * of its write precedes them; the head of a list has only links. Nodes are only appended, and the
+ * newest of equal keys comes first, so a cursor reads at one point by ignoring the nodes above a
+ * limit.
  */
 final class WriteBuffer {
-  // The fields of a row's node, relative to its index. Its links start at the index itself. The
-  // head of a list has only links.
-  private static final int KEY_OFFSET = -4;
-  private static final int KEY_LENGTH = -3;
-  private static final int VALUE_OFFSET = -2;
-  private static final int VALUE_LENGTH = -1;
-  private static final int FIELD_COUNT = 4;
-
-  private static final int DELETED = -1;
   private static final int MAX_HEIGHT = 9;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private final ByteArena values = new ByteArena();
-  private byte[] keys = new byte[1024];
-  private int keyBytes;
+  private final WriteBatch writes = new WriteBatch();
   private int[] nodes = new int[256];
   private int nodeLimit = 1;
 
@@ -39,13 +31,26 @@ final class WriteBuffer {
 
   private int listCount;
 
+  // Reused by addWrites and listPositions, which work in passes. The cache misses of a pass do not
+  // depend on each other, so the processor overlaps them.
+  private final IntArrayList heads = new IntArrayList();
+  private long[] sortedPrefixes = {};
+
   /** Open cursors and views, which prevent reuse. Guarded by the {@link BufferedStore}. */
   int readerCount;
 
-  synchronized void addWrites(List<Write> batch) {
-    for (Write write : batch) {
-      checkArgument(!(write instanceof Write.DeleteRange), "cannot buffer a range deletion");
-      addRow(write.table(), write.key(), write instanceof Write.Put put ? put.value() : null);
+  synchronized void addWrites(WriteBatch batch) {
+    checkArgument(!batch.hasRangeDeletion(), "cannot buffer a range deletion");
+    int position = writes.getSizeBytes();
+    writes.addWrites(batch);
+    heads.clear();
+    for (int next = position; next < writes.getSizeBytes(); next = writes.getNextPosition(next)) {
+      long prefix = writes.getKeyPrefix(next) ^ Long.MIN_VALUE;
+      heads.addInt(getOrCreateHead(writes.getTable(next).getId(), prefix));
+    }
+    for (int index = 0; index < heads.size(); index++) {
+      insertNode(heads.getInt(index), position);
+      position = writes.getNextPosition(position);
     }
   }
 
@@ -54,7 +59,7 @@ final class WriteBuffer {
   }
 
   synchronized long getSizeBytes() {
-    return values.getSizeBytes() + (long) keyBytes + 4L * nodeLimit + 32L * listCount;
+    return writes.getSizeBytes() + 4L * nodeLimit + 32L * listCount;
   }
 
   /** Returns the limit at which a cursor sees exactly the writes made so far. */
@@ -62,13 +67,41 @@ final class WriteBuffer {
     return nodeLimit;
   }
 
-  synchronized void clear(long retainedBytes) {
-    values.clear(retainedBytes);
+  synchronized void clear() {
+    writes.clear();
     Arrays.fill(slots, 0);
     Arrays.fill(nodes, 0, nodeLimit, 0);
-    keyBytes = 0;
     nodeLimit = 1;
     listCount = 0;
+  }
+
+  /** Returns what listPositions refers to. */
+  WriteBatch getWrites() {
+    return writes;
+  }
+
+  /**
+   * Sets positions to those of the newest write of each key of table, in key order. For one thread,
+   * after the last write; it takes no lock, so that cursors need not wait for it.
+   */
+  void listPositions(Table table, IntArrayList positions) {
+    sortedPrefixes = Longs.ensureCapacity(sortedPrefixes, listCount, listCount / 4);
+    int prefixCount = copyPrefixes(table, Long.MIN_VALUE, Long.MAX_VALUE, sortedPrefixes);
+    Arrays.sort(sortedPrefixes, 0, prefixCount);
+    heads.clear();
+    for (int index = 0; index < prefixCount; index++) {
+      heads.addInt(findHead(table, sortedPrefixes[index]));
+    }
+    positions.clear();
+    for (int index = 0; index < prefixCount; index++) {
+      int node = nodes[heads.getInt(index)];
+      positions.addInt(getPosition(node));
+      for (; nodes[node] != 0; node = nodes[node]) {
+        if (compareKeys(nodes[node], getPosition(node)) != 0) {
+          positions.addInt(getPosition(nodes[node]));
+        }
+      }
+    }
   }
 
   /** Opens a cursor that ends with the prefix of the seek key. */
@@ -87,21 +120,19 @@ final class WriteBuffer {
     return Longs.fromByteArray(padded) ^ Long.MIN_VALUE;
   }
 
-  private void addRow(Table table, byte[] key, @Nullable ByteString value) {
-    int previous = getOrCreateHead(table.getId(), getPrefix(key));
+  private void insertNode(int head, int position) {
     int height = Math.min(MAX_HEIGHT, 1 + Long.numberOfLeadingZeros(mixBits(nodeLimit)) / 2);
-    int node = allocateNode(FIELD_COUNT + height) + FIELD_COUNT;
-    if (keyBytes + key.length > keys.length) {
-      keys = Arrays.copyOf(keys, Math.multiplyExact(2, keyBytes + key.length));
-    }
-    System.arraycopy(key, 0, keys, keyBytes, key.length);
-    nodes[node + KEY_OFFSET] = keyBytes;
-    nodes[node + KEY_LENGTH] = key.length;
-    nodes[node + VALUE_OFFSET] = value == null ? 0 : values.appendBytes(value);
-    nodes[node + VALUE_LENGTH] = value == null ? DELETED : value.size();
-    keyBytes += key.length;
-    for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
-      previous = findPrevious(previous, level, key);
+    int node = allocateNode(1 + height) + 1;
+    nodes[node - 1] = position;
+    // A key's newer rows sort first, so most writes belong at the front and need no search.
+    boolean isFirst = nodes[head] == 0 || compareKeys(nodes[head], position) >= 0;
+    int previous = head;
+    for (int level = (isFirst ? height : MAX_HEIGHT) - 1; level >= 0; level--) {
+      while (!isFirst
+          && nodes[previous + level] != 0
+          && compareKeys(nodes[previous + level], position) < 0) {
+        previous = nodes[previous + level];
+      }
       if (level < height) {
         nodes[node + level] = nodes[previous + level];
         nodes[previous + level] = node;
@@ -109,19 +140,29 @@ final class WriteBuffer {
     }
   }
 
-  /** Follows the links of level from start to the last node below key. */
-  private int findPrevious(int start, int level, byte[] key) {
-    int node = start;
-    while (nodes[node + level] != 0 && compareKey(nodes[node + level], key) < 0) {
-      node = nodes[node + level];
+  /** Returns the last node below key in the list of head, or head itself. */
+  private int findPrevious(int head, byte[] key) {
+    int node = head;
+    for (int level = MAX_HEIGHT - 1; head != 0 && level >= 0; level--) {
+      while (nodes[node + level] != 0 && compareKey(nodes[node + level], key) < 0) {
+        node = nodes[node + level];
+      }
     }
     return node;
   }
 
+  private int getPosition(int node) {
+    return nodes[node - 1];
+  }
+
   private int compareKey(int node, byte[] key) {
-    int offset = nodes[node + KEY_OFFSET];
-    return Arrays.compareUnsigned(
-        keys, offset, offset + nodes[node + KEY_LENGTH], key, 0, key.length);
+    return writes.compareKey(getPosition(node), key, 0, key.length);
+  }
+
+  private int compareKeys(int node, int position) {
+    int start = writes.getKeyOffset(position);
+    int end = writes.getValueOffset(position);
+    return writes.compareKey(getPosition(node), writes.getArray(), start, end);
   }
 
   private int allocateNode(int length) {
@@ -130,6 +171,10 @@ final class WriteBuffer {
     }
     nodeLimit += length;
     return nodeLimit - length;
+  }
+
+  private int findHead(Table table, long prefix) {
+    return (int) slots[findSlot(table.getId(), prefix) + 1];
   }
 
   private int getOrCreateHead(int tableId, long prefix) {
@@ -167,18 +212,23 @@ final class WriteBuffer {
     }
   }
 
-  private synchronized long[] copyPrefixes(Table table, long first, long last) {
-    long[] prefixes = new long[listCount];
+  /** Copies the prefixes from first through last to output, and returns their number. */
+  private int copyPrefixes(Table table, long first, long last, long[] output) {
     int count = 0;
     for (int slot = 0; slot < slots.length; slot += 2) {
       if (slots[slot + 1] != 0
           && getTableId(slots, slot) == table.getId()
           && first <= slots[slot]
           && slots[slot] <= last) {
-        prefixes[count++] = slots[slot];
+        output[count++] = slots[slot];
       }
     }
-    return Arrays.copyOf(prefixes, count);
+    return count;
+  }
+
+  private synchronized long[] listPrefixes(Table table, long first, long last) {
+    long[] prefixes = new long[listCount];
+    return Arrays.copyOf(prefixes, copyPrefixes(table, first, last, prefixes));
   }
 
   private static int getTableId(long[] slots, int slot) {
@@ -194,7 +244,6 @@ final class WriteBuffer {
   final class Cursor {
     private final Table table;
     private final int limit;
-
     private final long lastPrefix;
 
     /** The sorted prefixes above coveredPrefix, through lastPrefix. */
@@ -204,7 +253,7 @@ final class WriteBuffer {
     private int nextPrefixIndex;
     private int node;
     private byte @Nullable [] key;
-    private @Nullable ByteString value;
+    private boolean deleted;
 
     private Cursor(Table table, int limit, long lastPrefix) {
       this.table = table;
@@ -218,18 +267,14 @@ final class WriteBuffer {
       long prefix = getPrefix(seekKey);
       if (prefix < coveredPrefix) {
         coveredPrefix = prefix;
-        prefixes = copyPrefixes(table, prefix + 1, lastPrefix);
+        prefixes = listPrefixes(table, prefix + 1, lastPrefix);
         Arrays.sort(prefixes);
       }
       int index = Arrays.binarySearch(prefixes, prefix);
       nextPrefixIndex = index >= 0 ? index + 1 : -index - 1;
       synchronized (WriteBuffer.this) {
-        int previous = findHead(prefix);
-        for (int level = MAX_HEIGHT - 1; previous != 0 && level >= 0; level--) {
-          previous = findPrevious(previous, level, seekKey);
-        }
         key = null;
-        return moveAfter(previous);
+        return moveAfter(findPrevious(findHead(table, prefix), seekKey));
       }
     }
 
@@ -239,13 +284,14 @@ final class WriteBuffer {
       }
     }
 
-    /** Returns null for a delete. The value is valid until the buffer is cleared. */
-    @Nullable ByteString getValue() {
-      return value;
+    boolean isDelete() {
+      return deleted;
     }
 
-    private int findHead(long prefix) {
-      return (int) slots[findSlot(table.getId(), prefix) + 1];
+    byte[] getValue() {
+      synchronized (WriteBuffer.this) {
+        return writes.copyValue(getPosition(node));
+      }
     }
 
     private byte @Nullable [] moveAfter(int previous) {
@@ -255,16 +301,13 @@ final class WriteBuffer {
         if (node != 0) {
           node = nodes[node];
         } else if (nextPrefixIndex < prefixes.length) {
-          node = nodes[findHead(prefixes[nextPrefixIndex++])];
+          node = nodes[findHead(table, prefixes[nextPrefixIndex++])];
         } else {
           return null;
         }
       }
-      int keyOffset = nodes[node + KEY_OFFSET];
-      int valueLength = nodes[node + VALUE_LENGTH];
-      key = Arrays.copyOfRange(keys, keyOffset, keyOffset + nodes[node + KEY_LENGTH]);
-      value =
-          valueLength == DELETED ? null : values.getBytes(nodes[node + VALUE_OFFSET], valueLength);
+      key = writes.copyKey(getPosition(node));
+      deleted = writes.getOperation(getPosition(node)) == Operation.DELETE;
       return key;
     }
   }

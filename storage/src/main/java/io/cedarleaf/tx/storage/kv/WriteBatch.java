@@ -1,0 +1,178 @@
+package io.cedarleaf.tx.storage.kv;
+
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import com.google.common.primitives.Longs;
+import com.google.common.primitives.Shorts;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/**
+ * Changes of a key-value store, in one reusable array. Each write is addressed by its position: the
+ * first is at 0, and {@link #getNextPosition} of the last is {@link #getSizeBytes}.
+ */
+public final class WriteBatch {
+  /** A range deletion ends before the key that is stored as its value. */
+  public enum Operation {
+    PUT,
+    DELETE,
+    DELETE_RANGE
+  }
+
+  private static final List<Operation> OPERATIONS = List.of(Operation.values());
+  private static final List<Table> TABLES = List.of(Table.values());
+
+  // The fields of a write, relative to its position. The key and the value follow them.
+  private static final int OPERATION = 0;
+  private static final int TABLE = 1;
+  private static final int KEY_LENGTH = 2;
+  private static final int VALUE_LENGTH = 4;
+  private static final int HEADER_BYTES = 8;
+
+  private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+  private int sizeBytes;
+  private boolean hasRangeDeletion;
+
+  /** Returns deletions of two keys that no row has, below and above all rows of each table. */
+  public static WriteBatch createNoOpBatch() {
+    var batch = new WriteBatch();
+    for (Table table : Table.values()) {
+      batch.addDelete(table, Longs.toByteArray(0));
+      batch.addDelete(table, Longs.toByteArray(Long.MAX_VALUE));
+    }
+    return batch;
+  }
+
+  /** The key is the first keyLength bytes of key. */
+  public WriteBatch addPut(
+      Table table, byte[] key, int keyLength, DirectBuffer value, int offset, int length) {
+    buffer.putBytes(addKey(Operation.PUT, table, key, 0, keyLength, length), value, offset, length);
+    return this;
+  }
+
+  public WriteBatch addPut(Table table, byte[] key, ByteString value) {
+    int valueOffset = addKey(Operation.PUT, table, key, 0, key.length, value.size());
+    value.copyTo(getArray(), valueOffset);
+    return this;
+  }
+
+  public WriteBatch addDelete(Table table, byte[] key) {
+    return addDelete(table, key, 0, key.length);
+  }
+
+  public WriteBatch addDelete(Table table, byte[] bytes, int keyOffset, int keyLength) {
+    addKey(Operation.DELETE, table, bytes, keyOffset, keyLength, 0);
+    return this;
+  }
+
+  /** Deletes from startKey up to, but excluding, endKey. */
+  public WriteBatch addRangeDeletion(Table table, byte[] startKey, byte[] endKey) {
+    hasRangeDeletion = true;
+    buffer.putBytes(
+        addKey(Operation.DELETE_RANGE, table, startKey, 0, startKey.length, endKey.length), endKey);
+    return this;
+  }
+
+  /** Copies the write at position of source. */
+  public void addWrite(WriteBatch source, int position) {
+    hasRangeDeletion |= source.getOperation(position) == Operation.DELETE_RANGE;
+    addBytes(source, position, source.getNextPosition(position));
+  }
+
+  public void addWrites(WriteBatch source) {
+    hasRangeDeletion |= source.hasRangeDeletion;
+    addBytes(source, 0, source.sizeBytes);
+  }
+
+  public void clear() {
+    sizeBytes = 0;
+    hasRangeDeletion = false;
+  }
+
+  public boolean isEmpty() {
+    return sizeBytes == 0;
+  }
+
+  public int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public boolean hasRangeDeletion() {
+    return hasRangeDeletion;
+  }
+
+  /** Returns the array to which key and value offsets refer. An addition may replace it. */
+  public byte[] getArray() {
+    return buffer.byteArray();
+  }
+
+  public int getNextPosition(int position) {
+    return getValueOffset(position) + getValueLength(position);
+  }
+
+  public Operation getOperation(int position) {
+    return OPERATIONS.get(buffer.getByte(position + OPERATION));
+  }
+
+  public Table getTable(int position) {
+    return TABLES.get(buffer.getByte(position + TABLE));
+  }
+
+  public int getKeyOffset(int position) {
+    return position + HEADER_BYTES;
+  }
+
+  public int getKeyLength(int position) {
+    return buffer.getShort(position + KEY_LENGTH);
+  }
+
+  public int getValueOffset(int position) {
+    return getKeyOffset(position) + getKeyLength(position);
+  }
+
+  public int getValueLength(int position) {
+    return buffer.getInt(position + VALUE_LENGTH);
+  }
+
+  public byte[] copyKey(int position) {
+    return Arrays.copyOfRange(getArray(), getKeyOffset(position), getValueOffset(position));
+  }
+
+  public byte[] copyValue(int position) {
+    return Arrays.copyOfRange(getArray(), getValueOffset(position), getNextPosition(position));
+  }
+
+  /** Returns the first {@link Table#PREFIX_BYTES} of the key, which must have that many. */
+  long getKeyPrefix(int position) {
+    return buffer.getLong(getKeyOffset(position), BIG_ENDIAN);
+  }
+
+  /** Compares the key at position with the bytes from start up to end. */
+  int compareKey(int position, byte[] bytes, int start, int end) {
+    return Arrays.compareUnsigned(
+        getArray(), getKeyOffset(position), getValueOffset(position), bytes, start, end);
+  }
+
+  /** Returns the offset of the value, for which it reserves valueLength bytes. */
+  @SuppressWarnings("EnumOrdinal") // A batch never leaves the process.
+  private int addKey(
+      Operation operation, Table table, byte[] key, int keyOffset, int keyLength, int valueLength) {
+    int position = sizeBytes;
+    sizeBytes = Math.addExact(position, HEADER_BYTES + keyLength + valueLength);
+    buffer.checkLimit(sizeBytes);
+    buffer.putByte(position + OPERATION, (byte) operation.ordinal());
+    buffer.putByte(position + TABLE, (byte) table.getId());
+    buffer.putShort(position + KEY_LENGTH, Shorts.checkedCast(keyLength));
+    buffer.putInt(position + VALUE_LENGTH, valueLength);
+    buffer.putBytes(getKeyOffset(position), key, keyOffset, keyLength);
+    return sizeBytes - valueLength;
+  }
+
+  private void addBytes(WriteBatch source, int start, int end) {
+    buffer.putBytes(sizeBytes, source.getArray(), start, end - start);
+    sizeBytes += end - start;
+  }
+}

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import java.nio.ByteBuffer;
 
 /**
  * The requests that a client's cursor may continue. A cursor is a position followed by a checksum
@@ -43,6 +44,21 @@ public final class CursorScope {
     }
     byte[] checksum = hasher.putBytes(position.toByteArray()).hash().asBytes();
     return position.concat(ByteString.copyFrom(checksum));
+  }
+
+  /** Returns the cursor of a log for the entries that are older than the given one. */
+  public ByteString encodeLogCursor(
+      long snapshot, long timestamp, long idHigh, long idLow, int stepIndex) {
+    byte[] position = new byte[Long.BYTES + RecordKey.STEP_SUFFIX_BYTES];
+    ByteBuffer suffix = ByteBuffer.wrap(position).putLong(snapshot);
+    suffix.putLong(~timestamp).put(RecordKey.LOG_ENTRY);
+    suffix.putLong(~idHigh).putLong(~idLow).putInt(~stepIndex);
+    // Increments the entry's suffix. The row type ends any carry.
+    int index = position.length - 1;
+    while (++position[index] == 0) {
+      index--;
+    }
+    return encodeCursor(ByteString.copyFrom(position));
   }
 
   /** Returns whether cursor is empty, which selects the first page, or belongs to this scope. */

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.cedarleaf.tx.api.proto.TransactionId;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 
@@ -19,14 +18,14 @@ final class FinalRecordFilter {
 
   private final long[] highestIds = new long[1 << SLOT_BITS];
 
-  void addId(TransactionId id) {
-    if (hasCreationTime(id)) {
-      raiseSlot(getSlot(id), id.getHigh());
+  void addId(long idHigh, long idLow) {
+    if (hasCreationTime(idHigh)) {
+      raiseSlot(getSlot(idHigh, idLow), idHigh);
     }
   }
 
-  boolean mayContain(TransactionId id) {
-    return !hasCreationTime(id) || id.getHigh() <= highestIds[getSlot(id)];
+  boolean mayContain(long idHigh, long idLow) {
+    return !hasCreationTime(idHigh) || idHigh <= highestIds[getSlot(idHigh, idLow)];
   }
 
   ByteString encodeSlots() {
@@ -51,12 +50,12 @@ final class FinalRecordFilter {
     highestIds[slot] = Math.max(highestIds[slot], high);
   }
 
-  private static boolean hasCreationTime(TransactionId id) {
-    return (id.getHigh() & 0xF000) == 0x7000;
+  private static boolean hasCreationTime(long idHigh) {
+    return (idHigh & 0xF000) == 0x7000;
   }
 
-  private static int getSlot(TransactionId id) {
-    long hash = (id.getHigh() ^ id.getLow()) * 0x9E3779B97F4A7C15L;
+  private static int getSlot(long idHigh, long idLow) {
+    long hash = (idHigh ^ idLow) * 0x9E3779B97F4A7C15L;
     return (int) (hash >>> (Long.SIZE - SLOT_BITS));
   }
 }

@@ -48,13 +48,13 @@ final class GarbageCollector {
   }
 
   /** Marks row as garbage for reads at or above timestamp. */
-  void addRow(byte[] row, long timestamp) {
-    reserveKey(timestamp).addRowKeys(UnsafeByteOperations.unsafeWrap(row));
+  void addRow(RowKeyEncoder row, long timestamp) {
+    reserveKey(timestamp).addRowKeys(UnsafeByteOperations.unsafeWrap(row.copyKey()));
   }
 
   /** Marks all older rows of row's key, and row itself if it is a tombstone. */
-  void addCoveringRow(byte[] row, long timestamp) {
-    reserveKey(timestamp).addCoveringRowKeys(UnsafeByteOperations.unsafeWrap(row));
+  void addCoveringRow(RowKeyEncoder row, long timestamp) {
+    reserveKey(timestamp).addCoveringRowKeys(UnsafeByteOperations.unsafeWrap(row.copyKey()));
   }
 
   /** Writes what was marked since the last checkpoint. After a crash, replay marks it again. */

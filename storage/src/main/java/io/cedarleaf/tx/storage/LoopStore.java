@@ -1,9 +1,11 @@
 package io.cedarleaf.tx.storage;
 
+import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,16 +14,24 @@ import java.util.function.Consumer;
 public final class LoopStore implements AutoCloseable {
   private final AsyncStore store;
   private final StorageEnvironment environment;
+  private final MemoryBudget indexBudget;
+  private final Map<Integer, ReplicaStore> replicasByGroup = new HashMap<>();
 
   /** Takes ownership of store: a RocksStore, or a MemoryStore in a simulation. */
   public LoopStore(KeyValueStore store, StorageEnvironment environment) {
     this.store = new AsyncStore(store, environment);
     this.environment = environment;
+    this.indexBudget = new MemoryBudget(store::getRecordIndexBytes);
   }
 
   /** Returns the store of group. Use one instance per group at a time. */
   public ReplicaStore openReplica(int group) {
-    return new VersionedStore(group, store, environment);
+    var replica = new VersionedStore(group, store, environment, indexBudget);
+    ReplicaStore previous = replicasByGroup.put(group, replica);
+    if (previous != null) {
+      previous.invalidateHeads();
+    }
+    return replica;
   }
 
   /** Runs callback once all earlier writes of all groups are durable. Costly: call it rarely. */

@@ -1,21 +1,18 @@
 package io.cedarleaf.tx.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.kv.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The common prefix of all data rows of one key: group, partition hash, partition and item.
+ * The common prefix of all data rows of one key: the group and the {@link EncodedKey}.
  *
- * <p>Each string is its UTF-8 bytes plus one, then a zero. UTF-8 has no 0xFF byte, so this keeps
- * the order and allows NUL. A row's key continues with the inverted timestamp and the row type, and
- * for deltas and log entries with the inverted transaction ID and step index.
+ * <p>A row's key continues with the inverted timestamp and the row type, and for deltas and log
+ * entries with the inverted transaction ID and step index.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer owns its whole array.
 final class RecordKey {
@@ -40,13 +37,13 @@ final class RecordKey {
   }
 
   static RecordKey encodeKey(int group, Key key) {
-    byte[] partition = key.getPartition().getBytes(UTF_8);
-    byte[] item = key.getItem().getBytes(UTF_8);
-    var buffer = ByteBuffer.allocate(Table.PREFIX_BYTES + partition.length + item.length + 2);
-    buffer.putInt(group).putInt(Sharding.hashPartition(key.getPartition()));
-    putString(buffer, partition);
-    putString(buffer, item);
-    return new RecordKey(buffer.array());
+    return prependGroup(group, EncodedKey.encodeKey(key));
+  }
+
+  static RecordKey prependGroup(int group, EncodedKey key) {
+    byte[] bytes = ByteBuffer.allocate(Integer.BYTES + key.getLength()).putInt(group).array();
+    key.getBuffer().getBytes(key.getOffset(), bytes, Integer.BYTES, key.getLength());
+    return new RecordKey(bytes);
   }
 
   static RecordKey extractFromRow(byte[] row) {
@@ -55,15 +52,11 @@ final class RecordKey {
   }
 
   Key decodeKey() {
-    int partitionEnd = findStringEnd(bytes, Table.PREFIX_BYTES);
-    return Key.newBuilder()
-        .setPartition(decodeString(Table.PREFIX_BYTES, partitionEnd))
-        .setItem(decodeItem())
-        .build();
+    return toEncodedKey().decodeKey();
   }
 
   String decodeItem() {
-    return decodeString(findStringEnd(bytes, Table.PREFIX_BYTES) + 1, bytes.length - 1);
+    return toEncodedKey().decodeItem();
   }
 
   /** Returns the lower bound of this key's rows. */
@@ -85,11 +78,6 @@ final class RecordKey {
 
   byte[] createRow(long timestamp, byte type) {
     return extendKey(VERSION_BYTES).putLong(~timestamp).put(type).array();
-  }
-
-  byte[] createStepRow(long timestamp, byte type, TransactionId id, int stepIndex) {
-    ByteBuffer row = extendKey(STEP_SUFFIX_BYTES).putLong(~timestamp).put(type);
-    return row.putLong(~id.getHigh()).putLong(~id.getLow()).putInt(~stepIndex).array();
   }
 
   /** Returns a buffer that holds this key and has room for suffixBytes more. */
@@ -127,13 +115,6 @@ final class RecordKey {
     return row.length >= length && Arrays.equals(bytes, 0, length, row, 0, length);
   }
 
-  private static void putString(ByteBuffer buffer, byte[] text) {
-    for (byte textByte : text) {
-      buffer.put((byte) (textByte + 1));
-    }
-    buffer.put((byte) 0);
-  }
-
   private static int findStringEnd(byte[] row, int start) {
     int end = start;
     while (row[end] != 0) {
@@ -142,11 +123,8 @@ final class RecordKey {
     return end;
   }
 
-  private String decodeString(int start, int end) {
-    byte[] text = Arrays.copyOfRange(bytes, start, end);
-    for (int index = 0; index < text.length; index++) {
-      text[index]--;
-    }
-    return new String(text, UTF_8);
+  private EncodedKey toEncodedKey() {
+    return new EncodedKey()
+        .wrap(new UnsafeBuffer(bytes), Integer.BYTES, bytes.length - Integer.BYTES);
   }
 }

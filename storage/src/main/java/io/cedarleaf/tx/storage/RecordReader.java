@@ -16,7 +16,6 @@ import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -24,16 +23,14 @@ import io.cedarleaf.tx.storage.kv.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one query from the data rows of a group, on a background thread. */
 final class RecordReader {
-  private static final Head ABSENT_HEAD = new Head(RecordKind.ABSENT, 0, 0, 0, List.of());
-
   /**
-   * A log cursor's position is the snapshot of its read and the key suffix of the next older entry.
+   * A log cursor's position is the snapshot of its read and a lower bound of the key suffix of the
+   * next older entry.
    */
   private static final int LOG_CURSOR_BYTES = Long.BYTES + RecordKey.STEP_SUFFIX_BYTES;
 
@@ -56,12 +53,12 @@ final class RecordReader {
   Head readHead(RecordKey recordKey) {
     byte[] row = filterRow(recordKey, getCursor().seek(recordKey.getStart()));
     if (row == null) {
-      return ABSENT_HEAD;
+      return Head.NEVER_WRITTEN;
     }
     RecordKind kind = getKind(recordKey, row);
     return kind == RecordKind.COUNTER
         ? readCounter(recordKey, row)
-        : new Head(kind, recordKey.getTimestamp(row), 0, 0, List.of());
+        : new Head(kind, recordKey.getTimestamp(row), 0, 0);
   }
 
   Optional<KeyRecord> findWriteSince(Key range, long snapshot) {
@@ -82,13 +79,9 @@ final class RecordReader {
     var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
     byte[] row = recordKey.createRow(version, RecordKey.VALUE);
     byte[] value = view.getValue(Table.DATA, row);
-    return value == null
-        ? readRecords(request)
-        : createValueResponse(request, recordKey, row, value);
-  }
-
-  static Response createValueResponse(
-      ReadRequest request, RecordKey recordKey, byte[] row, byte[] value) {
+    if (value == null) {
+      return readRecords(request);
+    }
     KeyRecord.Builder record = describeRow(request.getKeys(0), recordKey, row);
     record.setValue(UnsafeByteOperations.unsafeWrap(value));
     var result = ReadResult.newBuilder().setSnapshot(request.getSnapshot()).addRecords(record);
@@ -203,29 +196,23 @@ final class RecordReader {
       record.setValue(UnsafeByteOperations.unsafeWrap(getCursor().getValue()));
       remainingBytes -= record.getValue().size();
     } else if (record.getKind() == RecordKind.COUNTER) {
-      Head head = readCounter(recordKey, row);
-      record.setCounter(head.baseTotal() + head.deltas().stream().mapToLong(Delta::amount).sum());
+      record.setCounter(readCounter(recordKey, row).total());
     }
     return record;
   }
 
   private Head readCounter(RecordKey recordKey, byte[] newestRow) {
-    var deltas = new ArrayList<Delta>();
+    long total = 0;
+    int deltaCount = 0;
     byte[] row = newestRow;
-    while (row != null && recordKey.getType(row) == RecordKey.DELTA) {
-      deltas.add(
-          new Delta(recordKey.getTimestamp(row), Longs.fromByteArray(getCursor().getValue())));
+    for (; row != null && recordKey.getType(row) == RecordKey.DELTA; deltaCount++) {
+      total += Longs.fromByteArray(getCursor().getValue());
       row = filterRow(recordKey, getCursor().next());
     }
-    long baseTimestamp = row == null ? 0 : recordKey.getTimestamp(row);
-    boolean folded = row != null && recordKey.getType(row) == RecordKey.COUNTER_BASE;
-    long baseTotal = folded ? Longs.fromByteArray(getCursor().getValue()) : 0;
-    // The add of a clearing transaction has the tombstone's timestamp, so it is part of the base.
-    while (!deltas.isEmpty() && deltas.getLast().timestamp() == baseTimestamp) {
-      baseTotal += deltas.removeLast().amount();
+    if (row != null && recordKey.getType(row) == RecordKey.COUNTER_BASE) {
+      total += Longs.fromByteArray(getCursor().getValue());
     }
-    long version = recordKey.getTimestamp(newestRow);
-    return new Head(RecordKind.COUNTER, version, baseTimestamp, baseTotal, deltas.reversed());
+    return new Head(RecordKind.COUNTER, recordKey.getTimestamp(newestRow), total, deltaCount);
   }
 
   /** Moves to the newest entry to return. Returns null if logCursor's log has been deleted. */

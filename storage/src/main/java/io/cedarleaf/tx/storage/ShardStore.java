@@ -11,12 +11,15 @@ import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.index.CachedRow;
+import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored state of one replica, as its state machine uses it.
@@ -25,9 +28,10 @@ import java.util.function.Consumer;
  * write made before the call and possibly later ones, at one consistent point. Its callback runs in
  * a later task, in no particular order with other callbacks.
  *
- * <p>Writes are blind and idempotent. After a crash the store holds a checkpoint, all writes before
- * it and some later ones, and the log is replayed from that checkpoint. State rows change only as
- * part of a checkpoint, atomically with its applied index.
+ * <p>Writes copy their arguments and read nothing. After a crash the store holds a checkpoint, all
+ * writes before it and some later ones, and the log is replayed from that checkpoint; no head may
+ * be loaded before that ends. State rows change only as part of a checkpoint, atomically with its
+ * applied index.
  */
 public interface ShardStore {
   /** One add to a counter. */
@@ -35,22 +39,72 @@ public interface ShardStore {
 
   /**
    * The newest state of a key. A deleted key has kind ABSENT and the deletion's timestamp as its
-   * version, until garbage collection makes that 0. A counter is baseTotal, which covers all adds
-   * up to baseTimestamp (0 if never folded or cleared), plus deltas, in ascending timestamp order.
+   * version, until garbage collection makes that 0. total and unfoldedCount describe a counter; the
+   * latter estimates the adds that no fold covers.
    */
-  record Head(
-      RecordKind kind, long version, long baseTimestamp, long baseTotal, List<Delta> deltas) {}
+  record Head(RecordKind kind, long version, long total, int unfoldedCount) {
+    public static final Head NEVER_WRITTEN = new Head(RecordKind.ABSENT, 0, 0, 0);
+  }
 
   /** A row of the state that a state machine also keeps in memory. table is from 0 to 127. */
   record StateRow(int table, ByteString key, ByteString value) {}
 
-  /** Adds of one counter, and appends to one log, may arrive out of timestamp order. */
-  void applyMutation(Mutation mutation, long commitTimestamp, TransactionId id);
+  /** previousKind and previousVersion describe the replaced record, which becomes garbage. */
+  void putValue(
+      EncodedKey key,
+      long timestamp,
+      ValueSlice value,
+      RecordKind previousKind,
+      long previousVersion);
+
+  /** Deletes the key. Adds or appends of the same transaction may follow. */
+  void putTombstone(EncodedKey key, long timestamp);
+
+  /** Adds of one counter may arrive out of timestamp order. */
+  void putDelta(EncodedKey key, long timestamp, long idHigh, long idLow, long amount);
+
+  /** Appends to one log may arrive out of timestamp order. */
+  void putLogEntry(
+      EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value);
+
+  default void applyMutation(Mutation mutation, long timestamp, TransactionId id) {
+    var key = EncodedKey.encodeKey(mutation.getKey());
+    RecordKind kind = mutation.getKind();
+    if (kind == RecordKind.VALUE) {
+      var value = ValueSlice.copyOf(mutation.getValue());
+      putValue(key, timestamp, value, mutation.getPreviousKind(), mutation.getPreviousVersion());
+      return;
+    }
+    if (kind == RecordKind.ABSENT || mutation.getClears()) {
+      putTombstone(key, timestamp);
+    }
+    if (kind == RecordKind.COUNTER) {
+      putDelta(key, timestamp, id.getHigh(), id.getLow(), mutation.getDelta());
+    } else if (kind == RecordKind.LOG) {
+      for (Append append : mutation.getAppendsList()) {
+        var value = ValueSlice.copyOf(append.getValue());
+        putLogEntry(key, timestamp, id.getHigh(), id.getLow(), append.getStepIndex(), value);
+      }
+    }
+  }
 
   /** Records that the adds up to and including timestamp, which is that of an add, sum to total. */
-  void foldCounter(Key key, long timestamp, long total);
+  void foldCounter(EncodedKey key, long timestamp, long total);
 
-  void loadHead(Key key, Consumer<Head> callback);
+  /** Discards the heads in memory. Must precede writes that may repeat earlier ones. */
+  void invalidateHeads();
+
+  /** Returns the key's head if it is in memory, which it mostly is after a write or a load. */
+  @Nullable Head findHead(EncodedKey key);
+
+  /** Unlike other loads, its result includes exactly the writes made before the callback. */
+  void loadHead(EncodedKey key, Consumer<Head> callback);
+
+  /**
+   * Returns the key's newest write at or below snapshot, if it is in memory. The result is valid
+   * until the next call of any method of a store on this loop.
+   */
+  @Nullable CachedRow findNewestRow(EncodedKey key, long snapshot);
 
   /**
    * Finds a key in the range whose newest write, a deletion included, is above snapshot. The result
@@ -65,21 +119,18 @@ public interface ShardStore {
   void readRecords(ReadRequest request, Consumer<Response> callback);
 
   /**
-   * Like readRecords, and much cheaper, for one key whose newest write at or below the snapshot is
-   * a value of this version. The request has no cursor.
-   */
-  void readValue(ReadRequest request, long version, Consumer<Response> callback);
-
-  /** Returns the result of readValue at once, if the value is in memory. */
-  Optional<Response> findCachedValue(ReadRequest request, long version);
-
-  /**
    * Like readRecords; skips absent keys. A scan cursor starts with the snapshot as 8 big-endian
    * bytes, which the store writes and does not check.
    */
   void scanRecords(ScanRequest request, Consumer<Response> callback);
 
   void putFinalRecord(TransactionId id, FinalRecord finalRecord);
+
+  /** Like putFinalRecord, for a committed transaction, without allocation. */
+  void putCommitRecord(long idHigh, long idLow, long fingerprint, long commitTimestamp);
+
+  /** Returns false if the transaction has no final record, as it does for most new IDs. */
+  boolean mayHaveFinalRecord(long idHigh, long idLow);
 
   void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback);
 

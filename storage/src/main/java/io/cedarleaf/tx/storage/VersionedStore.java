@@ -2,10 +2,12 @@ package io.cedarleaf.tx.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -20,11 +22,12 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.index.CachedRow;
+import io.cedarleaf.tx.storage.index.MemoryBudget;
+import io.cedarleaf.tx.storage.index.RecordIndex;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
-import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import io.cedarleaf.tx.storage.proto.SliceDigest;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
@@ -32,15 +35,24 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The multi-version store of one replica, as rows of its loop's key-value store. */
 final class VersionedStore implements ReplicaStore {
   private static final int MAX_POINT_READ_KEY_COUNT = 8;
 
+  private static final int FIXED64_FIELD_BYTES = 1 + Long.BYTES;
+
   private final int group;
   private final GroupKeys keys;
   private final AsyncStore store;
   private final StorageEnvironment environment;
+  private final RecordIndex index;
+  private final HeadLoader headLoader;
+  private final RowKeyEncoder rowKey;
+  private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[2 * FIXED64_FIELD_BYTES]);
 
   /** Stopped and replaced when the rows are deleted. */
   private GarbageCollector collector;
@@ -51,52 +63,83 @@ final class VersionedStore implements ReplicaStore {
   private boolean filterLoaded;
   private boolean filterChanged;
 
-  VersionedStore(int group, AsyncStore store, StorageEnvironment environment) {
+  VersionedStore(
+      int group, AsyncStore store, StorageEnvironment environment, MemoryBudget indexBudget) {
     checkArgument(group >= 0, "group=%s must not be negative", group);
     this.group = group;
     this.keys = new GroupKeys(group);
     this.store = store;
     this.environment = environment;
+    this.index = new RecordIndex(indexBudget, this::readCachedValue);
+    this.headLoader = new HeadLoader(index, this::readHead);
+    this.rowKey = new RowKeyEncoder(group);
     this.collector = new GarbageCollector(keys, store, environment);
   }
 
   @Override
-  public void applyMutation(Mutation mutation, long commitTimestamp, TransactionId id) {
-    var recordKey = RecordKey.encodeKey(group, mutation.getKey());
-    RecordKind kind = mutation.getKind();
-    if (kind == RecordKind.VALUE) {
-      putValue(recordKey, mutation, commitTimestamp);
-      return;
+  public void putValue(
+      EncodedKey key,
+      long timestamp,
+      ValueSlice value,
+      RecordKind previousKind,
+      long previousVersion) {
+    rowKey.encodeRow(key, timestamp, RecordKey.VALUE);
+    putDataRow(key, value.getBuffer(), value.getOffset(), value.getLength());
+    if (previousKind == RecordKind.VALUE && previousVersion < timestamp) {
+      collector.addRow(rowKey.encodeRow(key, previousVersion, RecordKey.VALUE), timestamp);
+    } else if (previousKind != RecordKind.ABSENT) {
+      collector.addCoveringRow(rowKey, timestamp);
     }
-    if (kind == RecordKind.ABSENT || mutation.getClears()) {
-      byte[] row = recordKey.createRow(commitTimestamp, RecordKey.TOMBSTONE);
-      putRow(Table.DATA, row, ByteString.EMPTY);
-      collector.addCoveringRow(row, commitTimestamp);
-    }
-    if (kind == RecordKind.COUNTER) {
-      byte[] row = recordKey.createStepRow(commitTimestamp, RecordKey.DELTA, id, 0);
-      putRow(Table.DATA, row, unsafeWrap(Longs.toByteArray(mutation.getDelta())));
-    } else if (kind == RecordKind.LOG) {
-      for (Append append : mutation.getAppendsList()) {
-        byte[] row =
-            recordKey.createStepRow(
-                commitTimestamp, RecordKey.LOG_ENTRY, id, append.getStepIndex());
-        putRow(Table.DATA, row, append.getValue());
-      }
-    }
+    index.putValue(key, timestamp, value);
   }
 
   @Override
-  public void foldCounter(Key key, long timestamp, long total) {
-    byte[] row = RecordKey.encodeKey(group, key).createRow(timestamp, RecordKey.COUNTER_BASE);
-    putRow(Table.DATA, row, unsafeWrap(Longs.toByteArray(total)));
-    collector.addCoveringRow(row, timestamp);
+  public void putTombstone(EncodedKey key, long timestamp) {
+    collector.addCoveringRow(rowKey.encodeRow(key, timestamp, RecordKey.TOMBSTONE), timestamp);
+    putDataRow(key, rowValue, 0, 0);
+    index.putTombstone(key, timestamp);
   }
 
   @Override
-  public void loadHead(Key key, Consumer<Head> callback) {
-    var recordKey = RecordKey.encodeKey(group, key);
-    loadPoint(view -> new RecordReader(group, view).readHead(recordKey), callback);
+  public void putDelta(EncodedKey key, long timestamp, long idHigh, long idLow, long amount) {
+    rowKey.encodeRow(key, timestamp, RecordKey.DELTA).appendStep(idHigh, idLow, 0);
+    putNumberRow(key, amount);
+    index.putDelta(key, timestamp, amount);
+  }
+
+  @Override
+  public void putLogEntry(
+      EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value) {
+    rowKey.encodeRow(key, timestamp, RecordKey.LOG_ENTRY).appendStep(idHigh, idLow, stepIndex);
+    putDataRow(key, value.getBuffer(), value.getOffset(), value.getLength());
+    index.putLogEntry(key, timestamp, idHigh, idLow, stepIndex, value);
+  }
+
+  @Override
+  public void foldCounter(EncodedKey key, long timestamp, long total) {
+    collector.addCoveringRow(rowKey.encodeRow(key, timestamp, RecordKey.COUNTER_BASE), timestamp);
+    putNumberRow(key, total);
+    index.foldCounter(key, timestamp);
+  }
+
+  @Override
+  public void invalidateHeads() {
+    index.clear(/* storeIsEmpty= */ false);
+  }
+
+  @Override
+  public @Nullable Head findHead(EncodedKey key) {
+    return index.findHead(key);
+  }
+
+  @Override
+  public void loadHead(EncodedKey key, Consumer<Head> callback) {
+    headLoader.loadHead(key, callback);
+  }
+
+  @Override
+  public @Nullable CachedRow findNewestRow(EncodedKey key, long snapshot) {
+    return index.findNewestRow(key, snapshot);
   }
 
   @Override
@@ -106,6 +149,16 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void readRecords(ReadRequest request, Consumer<Response> callback) {
+    if (request.getKeysCount() == 1 && request.getCursor().isEmpty()) {
+      Head head = findHead(EncodedKey.encodeKey(request.getKeys(0)));
+      if (head != null
+          && head.kind() == RecordKind.VALUE
+          && head.version() <= request.getSnapshot()) {
+        loadPoint(
+            view -> new RecordReader(group, view).readValue(request, head.version()), callback);
+        return;
+      }
+    }
     Query<Response> query = view -> new RecordReader(group, view).readRecords(request);
     if (request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT) {
       loadPoint(query, callback);
@@ -115,33 +168,31 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public void readValue(ReadRequest request, long version, Consumer<Response> callback) {
-    loadPoint(view -> new RecordReader(group, view).readValue(request, version), callback);
-  }
-
-  @Override
-  public Optional<Response> findCachedValue(ReadRequest request, long version) {
-    var recordKey = RecordKey.encodeKey(group, request.getKeys(0));
-    byte[] row = recordKey.createRow(version, RecordKey.VALUE);
-    return Optional.ofNullable(store.findCachedValue(row))
-        .map(value -> RecordReader.createValueResponse(request, recordKey, row, value));
-  }
-
-  @Override
   public void scanRecords(ScanRequest request, Consumer<Response> callback) {
     loadRange(view -> new RecordReader(group, view).scanRecords(request), callback);
   }
 
   @Override
   public void putFinalRecord(TransactionId id, FinalRecord finalRecord) {
-    putRow(Table.FINAL_RECORDS, keys.createFinalKey(id), finalRecord.toByteString());
-    filter.addId(id);
-    filterChanged = true;
+    byte[] value = finalRecord.toByteArray();
+    putFinalRow(id.getHigh(), id.getLow(), new UnsafeBuffer(value), value.length);
+  }
+
+  @Override
+  public void putCommitRecord(long idHigh, long idLow, long fingerprint, long commitTimestamp) {
+    int length = encodeFixed64Field(0, FinalRecord.FINGERPRINT_FIELD_NUMBER, fingerprint);
+    length = encodeFixed64Field(length, FinalRecord.COMMIT_TIMESTAMP_FIELD_NUMBER, commitTimestamp);
+    putFinalRow(idHigh, idLow, rowValue, length);
+  }
+
+  @Override
+  public boolean mayHaveFinalRecord(long idHigh, long idLow) {
+    return !filterLoaded || filter.mayContain(idHigh, idLow);
   }
 
   @Override
   public void loadFinalRecord(TransactionId id, Consumer<Optional<FinalRecord>> callback) {
-    if (filterLoaded && !filter.mayContain(id)) {
+    if (!mayHaveFinalRecord(id.getHigh(), id.getLow())) {
       completeLoad(Optional.empty(), callback);
       return;
     }
@@ -272,6 +323,8 @@ final class VersionedStore implements ReplicaStore {
     collector = new GarbageCollector(keys, store, environment);
     filter = new FinalRecordFilter();
     filterLoaded = true;
+    headLoader.cancelLoads();
+    index.clear(/* storeIsEmpty= */ true);
     store.submitBarrier(rows -> rows.deleteRows(keys.createStart(), keys.createEnd()));
   }
 
@@ -280,6 +333,7 @@ final class VersionedStore implements ReplicaStore {
     if (chunk.isEmpty()) {
       return;
     }
+    invalidateHeads();
     Table[] tables = Table.values();
     byte[] filterKey = keys.createFilterKey();
     for (RowChunk.Row row : GroupExport.parseChunk(group, chunk)) {
@@ -298,16 +352,46 @@ final class VersionedStore implements ReplicaStore {
     store.flush(callback);
   }
 
-  private void putValue(RecordKey recordKey, Mutation mutation, long commitTimestamp) {
-    byte[] row = recordKey.createRow(commitTimestamp, RecordKey.VALUE);
-    putRow(Table.DATA, row, mutation.getValue());
-    RecordKind previousKind = mutation.getPreviousKind();
-    long previousVersion = mutation.getPreviousVersion();
-    if (previousKind == RecordKind.VALUE && previousVersion < commitTimestamp) {
-      collector.addRow(recordKey.createRow(previousVersion, RecordKey.VALUE), commitTimestamp);
-    } else if (previousKind != RecordKind.ABSENT) {
-      collector.addCoveringRow(row, commitTimestamp);
+  /** Writes the row whose key rowKey holds. */
+  private void putDataRow(EncodedKey key, DirectBuffer value, int offset, int length) {
+    store
+        .openWrites()
+        .addPut(Table.DATA, rowKey.getArray(), rowKey.getLength(), value, offset, length);
+    headLoader.observeWrite(key);
+  }
+
+  private void putNumberRow(EncodedKey key, long number) {
+    rowValue.putLong(0, number, BIG_ENDIAN);
+    putDataRow(key, rowValue, 0, Long.BYTES);
+  }
+
+  private void putFinalRow(long idHigh, long idLow, DirectBuffer value, int length) {
+    rowKey.encodeFinalRecordKey(idHigh, idLow);
+    store
+        .openWrites()
+        .addPut(Table.FINAL_RECORDS, rowKey.getArray(), rowKey.getLength(), value, 0, length);
+    filter.addId(idHigh, idLow);
+    filterChanged = true;
+  }
+
+  /** Writes a protobuf field to rowValue and returns the offset after it. Protobuf omits a 0. */
+  private int encodeFixed64Field(int offset, int fieldNumber, long value) {
+    rowValue.putByte(offset, (byte) ((fieldNumber << 3) | WireFormat.WIRETYPE_FIXED64));
+    rowValue.putLong(offset + 1, value, LITTLE_ENDIAN);
+    return value == 0 ? offset : offset + FIXED64_FIELD_BYTES;
+  }
+
+  private void readHead(EncodedKey key, Consumer<Head> callback) {
+    var recordKey = RecordKey.prependGroup(group, key);
+    loadPoint(view -> new RecordReader(group, view).readHead(recordKey), callback);
+  }
+
+  private boolean readCachedValue(EncodedKey key, long version, ValueSlice result) {
+    byte[] value = store.findCachedValue(rowKey.encodeRow(key, version, RecordKey.VALUE).copyKey());
+    if (value != null) {
+      result.wrap(new UnsafeBuffer(value), 0, value.length, ValueSlice.NO_LOG_POSITION);
     }
+    return value != null;
   }
 
   private void putRow(Table table, byte[] key, ByteString value) {

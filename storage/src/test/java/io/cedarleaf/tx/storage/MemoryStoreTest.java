@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage;
 
+import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Steps;
@@ -24,12 +25,12 @@ class MemoryStoreTest extends StoreContractTest {
     ReplicaStore store = loopStore.openReplica(0);
     var results = new ArrayList<Object>();
     disk.setFull(true);
-    store.foldCounter(Steps.key("p", ""), 1, 1);
+    store.foldCounter(encodeKey(Steps.key("p", "")), 1, 1);
     loopStore.flush(() -> results.add("flushed"));
     environment.runUntilIdle();
     disk.setFull(false);
-    store.foldCounter(Steps.key("p", ""), 2, 2);
-    store.loadHead(Steps.key("p", ""), results::add);
+    store.foldCounter(encodeKey(Steps.key("p", "")), 2, 2);
+    store.loadHead(encodeKey(Steps.key("p", "")), results::add);
     loopStore.flush(() -> results.add("flushed"));
     environment.runUntilIdle();
     assertThat(results).isEmpty();

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage;
 
 import static com.google.common.base.Verify.verify;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -10,11 +11,13 @@ import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.index.CachedRow;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.proto.Append;
@@ -229,9 +232,11 @@ public final class SaveBenchmark {
     int user = random.nextInt(profile.userCount());
     if (user % REPLICA_COUNT == 0 && noteVersions[user] == 0 && profile.loadsHeads()) {
       for (String prefix : List.of("note/", "progress/")) {
-        stores[user % GROUP_COUNT].loadHead(
-            Steps.key(prefix + user, ""),
-            measureLoad(head -> verify(head.version() <= noteVersions[user])));
+        EncodedKey key = encodeKey(Steps.key(prefix + user, ""));
+        if (stores[user % GROUP_COUNT].findHead(key) == null) {
+          stores[user % GROUP_COUNT].loadHead(
+              key, measureLoad(head -> verify(head.version() <= noteVersions[user])));
+        }
       }
     }
     return user;
@@ -244,7 +249,7 @@ public final class SaveBenchmark {
     var add = Mutation.newBuilder().setKey(key).setKind(RecordKind.COUNTER).setDelta(1);
     store.applyMutation(add.build(), timestamp, id);
     if (++counterTotals[counter] % 32 == 0) {
-      store.foldCounter(key, timestamp, counterTotals[counter]);
+      store.foldCounter(encodeKey(key), timestamp, counterTotals[counter]);
     }
   }
 
@@ -261,22 +266,26 @@ public final class SaveBenchmark {
                       : note.getVersion().getTimestamp() == expectedVersion);
             });
     request.setSnapshot(snapshot);
-    // A leader knows the version of a note that it has validated.
-    if (expectedVersion == 0) {
-      stores[user % GROUP_COUNT].readRecords(request.build(), callback);
-    } else {
-      ReplicaStore store = stores[user % GROUP_COUNT];
-      ReadRequest read = request.build();
-      store
-          .findCachedValue(read, expectedVersion)
-          .ifPresentOrElse(callback, () -> store.readValue(read, expectedVersion, callback));
+    readRecord(user, request.build(), callback);
+  }
+
+  private void readRecord(int user, ReadRequest request, Consumer<Response> callback) {
+    ReplicaStore store = stores[user % GROUP_COUNT];
+    CachedRow row = store.findNewestRow(encodeKey(request.getKeys(0)), request.getSnapshot());
+    if (row == null) {
+      store.readRecords(request, callback);
+      return;
     }
+    var result =
+        ReadResult.newBuilder().addRecords(row.toRecord(request.getKeys(0), request.getSnapshot()));
+    callback.accept(Response.newBuilder().setReadResult(result).build());
   }
 
   private void readLogTail(int user, long snapshot) {
     RecordKind expectedKind = noteVersions[user] == 0 ? RecordKind.ABSENT : RecordKind.LOG;
     var request = ReadRequest.newBuilder().addKeys(Steps.key("progress/" + user, ""));
-    stores[user % GROUP_COUNT].readRecords(
+    readRecord(
+        user,
         request.setSnapshot(snapshot).setEntryLimit(1).build(),
         measureLoad(
             response -> verify(response.getReadResult().getRecords(0).getKind() == expectedKind)));

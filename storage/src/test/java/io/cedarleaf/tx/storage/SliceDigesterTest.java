@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage;
 
+import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -81,7 +82,7 @@ class SliceDigesterTest {
         environment.awaitResult(
             done -> {
               plain.computeDigest(START, Long.MAX_VALUE, done);
-              plain.foldCounter(KEY, 1, 1);
+              plain.foldCounter(encodeKey(KEY), 1, 1);
             });
 
     assertThat(digest).isEqualTo(computeDigest(collecting, START, Long.MAX_VALUE));
@@ -110,7 +111,7 @@ class SliceDigesterTest {
                         .build(),
                     1,
                     ID),
-            value -> plain.foldCounter(Steps.key("p", "counter"), 1, value.byteAt(0)),
+            value -> plain.foldCounter(encodeKey(Steps.key("p", "counter")), 1, value.byteAt(0)),
             value ->
                 plain.putFinalRecord(
                     ID, FinalRecord.newBuilder().setCommitTimestamp(value.byteAt(0)).build()),
@@ -134,7 +135,8 @@ class SliceDigesterTest {
     KeyRecord record = model.getRecord(key, ++timestamp);
     List<ReplicaStore> stores = List.of(plain, collecting);
     if (record.getKind() == RecordKind.COUNTER && random.nextInt(4) == 0) {
-      stores.forEach(store -> store.foldCounter(key, model.getVersion(key), record.getCounter()));
+      stores.forEach(
+          store -> store.foldCounter(encodeKey(key), model.getVersion(key), record.getCounter()));
     } else {
       Mutation mutation = model.generateMutation(key, timestamp, ID, random);
       stores.forEach(store -> store.applyMutation(mutation, timestamp, ID));

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.storage;
 
+import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
+
 import com.google.common.base.Verify;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
@@ -63,15 +65,15 @@ public final class StoreBenchmark {
         measureOperation(
             "load note head",
             loopStore,
-            user -> getStore(user).loadHead(createKey("note/", user), _ -> {}));
+            user -> getStore(user).loadHead(encodeKey(createKey("note/", user)), _ -> {}));
         measureOperation(
             "load log head",
             loopStore,
-            user -> getStore(user).loadHead(createKey("progress/", user), _ -> {}));
+            user -> getStore(user).loadHead(encodeKey(createKey("progress/", user)), _ -> {}));
         measureOperation(
             "load missing head",
             loopStore,
-            user -> getStore(user).loadHead(createKey("missing/", user), _ -> {}));
+            user -> getStore(user).loadHead(encodeKey(createKey("missing/", user)), _ -> {}));
         measureOperation(
             "load missing final record",
             loopStore,

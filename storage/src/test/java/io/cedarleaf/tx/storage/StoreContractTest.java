@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.cedarleaf.tx.api.TransactionIds.createId;
 import static io.cedarleaf.tx.api.TransactionIds.generateId;
+import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,7 +21,6 @@ import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
-import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -108,7 +109,7 @@ abstract class StoreContractTest {
     for (Key key : KEYS) {
       KeyRecord record = model.getRecord(key, log.size());
       if (record.getKind() == RecordKind.COUNTER) {
-        store.foldCounter(key, model.getVersion(key), record.getCounter());
+        store.foldCounter(encodeKey(key), model.getVersion(key), record.getCounter());
       }
       requiredRowCount +=
           record.getKind() == RecordKind.ABSENT ? 0 : Math.max(1, record.getEntriesCount());
@@ -198,20 +199,38 @@ abstract class StoreContractTest {
   }
 
   @Test
+  void loadedHeadIncludesExactlyTheWritesBeforeItsCallback() {
+    EncodedKey key = encodeKey(KEY);
+    var addCount = new AtomicLong();
+    for (int round = 0; round < 200; round++) {
+      store.invalidateHeads();
+      long missedAddCount =
+          environment.awaitResult(
+              done -> {
+                store.loadHead(key, head -> done.accept(addCount.get() - head.total()));
+                environment.runTasks(random.nextInt(5));
+                store.putDelta(key, addCount.incrementAndGet(), 1, 2, /* amount= */ 1);
+              });
+      assertThat(missedAddCount).isZero();
+      assertThat(store.findHead(key).total()).isEqualTo(addCount.get());
+    }
+  }
+
+  @Test
   void findsCachedValueBeforeAndAfterItsFileIsWritten() {
     ByteString value = copyFromUtf8("note".repeat(100));
     var put = Mutation.newBuilder().setKey(KEY).setKind(RecordKind.VALUE).setValue(value);
     var request = ReadRequest.newBuilder().addKeys(KEY).setSnapshot(9);
     store.applyMutation(put.build(), 5, ID);
-    Response expected = read(request);
-    assertThat(store.findCachedValue(request.build(), 5)).contains(expected);
-    assertThat(store.findCachedValue(request.build(), 4)).isEmpty();
+    KeyRecord expected = read(request).getReadResult().getRecords(0);
+    assertThat(findCachedRecord(KEY, 9)).contains(expected);
+    assertThat(findCachedRecord(KEY, 4)).isEmpty();
     flushStore();
     // Some file systems cannot read without blocking.
-    assertThat(store.findCachedValue(request.build(), 5).orElse(expected)).isEqualTo(expected);
+    assertThat(findCachedRecord(KEY, 9).orElse(expected)).isEqualTo(expected);
     store.deleteAllRows();
     environment.runUntilIdle();
-    assertThat(store.findCachedValue(request.build(), 5)).isEmpty();
+    assertThat(findCachedRecord(KEY, 9).map(KeyRecord::getKind)).contains(RecordKind.ABSENT);
   }
 
   @Test
@@ -238,10 +257,9 @@ abstract class StoreContractTest {
       store.applyMutation(add, 5, id);
       store.applyMutation(createAppend(ByteString.EMPTY), 5, id);
     }
-    store.foldCounter(counter, 5, 3);
-    var delta = new Delta(7, 1);
-    assertThat(loadHead(counter))
-        .isEqualTo(new Head(RecordKind.COUNTER, 7, 5, 3, List.of(delta, delta, delta)));
+    store.foldCounter(encodeKey(counter), 5, 3);
+
+    assertThat(loadHead(counter)).isEqualTo(new Head(RecordKind.COUNTER, 7, 6, 3));
     assertThat(readRecord(KEY, 5).getEntriesList())
         .extracting(LogEntry::getTransactionId)
         .isEqualTo(ids);
@@ -321,14 +339,14 @@ abstract class StoreContractTest {
       KeyRecord record = model.getRecord(key, timestamp);
       if (record.getKind() == RecordKind.COUNTER && random.nextInt(4) == 0) {
         long version = model.getVersion(key);
-        log.add(replica -> replica.foldCounter(key, version, record.getCounter()));
+        log.add(replica -> replica.foldCounter(encodeKey(key), version, record.getCounter()));
       } else {
         TransactionId id = createId(random.nextLong(), random.nextLong());
         Mutation mutation = model.generateMutation(key, timestamp, id, random);
         log.add(replica -> replica.applyMutation(mutation, timestamp, id));
       }
       if (random.nextInt(4) == 0) {
-        store.loadHead(key, _ -> {});
+        store.loadHead(encodeKey(key), _ -> {});
       }
       log.getLast().accept(store);
       environment.runTasks(random.nextInt(3));
@@ -339,14 +357,8 @@ abstract class StoreContractTest {
     for (Key key : KEYS) {
       KeyRecord expected = model.getRecord(key, snapshot);
       assertThat(readRecord(key, snapshot)).isEqualTo(expected);
-      if (expected.getKind() == RecordKind.VALUE) {
-        var request = ReadRequest.newBuilder().addKeys(key).setSnapshot(snapshot).build();
-        long version = expected.getVersion().getTimestamp();
-        Response response =
-            environment.awaitResult(done -> store.readValue(request, version, done));
-        assertThat(response.getReadResult().getRecordsList()).containsExactly(expected);
-        assertThat(store.findCachedValue(request, version).orElse(response)).isEqualTo(response);
-      }
+      findCachedRecord(key, snapshot)
+          .ifPresent(page -> assertThat(joinLogPages(page, snapshot)).isEqualTo(expected));
     }
     Key range = KEYS.get(random.nextInt(KEYS.size()));
     List<Key> keys =
@@ -378,22 +390,33 @@ abstract class StoreContractTest {
       boolean collectible = head.kind() == RecordKind.ABSENT && version <= horizon;
       assertThat(head.kind()).isEqualTo(expected.getKind());
       assertThat(head.version()).isIn(version, collectible ? 0 : version);
-      assertThat(head.baseTotal() + head.deltas().stream().mapToLong(Delta::amount).sum())
-          .isEqualTo(expected.getCounter());
+      assertThat(head.total()).isEqualTo(expected.getCounter());
     }
   }
 
-  /** Joins the pages of a log. */
   private KeyRecord readRecord(Key key, long snapshot) {
-    var request = ReadRequest.newBuilder().addKeys(key).setSnapshot(snapshot).setEntryLimit(3);
-    var entries = new ArrayList<LogEntry>();
-    KeyRecord page;
-    do {
-      page = read(request).getReadResult().getRecords(0);
+    return joinLogPages(readPage(key, snapshot, ByteString.EMPTY), snapshot);
+  }
+
+  private Optional<KeyRecord> findCachedRecord(Key key, long snapshot) {
+    return Optional.ofNullable(store.findNewestRow(encodeKey(key), snapshot))
+        .map(row -> row.toRecord(key, snapshot));
+  }
+
+  private KeyRecord joinLogPages(KeyRecord firstPage, long snapshot) {
+    var entries = new ArrayList<>(firstPage.getEntriesList());
+    KeyRecord page = firstPage;
+    while (!page.getCursor().isEmpty()) {
+      page = readPage(page.getKey(), snapshot, page.getCursor());
+      assertThat(page.getEntriesList()).isNotEmpty();
       entries.addAll(0, page.getEntriesList());
-      request.setCursor(page.getCursor());
-    } while (!page.getCursor().isEmpty());
-    return page.toBuilder().clearEntries().addAllEntries(entries).build();
+    }
+    return firstPage.toBuilder().clearCursor().clearEntries().addAllEntries(entries).build();
+  }
+
+  private KeyRecord readPage(Key key, long snapshot, ByteString cursor) {
+    var request = ReadRequest.newBuilder().addKeys(key).setSnapshot(snapshot).setEntryLimit(3);
+    return read(request.setCursor(cursor)).getReadResult().getRecords(0);
   }
 
   private Response read(ReadRequest.Builder request) {
@@ -405,7 +428,7 @@ abstract class StoreContractTest {
   }
 
   private Head loadHead(Key key) {
-    return environment.awaitResult(done -> store.loadHead(key, done));
+    return environment.awaitResult(done -> store.loadHead(encodeKey(key), done));
   }
 
   private Optional<FinalRecord> loadFinalRecord(ReplicaStore replica, TransactionId id) {

@@ -121,6 +121,7 @@ class ReadTest extends Scenario {
     commit(PARTICIPANT, put(KEY, NEW, ANY));
     cluster.advanceMillis(19_000);
     assertThat(readAt(snapshot, KEY).getValue()).isEqualTo(OLD);
+    participant.getLeader().store.invalidateHeads();
     participant.getLeader().holdLoads("readRecords");
     PendingResponse slowRead = submit(createRead(snapshot, KEY));
     cluster.advanceMillis(4_000);

@@ -10,6 +10,7 @@ import static io.cedarleaf.tx.api.Versions.ofAbsentSince;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
+import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.STAGE;
 import static java.util.Objects.requireNonNull;
@@ -268,7 +269,8 @@ class StagedConditionTest extends Scenario {
   }
 
   private Head loadHead() {
-    return awaitResult(done -> participant.getLeader().store.loadHead(KEY, done));
+    participant.getLeader().store.invalidateHeads();
+    return awaitResult(done -> participant.getLeader().store.loadHead(encodeKey(KEY), done));
   }
 
   private <T> T awaitResult(Consumer<Consumer<T>> load) {

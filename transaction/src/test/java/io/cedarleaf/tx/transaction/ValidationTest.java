@@ -15,7 +15,6 @@ import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_REQUESTED;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_WRONG_KIND;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -135,26 +134,12 @@ class ValidationTest extends Scenario {
     commit(PARTICIPANT, delete(KEY, ANY));
     cluster.advanceMillis(30_000);
     participant.replaceLeader();
+    participant.getLeader().store.invalidateHeads();
 
     startCommit(HOME, put(KEY, NEW, ofAbsentSince(snapshot)))
         .awaitAbort(ABORT_REASON_SNAPSHOT_EXPIRED);
     startCommit(HOME, checkRange(KEY.getPartition(), "", snapshot))
         .awaitAbort(ABORT_REASON_SNAPSHOT_EXPIRED);
-  }
-
-  @Test
-  void writeAppliedDuringLoadOfKeyIsSeen() {
-    holdResolutions(PARTICIPANT);
-    commit(HOME, put(KEY, OLD, ABSENT));
-    Filter settlement = network.hold(isCall(SETTLE, HOME));
-    participant.replaceLeader();
-    participant.getLeader().holdLoads("loadHead");
-    PendingResponse second = startCommit(PARTICIPANT, put(KEY, NEW, ABSENT));
-    settlement.release();
-    cluster.advanceMillis(20);
-    participant.getLeader().releaseLoads();
-
-    second.awaitConflict();
   }
 
   @Test

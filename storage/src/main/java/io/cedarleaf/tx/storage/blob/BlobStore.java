@@ -209,6 +209,11 @@ public final class BlobStore implements KeyValueStore {
   }
 
   @Override
+  public long getRecordIndexBytes() {
+    return rows.getRecordIndexBytes();
+  }
+
+  @Override
   public BlobOptions getBlobOptions() {
     return options;
   }

@@ -92,6 +92,11 @@ public final class BufferedStore implements KeyValueStore {
   }
 
   @Override
+  public long getRecordIndexBytes() {
+    return base.getRecordIndexBytes();
+  }
+
+  @Override
   public BlobOptions getBlobOptions() {
     return base.getBlobOptions();
   }

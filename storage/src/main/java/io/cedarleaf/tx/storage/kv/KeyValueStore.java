@@ -91,6 +91,9 @@ public interface KeyValueStore extends AutoCloseable {
   /** Returns the amount of writes that a {@link BufferedStore} should collect for one flush. */
   long getWriteBufferBytes();
 
+  /** Returns the memory limit of the record indexes of all groups together. */
+  long getRecordIndexBytes();
+
   BlobOptions getBlobOptions();
 
   /** Opens a cheap view whose cursors end with the {@link Table#PREFIX_BYTES} of the seek key. */

@@ -117,6 +117,12 @@ public final class MemoryStore implements KeyValueStore {
     return 32 << 10;
   }
 
+  /** Small, so that simulations evict heads. */
+  @Override
+  public long getRecordIndexBytes() {
+    return 16 << 10;
+  }
+
   /** Small, so that simulations write and collect many files. */
   @Override
   public BlobOptions getBlobOptions() {

@@ -119,6 +119,11 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
+  public long getRecordIndexBytes() {
+    return resources.getRecordIndexBytes();
+  }
+
+  @Override
   public BlobOptions getBlobOptions() {
     return blobOptions;
   }

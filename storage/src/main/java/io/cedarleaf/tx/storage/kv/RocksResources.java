@@ -25,7 +25,10 @@ public final class RocksResources implements AutoCloseable {
   final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
   private final long memoryBytes;
 
-  /** Write buffers take up to half of memoryBytes, and the block cache takes the other half. */
+  /**
+   * Write buffers take up to half of memoryBytes, and the block cache and the record indexes a
+   * quarter each.
+   */
   public RocksResources(long memoryBytes) {
     this(memoryBytes, DEFAULT_MAX_FILE_AGE);
   }
@@ -39,7 +42,7 @@ public final class RocksResources implements AutoCloseable {
         memoryBytes,
         MIN_MEMORY_BYTES);
     RocksDB.loadLibrary();
-    cache = new HyperClockCache(memoryBytes / 2, /* estimatedEntryCharge= */ 0, -1, false);
+    cache = new HyperClockCache(memoryBytes / 4, /* estimatedEntryCharge= */ 0, -1, false);
     this.memoryBytes = memoryBytes;
   }
 
@@ -48,6 +51,10 @@ public final class RocksResources implements AutoCloseable {
     // Those on the heap take up to a quarter of it.
     long totalBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 3);
     return Math.min(MAX_WRITE_BUFFER_BYTES, totalBytes / bufferCount);
+  }
+
+  long getRecordIndexBytes() {
+    return Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / Math.max(1, stores.size());
   }
 
   @Override

@@ -230,6 +230,11 @@ public final class RocksStore implements KeyValueStore {
   }
 
   @Override
+  public long getRecordIndexBytes() {
+    return resources.getRecordIndexBytes();
+  }
+
+  @Override
   public BlobOptions getBlobOptions() {
     return blobOptions;
   }

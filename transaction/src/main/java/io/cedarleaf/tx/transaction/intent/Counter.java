@@ -35,7 +35,6 @@ public final class Counter {
 
   Counter(long baseTimestamp, long baseTotal, List<Delta> deltas) {
     this.baseTimestamp = baseTimestamp;
-    this.foldTimestamp = baseTimestamp;
     this.baseTotal = baseTotal;
     deltas.forEach(delta -> insertDelta(deltaCount, delta.timestamp(), delta.amount()));
   }

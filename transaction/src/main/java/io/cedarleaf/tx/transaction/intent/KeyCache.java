@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.intent;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -11,11 +12,10 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's {@link KeyState} objects for the keys in use, over a compact table of idle keys. */
+/** A leader's {@link KeyState} objects for the keys in use. */
 public final class KeyCache {
   /** Key's own hash code is slow. */
   private record CacheKey(String partition, String item) {
@@ -27,12 +27,8 @@ public final class KeyCache {
   private final Leadership leadership;
   private final Map<CacheKey, KeyState> activeKeys = new LinkedHashMap<>();
 
-  /** Holds no active key, so every write reaches the only cached state of its key. */
-  private final HeadTable idleKeys;
-
   public KeyCache(Leadership leadership) {
     this.leadership = leadership;
-    this.idleKeys = new HeadTable(leadership.context.options.cachedKeyCount());
   }
 
   /** Returns the state of a key that is in use or was until the last tick. */
@@ -46,13 +42,10 @@ public final class KeyCache {
   }
 
   private KeyState activateKey(Key key) {
-    var state = new KeyState(key, leadership.context.digester.computeKeyDigest(key));
-    HeadTable.Entry entry = idleKeys.takeEntry(state.digest);
-    if (entry != null) {
-      // The key had no intent, so every further add commits above its version.
-      state.setHead(
-          new Head(entry.kind(), entry.version(), entry.version(), entry.total(), List.of()));
-      state.unfoldedCount = entry.unfoldedCount();
+    var state = new KeyState(key);
+    Head head = leadership.store.findHead(EncodedKey.encodeKey(key));
+    if (head != null) {
+      state.setHead(head);
     }
     return state;
   }
@@ -67,13 +60,8 @@ public final class KeyCache {
         || (state.counter != null && state.counter.isHot(leadership.ticks.getNewestTick()))) {
       return false;
     }
-    if (state.loaded) {
-      if (state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
-        proposeFold(state, new Delta(state.version, state.getTotal()), 0);
-      }
-      idleKeys.putEntry(
-          state.digest,
-          new HeadTable.Entry(state.kind, state.version, state.getTotal(), state.unfoldedCount));
+    if (state.loaded && state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
+      proposeFold(state, new Delta(state.version, state.getTotal()), 0);
     }
     return true;
   }
@@ -102,16 +90,12 @@ public final class KeyCache {
   }
 
   private void startLoad(KeyState state) {
-    state.writtenDuringLoad = false;
+
     leadership.context.countEvent(Event.HEAD_LOADED);
     leadership.store.loadHead(
-        state.key,
+        EncodedKey.encodeKey(state.key),
         leadership.guardCallback(
             head -> {
-              if (state.writtenDuringLoad) {
-                startLoad(state);
-                return;
-              }
               state.setHead(head);
               requireNonNull(state.loadCallbacks).forEach(leadership.context::deferTask);
               state.loadCallbacks = null;

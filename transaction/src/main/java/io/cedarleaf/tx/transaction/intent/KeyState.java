@@ -7,13 +7,11 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one key: its newest committed state, and the claims on it. */
 public final class KeyState {
   public final Key key;
-  final UUID digest;
 
   /** kind, version and counter are meaningful only if this is set. */
   public boolean loaded;
@@ -28,9 +26,6 @@ public final class KeyState {
   /** Waits for the load in progress, if there is one. */
   @Nullable List<Runnable> loadCallbacks;
 
-  /** A write was applied during the load in progress, which may or may not see it. */
-  boolean writtenDuringLoad;
-
   /** Validations in progress that refer to this object. */
   public int referenceCount;
 
@@ -42,9 +37,8 @@ public final class KeyState {
 
   private long negativeDeltaSum;
 
-  KeyState(Key key, UUID digest) {
+  KeyState(Key key) {
     this.key = key;
-    this.digest = digest;
   }
 
   boolean isEvictable() {
@@ -96,16 +90,14 @@ public final class KeyState {
     loaded = true;
     kind = head.kind();
     version = head.version();
-    unfoldedCount = head.deltas().size();
+    unfoldedCount = head.unfoldedCount();
     counter =
-        kind == RecordKind.COUNTER
-            ? new Counter(head.baseTimestamp(), head.baseTotal(), head.deltas())
-            : null;
+        kind == RecordKind.COUNTER ? new Counter(head.version(), head.total(), List.of()) : null;
   }
 
   void applyMutation(Mutation mutation, long commitTimestamp) {
     if (!loaded) {
-      writtenDuringLoad = true;
+
       return;
     }
     kind = mutation.getKind();

@@ -13,7 +13,9 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.CursorScope;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.storage.index.CachedRow;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -229,19 +231,17 @@ public final class SnapshotRead {
   }
 
   private void readStore(ReadRequest read, Consumer<Response> receiver) {
-    Consumer<Response> callback = leadership.guardCallback(receiver);
     if (read.getKeysCount() == 1 && read.getCursor().isEmpty()) {
-      KeyState head = reader.validator.keys.getKey(read.getKeys(0));
-      if (head.loaded && head.kind == RecordKind.VALUE && head.version <= snapshot) {
-        leadership
-            .store
-            .findCachedValue(read, head.version)
-            .ifPresentOrElse(
-                receiver, () -> leadership.store.readValue(read, head.version, callback));
+      Key key = read.getKeys(0);
+      CachedRow row = leadership.store.findNewestRow(EncodedKey.encodeKey(key), snapshot);
+      if (row != null && (row.getKind() != RecordKind.LOG || read.getEntryLimit() == 1)) {
+        var result =
+            ReadResult.newBuilder().setSnapshot(snapshot).addRecords(row.toRecord(key, snapshot));
+        receiver.accept(Response.newBuilder().setReadResult(result).build());
         return;
       }
     }
-    leadership.store.readRecords(read, callback);
+    leadership.store.readRecords(read, leadership.guardCallback(receiver));
   }
 
   private @Nullable KeyRecord findCachedCounter(Key key) {

@@ -99,6 +99,7 @@ public final class MaintenanceTable {
     }
     if (command.hasLoad()) {
       markWritten();
+      store.invalidateHeads();
       command.getLoad().getRecordsList().forEach(this::writeRecord);
       command.getLoad().getOutcomesList().forEach(this::writeOutcome);
     } else if (command.hasFinish()) {

@@ -8,6 +8,7 @@ import com.google.protobuf.Int64Value;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.proto.Mutation;
@@ -124,7 +125,8 @@ public final class ShardState {
       case STAGE -> applyStage(command.getStage());
       case FOLD -> {
         Fold fold = command.getFold();
-        store.foldCounter(fold.getKey(), fold.getTimestamp(), fold.getTotal());
+        store.foldCounter(
+            EncodedKey.encodeKey(fold.getKey()), fold.getTimestamp(), fold.getTotal());
       }
       case ADVANCE_HORIZON ->
           advanceHorizons(command.getAdvanceHorizon(), findOldestConditionSnapshot());

@@ -1,0 +1,140 @@
+package io.cedarleaf.tx.storage.index;
+
+import io.cedarleaf.tx.api.proto.RecordKind;
+import java.util.Arrays;
+
+/** A reusable view of one version of a key, as five words of an array. */
+final class IndexEntry {
+  static final int WORD_COUNT = 5;
+
+  private static final int DIGEST_HIGH = 0;
+
+  /** The second word of the digest, with the attributes in place of its low 16 bits. */
+  private static final int ATTRIBUTES = 1;
+
+  private static final int VERSION = 2;
+
+  /** A counter's total, a block's address, or a blob's location. */
+  private static final int CONTENT = 3;
+
+  /** A counter's unfolded count, or the length of a block or blob; above it, a blob's checksum. */
+  private static final int SIZE = 4;
+
+  private static final long ATTRIBUTE_MASK = 0xFFFF;
+  private static final int KIND_MASK = 3;
+  private static final int OCCUPIED = 1 << 2;
+  private static final int HAS_BLOCK = 1 << 3;
+  private static final int HAS_BLOB = 1 << 4;
+  private static final int HAS_OLDER_LOG_ENTRY = 1 << 5;
+
+  private long[] words = {};
+  private int start;
+
+  @SuppressWarnings("ReferenceEquality")
+  IndexEntry wrap(long[] words, int slot) {
+    // A store of a reference costs a write barrier.
+    if (this.words != words) {
+      this.words = words;
+    }
+    start = slot * WORD_COUNT;
+    return this;
+  }
+
+  boolean isOccupied() {
+    return hasFlag(OCCUPIED);
+  }
+
+  long getDigestHigh() {
+    return words[start + DIGEST_HIGH];
+  }
+
+  boolean matchesDigest(KeyDigest digest) {
+    return getDigestHigh() == digest.getHigh()
+        && ((words[start + ATTRIBUTES] ^ digest.getLow()) & ~ATTRIBUTE_MASK) == 0
+        && isOccupied();
+  }
+
+  /** Makes this the entry of a key that has never been written. */
+  void setDigest(KeyDigest digest) {
+    words[start + DIGEST_HIGH] = digest.getHigh();
+    words[start + ATTRIBUTES] = digest.getLow();
+    resetRecord(RecordKind.ABSENT, 0);
+  }
+
+  /** Clears everything but the digest. */
+  void resetRecord(RecordKind kind, long version) {
+    words[start + ATTRIBUTES] =
+        (words[start + ATTRIBUTES] & ~ATTRIBUTE_MASK) | OCCUPIED | kind.getNumber();
+    words[start + VERSION] = version;
+    words[start + CONTENT] = 0;
+    words[start + SIZE] = 0;
+  }
+
+  void copyFrom(IndexEntry source) {
+    for (int index = 0; index < WORD_COUNT; index++) {
+      words[start + index] = source.words[source.start + index];
+    }
+  }
+
+  void clear() {
+    Arrays.fill(words, start, start + WORD_COUNT, 0);
+  }
+
+  RecordKind getKind() {
+    return RecordKind.forNumber((int) words[start + ATTRIBUTES] & KIND_MASK);
+  }
+
+  long getVersion() {
+    return words[start + VERSION];
+  }
+
+  long getContent() {
+    return words[start + CONTENT];
+  }
+
+  int getSize() {
+    return (int) words[start + SIZE];
+  }
+
+  int getChecksum() {
+    return (int) (words[start + SIZE] >>> Integer.SIZE);
+  }
+
+  void setCounter(long total, int unfoldedCount) {
+    setContent(0, total, unfoldedCount);
+  }
+
+  boolean hasBlock() {
+    return hasFlag(HAS_BLOCK);
+  }
+
+  void setBlock(long address, int length) {
+    setContent(HAS_BLOCK, address, length);
+  }
+
+  boolean hasBlob() {
+    return hasFlag(HAS_BLOB);
+  }
+
+  void setBlob(long location, int length, int checksum) {
+    setContent(HAS_BLOB, location, ((long) checksum << Integer.SIZE) | length);
+  }
+
+  boolean hasOlderLogEntry() {
+    return hasFlag(HAS_OLDER_LOG_ENTRY);
+  }
+
+  void markOlderLogEntry() {
+    words[start + ATTRIBUTES] |= HAS_OLDER_LOG_ENTRY;
+  }
+
+  private void setContent(int flag, long content, long size) {
+    words[start + ATTRIBUTES] |= flag;
+    words[start + CONTENT] = content;
+    words[start + SIZE] = size;
+  }
+
+  private boolean hasFlag(int flag) {
+    return (words[start + ATTRIBUTES] & flag) != 0;
+  }
+}

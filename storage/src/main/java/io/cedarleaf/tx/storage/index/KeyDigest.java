@@ -1,0 +1,46 @@
+package io.cedarleaf.tx.storage.index;
+
+import io.cedarleaf.tx.storage.EncodedKey;
+import java.security.DigestException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.agrona.ExpandableArrayBuffer;
+
+/** The first 128 bits of the SHA-256 digest of one key at a time. Allocates nothing. */
+final class KeyDigest {
+  private static final int DIGEST_BYTES = 32;
+
+  private final MessageDigest digester = createDigester();
+  private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+  private long high;
+  private long low;
+
+  void computeDigest(EncodedKey key) {
+    bytes.putBytes(0, key.getBuffer(), key.getOffset(), key.getLength());
+    digester.update(bytes.byteArray(), 0, key.getLength());
+    try {
+      digester.digest(bytes.byteArray(), 0, DIGEST_BYTES);
+    } catch (DigestException error) {
+      throw new IllegalStateException(
+          "a SHA-256 digest exceeds DIGEST_BYTES=" + DIGEST_BYTES, error);
+    }
+    high = bytes.getLong(0);
+    low = bytes.getLong(Long.BYTES);
+  }
+
+  long getHigh() {
+    return high;
+  }
+
+  long getLow() {
+    return low;
+  }
+
+  private static MessageDigest createDigester() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException error) {
+      throw new IllegalStateException("every Java platform must provide SHA-256", error);
+    }
+  }
+}

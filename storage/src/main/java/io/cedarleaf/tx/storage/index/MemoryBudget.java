@@ -1,0 +1,34 @@
+package io.cedarleaf.tx.storage.index;
+
+import java.util.function.LongSupplier;
+
+/** The memory that the record indexes of one loop share. */
+public final class MemoryBudget {
+  private final LongSupplier limitBytes;
+  private long reservedBytes;
+
+  public MemoryBudget(LongSupplier limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  boolean tryReserveEntries(long sizeBytes) {
+    return tryReserve(sizeBytes, limitBytes.getAsLong());
+  }
+
+  /** Leaves a quarter of the limit to entries, which spare more loads per byte. */
+  boolean tryReserveContent(long sizeBytes) {
+    return tryReserve(sizeBytes, limitBytes.getAsLong() / 4 * 3);
+  }
+
+  void releaseBytes(long sizeBytes) {
+    reservedBytes -= sizeBytes;
+  }
+
+  private boolean tryReserve(long sizeBytes, long maxBytes) {
+    if (reservedBytes + sizeBytes > maxBytes) {
+      return false;
+    }
+    reservedBytes += sizeBytes;
+    return true;
+  }
+}

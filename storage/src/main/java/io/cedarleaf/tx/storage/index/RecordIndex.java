@@ -1,0 +1,275 @@
+package io.cedarleaf.tx.storage.index;
+
+import static io.cedarleaf.tx.storage.ValueSlice.NO_LOG_POSITION;
+
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.storage.ValueSlice;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest version of one group's keys, which every replica updates as it applies writes. It may
+ * lack any key, but what it has is exact. Used on the loop alone.
+ *
+ * <p>A key is identified by 112 bits of its SHA-256 digest. An entry includes a small value, or a
+ * log's newest entry if that is small. The most recently replaced versions stay too, because a read
+ * that has waited for a write often has a snapshot just below it.
+ */
+public final class RecordIndex {
+  /** Reads a value that is too large for the index, without waiting for the disk. */
+  public interface LargeValueReader {
+    /** Makes result a view of the value, or returns false. */
+    boolean readCachedValue(EncodedKey key, long version, ValueSlice result);
+  }
+
+  private static final int PREVIOUS_VERSION_COUNT = 256;
+
+  // The block of a log entry. Its value follows these fields.
+  private static final int ID_HIGH = 0;
+  private static final int ID_LOW = 8;
+  private static final int STEP_INDEX = 16;
+  private static final int LOG_HEADER_BYTES = 20;
+
+  private final LargeValueReader largeValueReader;
+  private final EntryTable entries;
+  private final ContentArena arena;
+  private final KeyDigest digest = new KeyDigest();
+  private final CachedRow row = new CachedRow();
+
+  /** Direct-mapped by digest. A version here directly precedes the key's newest one. */
+  private final long[] previousVersions = new long[PREVIOUS_VERSION_COUNT * IndexEntry.WORD_COUNT];
+
+  private final IndexEntry previousVersion = new IndexEntry();
+
+  /** The store has no row of a key that has no entry. */
+  private boolean complete;
+
+  public RecordIndex(MemoryBudget budget, LargeValueReader largeValueReader) {
+    this.largeValueReader = largeValueReader;
+    arena = new ContentArena(budget);
+    entries =
+        new EntryTable(
+            budget,
+            evicted -> {
+              complete = false;
+              freeBlock(evicted);
+            });
+  }
+
+  /** Removes all entries. storeIsEmpty tells whether the group has no data rows either. */
+  public void clear(boolean storeIsEmpty) {
+    entries.clear();
+    arena.clear();
+    Arrays.fill(previousVersions, 0);
+    complete = storeIsEmpty;
+  }
+
+  public void putValue(EncodedKey key, long timestamp, ValueSlice value) {
+    copyToBlock(replaceRecord(key, RecordKind.VALUE, timestamp), /* headerBytes= */ 0, value);
+  }
+
+  public void putTombstone(EncodedKey key, long timestamp) {
+    replaceRecord(key, RecordKind.ABSENT, timestamp);
+  }
+
+  public void putDelta(EncodedKey key, long timestamp, long amount) {
+    IndexEntry entry = findEntryForUpdate(key);
+    if (entry == null) {
+      return;
+    }
+    boolean exists = entry.getKind() == RecordKind.COUNTER;
+    long total = exists ? entry.getContent() : 0;
+    int unfoldedCount = exists ? Math.min(entry.getSize(), Integer.MAX_VALUE - 1) : 0;
+    if (timestamp < entry.getVersion()) {
+      removePreviousVersion();
+    } else {
+      startVersion(entry, RecordKind.COUNTER, timestamp);
+    }
+    entry.setCounter(total + amount, unfoldedCount + 1);
+  }
+
+  public void foldCounter(EncodedKey key, long timestamp) {
+    IndexEntry entry = findEntry(key);
+    if (entry != null && entry.getKind() == RecordKind.COUNTER) {
+      entry.setCounter(entry.getContent(), timestamp < entry.getVersion() ? 1 : 0);
+    }
+  }
+
+  public void putLogEntry(
+      EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value) {
+    IndexEntry entry = findEntryForUpdate(key);
+    if (entry == null) {
+      return;
+    }
+    boolean exists = entry.getKind() == RecordKind.LOG;
+    if (timestamp < entry.getVersion()) {
+      removePreviousVersion();
+    } else if (!exists
+        || timestamp > entry.getVersion()
+        || (entry.hasBlock() && followsLogEntry(entry, idHigh, idLow, stepIndex))) {
+      startVersion(entry, RecordKind.LOG, timestamp);
+      copyToBlock(entry, LOG_HEADER_BYTES, value);
+      if (entry.hasBlock()) {
+        MutableDirectBuffer chunk = arena.getChunk(entry.getContent());
+        int offset = ContentArena.getOffset(entry.getContent());
+        chunk.putLong(offset + ID_HIGH, idHigh);
+        chunk.putLong(offset + ID_LOW, idLow);
+        chunk.putInt(offset + STEP_INDEX, stepIndex);
+      }
+    }
+    if (exists) {
+      entry.markOlderLogEntry();
+    }
+  }
+
+  /** Adds the result of a load. findHead must return null for key. */
+  public void addHead(EncodedKey key, Head head) {
+    digest.computeDigest(key);
+    IndexEntry entry = addEntry();
+    entry.resetRecord(head.kind(), head.version());
+    entry.setCounter(head.total(), head.unfoldedCount());
+  }
+
+  /** Returns null if only the store knows the key's state. */
+  public @Nullable Head findHead(EncodedKey key) {
+    IndexEntry entry = findEntry(key);
+    if (entry == null) {
+      return complete ? Head.NEVER_WRITTEN : null;
+    }
+    boolean isCounter = entry.getKind() == RecordKind.COUNTER;
+    return new Head(
+        entry.getKind(),
+        entry.getVersion(),
+        isCounter ? entry.getContent() : 0,
+        isCounter ? entry.getSize() : 0);
+  }
+
+  /** Returns null if the row is not in memory. The result is valid until the next call. */
+  public @Nullable CachedRow findNewestRow(EncodedKey key, long snapshot) {
+    IndexEntry entry = findEntry(key);
+    if (entry == null) {
+      row.kind = RecordKind.ABSENT;
+      row.timestamp = 0;
+      return complete ? row : null;
+    }
+    if (entry.getVersion() > snapshot) {
+      entry = selectPreviousVersion();
+      if (!entry.matchesDigest(digest) || entry.getVersion() > snapshot) {
+        return null;
+      }
+    }
+    row.kind = entry.getKind();
+    row.timestamp = entry.getVersion();
+    return readContent(key, entry) ? row : null;
+  }
+
+  private boolean readContent(EncodedKey key, IndexEntry entry) {
+    if (row.kind == RecordKind.ABSENT || row.kind == RecordKind.COUNTER) {
+      row.total = entry.getContent();
+      return true;
+    }
+    if (!entry.hasBlock()) {
+      return row.kind == RecordKind.VALUE
+          && largeValueReader.readCachedValue(key, row.timestamp, row.value);
+    }
+    DirectBuffer chunk = arena.getChunk(entry.getContent());
+    int offset = ContentArena.getOffset(entry.getContent());
+    int headerBytes = 0;
+    if (row.kind == RecordKind.LOG) {
+      row.idHigh = chunk.getLong(offset + ID_HIGH);
+      row.idLow = chunk.getLong(offset + ID_LOW);
+      row.stepIndex = chunk.getInt(offset + STEP_INDEX);
+      row.hasOlderEntry = entry.hasOlderLogEntry();
+      headerBytes = LOG_HEADER_BYTES;
+    }
+    row.value.wrap(chunk, offset + headerBytes, entry.getSize() - headerBytes, NO_LOG_POSITION);
+    return true;
+  }
+
+  /** Also sets digest, which the other private methods use. */
+  private @Nullable IndexEntry findEntry(EncodedKey key) {
+    digest.computeDigest(key);
+    return entries.findEntry(digest);
+  }
+
+  /** Returns null if the state that an add or append would change is unknown. */
+  private @Nullable IndexEntry findEntryForUpdate(EncodedKey key) {
+    IndexEntry entry = findEntry(key);
+    return entry == null && complete ? addEntry() : entry;
+  }
+
+  private IndexEntry addEntry() {
+    // The key may have been evicted, and written since.
+    removePreviousVersion();
+    return entries.addEntry(digest);
+  }
+
+  private IndexEntry replaceRecord(EncodedKey key, RecordKind kind, long timestamp) {
+    IndexEntry entry = findEntryForUpdate(key);
+    if (entry == null) {
+      entry = addEntry();
+      entry.resetRecord(kind, timestamp);
+    } else {
+      startVersion(entry, kind, timestamp);
+    }
+    return entry;
+  }
+
+  private void startVersion(IndexEntry entry, RecordKind kind, long timestamp) {
+    if (timestamp == entry.getVersion()) {
+      freeBlock(entry);
+    } else {
+      freeBlock(selectPreviousVersion());
+      previousVersion.copyFrom(entry);
+    }
+    entry.resetRecord(kind, timestamp);
+  }
+
+  private IndexEntry selectPreviousVersion() {
+    int slot = (int) digest.getLow() & (PREVIOUS_VERSION_COUNT - 1);
+    return previousVersion.wrap(previousVersions, slot);
+  }
+
+  private void removePreviousVersion() {
+    if (selectPreviousVersion().matchesDigest(digest)) {
+      freeBlock(previousVersion);
+      previousVersion.clear();
+    }
+  }
+
+  /** Leaves entry without a block if value is large or the budget is exhausted. */
+  private void copyToBlock(IndexEntry entry, int headerBytes, ValueSlice value) {
+    int length = headerBytes + value.getLength();
+    long address =
+        length > ContentArena.MAX_BLOCK_BYTES
+            ? ContentArena.NO_ADDRESS
+            : arena.allocateBlock(length);
+    if (address != ContentArena.NO_ADDRESS) {
+      entry.setBlock(address, length);
+      int offset = ContentArena.getOffset(address) + headerBytes;
+      MutableDirectBuffer chunk = arena.getChunk(address);
+      chunk.putBytes(offset, value.getBuffer(), value.getOffset(), value.getLength());
+    }
+  }
+
+  private void freeBlock(IndexEntry entry) {
+    if (entry.hasBlock()) {
+      arena.freeBlock(entry.getContent(), entry.getSize());
+    }
+  }
+
+  /** Entries of one timestamp are ordered by their unsigned transaction ID and their step index. */
+  private boolean followsLogEntry(IndexEntry entry, long idHigh, long idLow, int stepIndex) {
+    DirectBuffer chunk = arena.getChunk(entry.getContent());
+    int offset = ContentArena.getOffset(entry.getContent());
+    int order = Long.compareUnsigned(idHigh, chunk.getLong(offset + ID_HIGH));
+    if (order == 0) {
+      order = Long.compareUnsigned(idLow, chunk.getLong(offset + ID_LOW));
+    }
+    return order == 0 ? stepIndex > chunk.getInt(offset + STEP_INDEX) : order > 0;
+  }
+}

@@ -10,7 +10,6 @@ import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.NodeLoop;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.FrameChannel;
 import io.cedarleaf.tx.server.transport.LinkTimeouts;
@@ -23,6 +22,8 @@ import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -154,9 +155,9 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   @Override
-  public void receiveFrame(Frame frame, int sizeBytes) {
+  public void receiveFrame(ByteBuf frame) {
     receivedFrameCount.increment();
-    receivedByteCount.add(sizeBytes);
+    receivedByteCount.add(frame.readableBytes());
     deliverFrame(frame);
   }
 
@@ -165,7 +166,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     runOnLoop(target -> target.reportNodeDown(nodeId));
   }
 
-  private void deliverFrame(Frame frame) {
+  private void deliverFrame(ByteBuf frame) {
     runGuarded(
         () -> {
           if (loop != null) {
@@ -240,13 +241,20 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   @Override
-  public void sendToNode(int nodeId, Frame frame) {
-    // A node that joined after the stored map has no known address yet.
-    if (nodeId >= maps.getMap().getNodesCount()
-        || !links.computeIfAbsent(nodeId, this::createLink).sendFrame(frame)) {
-      droppedFrameCount.increment();
+  public ByteBufAllocator getFrameAllocator() {
+    return ByteBufAllocator.DEFAULT;
+  }
+
+  @Override
+  public void sendToNode(int nodeId, ByteBuf frame) {
+    int sizeBytes = frame.readableBytes();
+    if (nodeId >= maps.getMap().getNodesCount()) {
+      // A node that joined after the stored map has no known address yet.
+      dropFrame(frame);
+    } else if (links.computeIfAbsent(nodeId, this::createLink).sendFrame(frame)) {
+      sentByteCount.add(sizeBytes);
     } else {
-      sentByteCount.add(frame.getSerializedSize());
+      droppedFrameCount.increment();
     }
   }
 
@@ -261,10 +269,10 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   @Override
-  public void sendToLoop(int loopIndex, Frame frame) {
+  public void sendToLoop(int loopIndex, ByteBuf frame) {
     LoopThread sibling = siblings.apply(loopIndex);
     if (sibling.stopped || sibling.queuedSiblingFrameCount.get() > MAX_QUEUED_SIBLING_FRAME_COUNT) {
-      droppedFrameCount.increment();
+      dropFrame(frame);
       return;
     }
     sibling.queuedSiblingFrameCount.incrementAndGet();
@@ -273,10 +281,16 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
           () -> {
             sibling.queuedSiblingFrameCount.decrementAndGet();
             sibling.deliverFrame(frame);
+            frame.release();
           });
     } catch (RejectedExecutionException e) {
       sibling.reportFatalError(e);
     }
+  }
+
+  private void dropFrame(ByteBuf frame) {
+    frame.release();
+    droppedFrameCount.increment();
   }
 
   private NodeLoop openLoop(Path directory, Path markDirectory, RocksResources resources)

@@ -1,7 +1,16 @@
 package io.cedarleaf.tx.simulation;
 
-import com.google.protobuf.Message;
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.server.transport.FrameRecord;
+import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One message in the network. Messages within a node do not pass through the network.
@@ -9,12 +18,24 @@ import java.util.function.Predicate;
  * @param sourceId a node ID, or a client's ID, which is at least the node count
  * @param message a RaftMessage, TransactionMessage, SnapshotMessage or ReplicaReport between nodes,
  *     or a client's Request or Response
+ * @param record the encoding of a message between nodes
  */
-public record Envelope(int sourceId, int targetId, Message message) {
+public record Envelope(int sourceId, int targetId, Object message, @Nullable FrameRecord record) {
   /** Returns a filter for the messages of type that satisfy condition. */
-  public static <T extends Message> Predicate<Envelope> matching(
-      Class<T> type, Predicate<T> condition) {
+  public static <T> Predicate<Envelope> matching(Class<T> type, Predicate<T> condition) {
     return envelope ->
         type.isInstance(envelope.message) && condition.test(type.cast(envelope.message));
+  }
+
+  static Object decodeRecord(FrameRecord record) {
+    DirectBuffer body = record.copyBody();
+    return switch (record.kind()) {
+      case RAFT -> ProtoBuffers.parseMessage(RaftMessage.parser(), body);
+      case TRANSACTION -> ProtoBuffers.parseMessage(TransactionMessage.parser(), body);
+      case SNAPSHOT -> ProtoBuffers.parseMessage(SnapshotMessage.parser(), body);
+      case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);
+      case COMPARISON -> ProtoBuffers.parseMessage(ComparisonMessage.parser(), body);
+      case MEMBERSHIP -> ProtoBuffers.parseMessage(MembershipMessage.parser(), body);
+    };
   }
 }

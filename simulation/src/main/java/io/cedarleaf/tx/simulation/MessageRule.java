@@ -70,7 +70,8 @@ public final class MessageRule {
           new Envelope(
               envelope.sourceId(),
               envelope.targetId(),
-              network.duplicatePacket(envelope.message())));
+              network.duplicatePacket(envelope.message()),
+              envelope.record()));
     }
     return true;
   }

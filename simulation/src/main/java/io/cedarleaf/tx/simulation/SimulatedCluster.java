@@ -13,8 +13,8 @@ import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientClock;
 import io.cedarleaf.tx.client.ClientEnvironment;
 import io.cedarleaf.tx.client.ClientOptions;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.transport.FrameCopy;
 import io.cedarleaf.tx.workload.history.CheckResult;
 import io.cedarleaf.tx.workload.history.History;
 import io.cedarleaf.tx.workload.history.HistoryChecker;
@@ -397,9 +397,9 @@ public final class SimulatedCluster {
 
   private final class Hosts implements SimulatedNetwork.Hosts {
     @Override
-    public void deliverPacket(int sourceId, int targetId, Message packet) {
+    public void deliverPacket(int sourceId, int targetId, Object packet) {
       switch (packet) {
-        case Frame frame -> chooseReceiver(sourceId, targetId).receiveFrame(frame);
+        case FrameCopy frame -> chooseReceiver(sourceId, targetId).receiveFrame(frame);
         case Request request ->
             deliverRequest(sourceId, chooseReceiver(sourceId, targetId), request);
         default -> deliverResponse(sourceId, targetId, (Response) packet);

@@ -1,16 +1,9 @@
 package io.cedarleaf.tx.simulation;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
-import io.cedarleaf.tx.server.proto.ComparisonMessage;
-import io.cedarleaf.tx.server.proto.Frame;
-import io.cedarleaf.tx.server.proto.MembershipMessage;
-import io.cedarleaf.tx.server.proto.ReplicaReport;
-import io.cedarleaf.tx.server.proto.SnapshotMessage;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.server.transport.FrameWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,8 +28,8 @@ public final class SimulatedNetwork {
 
   /** The hosts behind the network. */
   interface Hosts {
-    /** packet is a Frame, a Request or a Response. */
-    void deliverPacket(int sourceId, int targetId, Message packet);
+    /** packet is a FrameCopy, a Request or a Response. */
+    void deliverPacket(int sourceId, int targetId, Object packet);
 
     /**
      * Returns a second request that the client did not send, as a proxy's retry would be. No client
@@ -47,7 +40,7 @@ public final class SimulatedNetwork {
 
   /** Sees every frame that a node sends, also one that is then lost. */
   interface FrameObserver {
-    void recordFrame(int targetId, Frame frame);
+    void recordFrame(int targetId, FrameCopy frame);
   }
 
   static final int MAX_CLIENT_COUNT = 64;
@@ -128,7 +121,10 @@ public final class SimulatedNetwork {
   /** Delivers envelope after the usual latency, bypassing all rules and faults. */
   public void deliverSoon(Envelope envelope) {
     int sourceId = envelope.sourceId();
-    Message packet = createPacket(sourceId, List.of(envelope.message()));
+    Object packet =
+        envelope.record() == null
+            ? envelope.message()
+            : new FrameCopy(sourceId, FrameWriter.NO_INTERVAL, List.of(envelope.record()));
     scheduleDelivery(
         sourceId, envelope.targetId(), packet, drawDelay(sourceId, envelope.targetId()));
   }
@@ -141,27 +137,31 @@ public final class SimulatedNetwork {
     rules.remove(rule);
   }
 
-  /** packet is a Frame, a Request or a Response. */
-  void sendPacket(int sourceId, int targetId, Message packet) {
-    events.addToTrace(packet.getSerializedSize());
-    if (packet instanceof Frame frame) {
+  /** packet is a FrameCopy, a Request or a Response. */
+  void sendPacket(int sourceId, int targetId, Object packet) {
+
+    if (packet instanceof FrameCopy frame) {
+      events.addToTrace(frame.computeSizeBytes());
       frameObserver.recordFrame(targetId, frame);
+    } else {
+      events.addToTrace(((Message) packet).getSerializedSize());
     }
     if (blockCounts[sourceId][targetId] > 0) {
       return;
     }
     if (rules.isEmpty()) {
       transmitPacket(sourceId, targetId, packet);
-      return;
-    }
-    List<Message> remaining = new ArrayList<>();
-    for (Message message : listMessages(packet)) {
-      if (applyRules(new Envelope(sourceId, targetId, message))) {
-        remaining.add(message);
+    } else if (packet instanceof FrameCopy frame) {
+      FrameCopy remaining =
+          frame.filterRecords(
+              record ->
+                  applyRules(
+                      new Envelope(sourceId, targetId, Envelope.decodeRecord(record), record)));
+      if (!remaining.records().isEmpty()) {
+        transmitPacket(sourceId, targetId, remaining);
       }
-    }
-    if (!remaining.isEmpty()) {
-      transmitPacket(sourceId, targetId, createPacket(sourceId, remaining));
+    } else if (applyRules(new Envelope(sourceId, targetId, packet, null))) {
+      transmitPacket(sourceId, targetId, packet);
     }
   }
 
@@ -181,7 +181,7 @@ public final class SimulatedNetwork {
     return true;
   }
 
-  private void transmitPacket(int sourceId, int targetId, Message packet) {
+  private void transmitPacket(int sourceId, int targetId, Object packet) {
     if (!drawEvent(conditions.loss())) {
       scheduleDelivery(sourceId, targetId, packet, drawFaultyDelay(sourceId, targetId));
     }
@@ -191,7 +191,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  Message duplicatePacket(Message packet) {
+  Object duplicatePacket(Object packet) {
     return packet instanceof Request request ? hosts.duplicateRequest(request) : packet;
   }
 
@@ -214,42 +214,11 @@ public final class SimulatedNetwork {
     return arrivalNanos - events.getNowNanos();
   }
 
-  private void scheduleDelivery(int sourceId, int targetId, Message packet, long delayNanos) {
+  private void scheduleDelivery(int sourceId, int targetId, Object packet, long delayNanos) {
     events.schedule(delayNanos, () -> hosts.deliverPacket(sourceId, targetId, packet));
   }
 
   private boolean drawEvent(double probability) {
     return probability > 0 && random.nextDouble() < probability;
-  }
-
-  static List<Message> listMessages(Message packet) {
-    return packet instanceof Frame frame
-        ? Lists.newArrayList(
-            Iterables.<Message>concat(
-                frame.getMembershipMessagesList(),
-                frame.getRaftMessagesList(),
-                frame.getTransactionMessagesList(),
-                frame.getSnapshotMessagesList(),
-                frame.getReplicaReportsList(),
-                frame.getComparisonMessagesList()))
-        : List.of(packet);
-  }
-
-  private static Message createPacket(int sourceId, List<Message> messages) {
-    Frame.Builder frame = Frame.newBuilder().setSourceNodeId(sourceId);
-    for (Message message : messages) {
-      switch (message) {
-        case RaftMessage raft -> frame.addRaftMessages(raft);
-        case TransactionMessage transaction -> frame.addTransactionMessages(transaction);
-        case SnapshotMessage snapshot -> frame.addSnapshotMessages(snapshot);
-        case ReplicaReport report -> frame.addReplicaReports(report);
-        case ComparisonMessage comparison -> frame.addComparisonMessages(comparison);
-        case MembershipMessage membership -> frame.addMembershipMessages(membership);
-        default -> {
-          return message;
-        }
-      }
-    }
-    return frame.build();
   }
 }

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.simulation;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -15,7 +14,7 @@ import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.ReplicaMarks;
 import io.cedarleaf.tx.server.loop.SupersededException;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
-import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.transport.FrameCopy;
 import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -312,7 +311,7 @@ public final class SimulatedNode {
     return reachableHosts.test(hostId);
   }
 
-  void sendPacket(int targetId, Message packet) {
+  void sendPacket(int targetId, Object packet) {
     if (reachesHost(targetId)) {
       cluster.getNetwork().sendPacket(id, targetId, packet);
     }
@@ -344,8 +343,11 @@ public final class SimulatedNode {
         && process.getLoopOf(group).transferLeadership(group, targetId);
   }
 
-  void receiveFrame(Frame frame) {
-    runOnProcess(current -> chooseLoop(current).receive(frame));
+  void receiveFrame(FrameCopy frame) {
+    runOnProcess(
+        current ->
+            SimulatedProcess.deliverFrame(
+                chooseLoop(current), frame.encodeFrame(PoisoningAllocator.INSTANCE)));
   }
 
   void submitRequest(Request request, Consumer<Response> callback) {

@@ -4,7 +4,9 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
-import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -63,6 +65,11 @@ final class SimulatedProcess {
 
   NodeLoop getLoopOf(int group) {
     return loops.get(group % loops.size());
+  }
+
+  static void deliverFrame(NodeLoop loop, ByteBuf frame) {
+    loop.receive(frame);
+    frame.release();
   }
 
   boolean isPaused() {
@@ -176,11 +183,17 @@ final class SimulatedProcess {
     }
 
     @Override
-    public void sendToNode(int nodeId, Frame frame) {
+    public ByteBufAllocator getFrameAllocator() {
+      return PoisoningAllocator.INSTANCE;
+    }
+
+    @Override
+    public void sendToNode(int nodeId, ByteBuf frame) {
       // A node knows only the addresses in its stored map.
       if (!ended && nodeId < node.getStoredMap().getNodesCount()) {
-        node.sendPacket(nodeId, frame);
+        node.sendPacket(nodeId, FrameCopy.decodeFrame(frame));
       }
+      frame.release();
     }
 
     @Override
@@ -196,8 +209,8 @@ final class SimulatedProcess {
     }
 
     @Override
-    public void sendToLoop(int loopIndex, Frame frame) {
-      environments.get(loopIndex).execute(() -> loops.get(loopIndex).receive(frame));
+    public void sendToLoop(int loopIndex, ByteBuf frame) {
+      environments.get(loopIndex).execute(() -> deliverFrame(loops.get(loopIndex), frame));
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.simulation;
 
-import com.google.protobuf.Message;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.server.transport.FrameRecord;
 import io.cedarleaf.tx.simulation.ScaleReport.MessageType;
 import io.cedarleaf.tx.simulation.ScaleReport.Traffic;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -40,16 +40,17 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
   }
 
   @Override
-  public void recordFrame(int targetId, Frame frame) {
+  public void recordFrame(int targetId, FrameCopy frame) {
     frameCount++;
-    byteCount += frame.getSerializedSize();
-    nodeFrameCounts[frame.getSourceNodeId()]++;
+    byteCount += frame.computeSizeBytes();
+    nodeFrameCounts[frame.sourceNodeId()]++;
     nodeFrameCounts[targetId]++;
     Set<TypeCounts> frameTypes = new LinkedHashSet<>();
-    for (Message message : SimulatedNetwork.listMessages(frame)) {
+    for (FrameRecord record : frame.records()) {
+      Object message = Envelope.decodeRecord(record);
       TypeCounts counts = countsByType.computeIfAbsent(getTypeName(message), _ -> new TypeCounts());
       counts.messageCount++;
-      counts.byteCount += message.getSerializedSize();
+      counts.byteCount += record.body().size();
       frameTypes.add(counts);
       if (message instanceof TransactionMessage transaction && transaction.getCall().hasGetTick()) {
         tickRequestCounts[targetId]++;
@@ -88,7 +89,7 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
         counts.byteCount);
   }
 
-  private static String getTypeName(Message message) {
+  private static String getTypeName(Object message) {
     return switch (message) {
       case RaftMessage raft
           when raft.hasAppendRequest() && raft.getAppendRequest().getEntriesCount() == 0 ->
@@ -104,7 +105,7 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
             + (reply.hasResponse() ? reply.getResponse().getBodyCase() : reply.getBodyCase());
       }
       case MembershipMessage membership -> "membership " + membership.getBodyCase();
-      default -> message.getDescriptorForType().getName();
+      default -> message.getClass().getSimpleName();
     };
   }
 }

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayDeque;
+import org.agrona.MutableDirectBuffer;
 
 /** One event loop. Storage timers fire at the next tick, and background tasks run on the loop. */
 final class TestNode implements Environment, StorageEnvironment {
@@ -70,6 +71,17 @@ final class TestNode implements Environment, StorageEnvironment {
   @Override
   public long getEpochMicros() {
     return cluster.getEpochMicros();
+  }
+
+  @Override
+  public MutableDirectBuffer reserveMessage(
+      int targetId, int loopSelector, int length, boolean isLazy) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void sendLazily(int targetId, TransactionMessage message) {
+    send(targetId, message);
   }
 
   @Override

@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.server.proto.Hello;
+import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -176,7 +181,7 @@ final class PeerProxies implements AutoCloseable {
         byte[] message = new byte[input.readInt()];
         input.readFully(message);
         waitWhileBlocked(sourceId, targetId);
-        byte[] filtered = filterFrame(message);
+        byte[] filtered = sourceId < 0 || targetId < 0 ? message : filterFrame(message);
         output.writeInt(filtered.length);
         output.write(filtered);
         output.flush();
@@ -184,25 +189,27 @@ final class PeerProxies implements AutoCloseable {
     }
   }
 
-  /** A message that is no frame has no transaction messages, and passes unchanged. */
+  /** An empty message only acknowledges data. */
   private byte[] filterFrame(byte[] message) {
     Predicate<TransactionMessage> filter = dropFilter;
-    if (filter == null) {
+    if (filter == null || message.length == 0) {
       return message;
     }
-    try {
-      Frame frame = Frame.parseFrom(message);
-      return frame.getTransactionMessagesList().stream().noneMatch(filter)
-          ? message
-          : frame.toBuilder()
-              .clearTransactionMessages()
-              .addAllTransactionMessages(
-                  frame.getTransactionMessagesList().stream().filter(filter.negate()).toList())
-              .build()
-              .toByteArray();
-    } catch (InvalidProtocolBufferException e) {
-      return message;
-    }
+    ByteBuf bytes = Unpooled.buffer().writeInt(message.length).writeBytes(message);
+    FrameCopy frame =
+        FrameCopy.decodeFrame(bytes)
+            .filterRecords(
+                record ->
+                    record.kind() != RecordKind.TRANSACTION
+                        || !filter.test(
+                            ProtoBuffers.parseMessage(
+                                TransactionMessage.parser(), record.copyBody())));
+    return frame.records().isEmpty()
+        ? new byte[0]
+        : ByteBufUtil.getBytes(
+            frame
+                .encodeFrame(new UnpooledByteBufAllocator(/* preferDirect= */ false))
+                .skipBytes(Integer.BYTES));
   }
 
   /** Returns true if it had to wait. */

@@ -1,24 +1,29 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.server.transport.FrameReader;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.netty.buffer.ByteBuf;
 import java.util.Map;
+import org.agrona.DirectBuffer;
 
 /**
  * Passes each message of a received frame to its part of this loop, or to the loop that owns it.
  */
 final class FrameRouter {
   private final LoopIdentity identity;
-  private final LoopContext context;
-  private final SiblingFrames siblingFrames;
+
+  private final LocalFrames forwardedFrames;
+  private final Outbox outbox;
+  private final FrameReader reader = new FrameReader();
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final TransactionService transactions;
   private final SnapshotSender snapshotSender;
@@ -29,13 +34,14 @@ final class FrameRouter {
   FrameRouter(
       LoopContext context,
       LoopEnvironment environment,
+      Outbox outbox,
       Map<Integer, ReplicaDriver> replicasByGroup,
       TransactionService transactions,
       SnapshotSender snapshotSender,
       SnapshotReceiver snapshotReceiver,
       MapAgent mapAgent,
       ReplicaComparator comparator) {
-    this.context = context;
+    this.outbox = outbox;
     this.replicasByGroup = replicasByGroup;
     this.transactions = transactions;
     this.snapshotSender = snapshotSender;
@@ -43,69 +49,63 @@ final class FrameRouter {
     this.mapAgent = mapAgent;
     this.comparator = comparator;
     identity = context.getIdentity();
-    siblingFrames = new SiblingFrames(context, environment);
+    forwardedFrames = new LocalFrames(context, environment);
   }
 
   /** Until this loop has started, its own messages are dropped, and only the others are routed. */
-  void routeFrame(Frame frame, boolean started) {
-    Map<Integer, ReplicaDriver> replicas = started ? replicasByGroup : Map.of();
-    int sourceId = frame.getSourceNodeId();
-    for (RaftMessage message : frame.getRaftMessagesList()) {
-      ReplicaDriver replica = replicas.get(message.getGroup());
-      if (replica != null) {
-        replica.getRaft().receive(message);
-        replica.markRaftChanged();
-      } else if (!identity.ownsGroup(message.getGroup())) {
-        getSiblingFrame(message.getGroup()).addRaftMessages(message);
-      }
-    }
-    for (TransactionMessage message : frame.getTransactionMessagesList()) {
-      int loopIndex = identity.getTargetLoopIndex(message);
-      if (loopIndex != identity.loopIndex()) {
-        siblingFrames.getFrame(loopIndex).addTransactionMessages(message);
+  void routeFrame(ByteBuf frame, boolean started) {
+    reader.wrapFrame(frame);
+    int sourceId = reader.getSourceNodeId();
+    outbox.observeFrame(sourceId, reader.getIntervalMicros());
+    while (reader.readRecord()) {
+      // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
+      // then discards it, as it knows no such call.
+      int target = reader.getTarget();
+      DirectBuffer body = reader.getBody();
+      if (!identity.ownsGroup(target)) {
+        forwardedFrames
+            .reserveRecord(reader.getKind(), target, body.capacity())
+            .putBytes(0, body, 0, body.capacity());
       } else if (started) {
-        transactions.receive(sourceId, message);
+        deliverRecord(sourceId, reader.getKind(), target, body);
       }
     }
-    for (SnapshotMessage message : frame.getSnapshotMessagesList()) {
-      ReplicaDriver replica = replicas.get(message.getGroup());
-      if (!identity.ownsGroup(message.getGroup())) {
-        getSiblingFrame(message.getGroup()).addSnapshotMessages(message);
-      } else if (message.hasStatus()) {
-        snapshotSender.receiveStatus(message);
-      } else if (replica != null) {
-        snapshotReceiver.receive(replica, sourceId, message);
-      }
-    }
-    for (ReplicaReport report : frame.getReplicaReportsList()) {
-      ReplicaDriver replica = replicas.get(report.getGroup());
-      if (replica != null) {
-        replica.receiveReport(sourceId, report);
-      } else if (!identity.ownsGroup(report.getGroup())) {
-        getSiblingFrame(report.getGroup()).addReplicaReports(report);
-      }
-    }
-    for (ComparisonMessage message : frame.getComparisonMessagesList()) {
-      int group = message.getRound().getGroup();
-      ReplicaDriver replica = replicas.get(group);
-      if (replica != null) {
-        comparator.receiveMessage(replica, sourceId, message);
-      } else if (!identity.ownsGroup(group)) {
-        getSiblingFrame(group).addComparisonMessages(message);
-      }
-    }
-    for (MembershipMessage message : frame.getMembershipMessagesList()) {
-      int group = Sharding.getMetadataGroup(context.getMap());
-      if (!identity.ownsGroup(group)) {
-        getSiblingFrame(group).addMembershipMessages(message);
-      } else if (started) {
-        mapAgent.receive(sourceId, message);
-      }
-    }
-    siblingFrames.flush(sourceId);
+    forwardedFrames.sendSiblingFrames(sourceId);
   }
 
-  private Frame.Builder getSiblingFrame(int group) {
-    return siblingFrames.getFrame(identity.getLoopIndexOf(group));
+  private void deliverRecord(int sourceId, RecordKind kind, int target, DirectBuffer body) {
+    ReplicaDriver replica = replicasByGroup.get(target);
+    switch (kind) {
+      case TRANSACTION ->
+          transactions.receive(
+              sourceId, ProtoBuffers.parseMessage(TransactionMessage.parser(), body));
+      case MEMBERSHIP ->
+          mapAgent.receive(sourceId, ProtoBuffers.parseMessage(MembershipMessage.parser(), body));
+      case RAFT -> {
+        if (replica != null) {
+          replica.getRaft().receive(ProtoBuffers.parseMessage(RaftMessage.parser(), body));
+          replica.markRaftChanged();
+        }
+      }
+      case SNAPSHOT -> {
+        SnapshotMessage message = ProtoBuffers.parseMessage(SnapshotMessage.parser(), body);
+        if (message.hasStatus()) {
+          snapshotSender.receiveStatus(message);
+        } else if (replica != null) {
+          snapshotReceiver.receive(replica, sourceId, message);
+        }
+      }
+      case REPLICA_REPORT -> {
+        if (replica != null) {
+          replica.receiveReport(sourceId, ProtoBuffers.parseMessage(ReplicaReport.parser(), body));
+        }
+      }
+      case COMPARISON -> {
+        if (replica != null) {
+          comparator.receiveMessage(
+              replica, sourceId, ProtoBuffers.parseMessage(ComparisonMessage.parser(), body));
+        }
+      }
+    }
   }
 }

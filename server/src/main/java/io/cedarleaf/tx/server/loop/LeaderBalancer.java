@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -107,7 +108,7 @@ final class LeaderBalancer {
             .build();
     for (int nodeId : replica.getMemberIds()) {
       if (nodeId != context.getNodeId()) {
-        outbox.send(nodeId, report);
+        outbox.sendMessage(nodeId, RecordKind.REPLICA_REPORT, report.getGroup(), report);
       }
     }
   }

@@ -1,8 +1,9 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -24,14 +25,17 @@ public interface LoopEnvironment {
   /** Runs task on this loop after delayNanos. */
   void schedule(long delayNanos, Runnable task);
 
+  /** Returns the pool of frames. sendToNode and sendToLoop take ownership of theirs. */
+  ByteBufAllocator getFrameAllocator();
+
   /**
    * Sends frame to any one loop of another node, which passes on what its sibling loops own. Never
    * blocks: drops the frame if the connection is down or its bounded queue is full.
    */
-  void sendToNode(int nodeId, Frame frame);
+  void sendToNode(int nodeId, ByteBuf frame);
 
   /** Delivers frame to a loop of this node, in a later task. */
-  void sendToLoop(int loopIndex, Frame frame);
+  void sendToLoop(int loopIndex, ByteBuf frame);
 
   /**
    * Makes map the node's stored map without blocking, and once it is durable passes it to {@link

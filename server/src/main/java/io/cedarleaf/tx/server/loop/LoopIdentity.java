@@ -1,7 +1,5 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
-
 /**
  * Identifies one event loop of one process.
  *
@@ -16,12 +14,5 @@ public record LoopIdentity(int nodeId, int loopIndex, int loopCount, long incarn
 
   public boolean ownsGroup(int group) {
     return getLoopIndexOf(group) == loopIndex;
-  }
-
-  /** Returns the index of the loop that handles message on this node. */
-  int getTargetLoopIndex(TransactionMessage message) {
-    // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
-    // then discards it, as it knows no such call.
-    return getLoopIndexOf(message.hasReply() ? message.getLoopIndex() : message.getGroup());
   }
 }

@@ -2,13 +2,15 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.server.membership.MembershipEnvironment;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import java.util.random.RandomGenerator;
 
 /** Gives the membership classes the network and disk of one loop. */
-record LoopMembershipEnvironment(LoopContext context, LoopEnvironment environment, Outbox outbox)
+record LoopMembershipEnvironment(
+    LoopContext context, LoopEnvironment environment, Outbox outbox, LocalFrames localFrames)
     implements MembershipEnvironment {
   @Override
   public int getNodeId() {
@@ -22,13 +24,15 @@ record LoopMembershipEnvironment(LoopContext context, LoopEnvironment environmen
 
   @Override
   public void sendMessage(int nodeId, MembershipMessage message) {
-    if (nodeId != getNodeId()) {
-      outbox.send(nodeId, message);
-      return;
+    int group = Sharding.getMetadataGroup(context.getMap());
+    if (nodeId == getNodeId()) {
+      ProtoBuffers.writeMessage(
+          message,
+          localFrames.reserveRecord(RecordKind.MEMBERSHIP, group, message.getSerializedSize()),
+          0);
+    } else {
+      outbox.sendMessage(nodeId, RecordKind.MEMBERSHIP, group, message);
     }
-    environment.sendToLoop(
-        context.getIdentity().getLoopIndexOf(Sharding.getMetadataGroup(context.getMap())),
-        Frame.newBuilder().setSourceNodeId(nodeId).addMembershipMessages(message).build());
   }
 
   @Override

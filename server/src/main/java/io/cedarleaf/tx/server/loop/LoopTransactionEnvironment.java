@@ -1,9 +1,8 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.transaction.TransactionService;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.runtime.Environment;
-import java.util.ArrayDeque;
+import org.agrona.MutableDirectBuffer;
 
 /** Gives the transaction protocol the clock and network of one loop. */
 final class LoopTransactionEnvironment implements Environment {
@@ -12,34 +11,20 @@ final class LoopTransactionEnvironment implements Environment {
   private final LoopEnvironment environment;
   private final Outbox outbox;
   private final ReplicationPacer pacer;
-  private final SiblingFrames siblingFrames;
-
-  /** Messages from this loop to itself. */
-  private final ArrayDeque<TransactionMessage> localMessages = new ArrayDeque<>();
+  private final LocalFrames localFrames;
 
   LoopTransactionEnvironment(
-      LoopContext context, LoopEnvironment environment, Outbox outbox, ReplicationPacer pacer) {
+      LoopContext context,
+      LoopEnvironment environment,
+      Outbox outbox,
+      LocalFrames localFrames,
+      ReplicationPacer pacer) {
     this.context = context;
     this.environment = environment;
     this.outbox = outbox;
     this.pacer = pacer;
     identity = context.getIdentity();
-    siblingFrames = new SiblingFrames(context, environment);
-  }
-
-  boolean hasLocalMessages() {
-    return !localMessages.isEmpty();
-  }
-
-  /** Messages that transactions sends meanwhile wait for the next call. */
-  void deliverLocalMessages(TransactionService transactions) {
-    for (int count = localMessages.size(); count > 0; count--) {
-      transactions.receive(identity.nodeId(), localMessages.remove());
-    }
-  }
-
-  void flushSiblingFrames() {
-    siblingFrames.flush(identity.nodeId());
+    this.localFrames = localFrames;
   }
 
   @Override
@@ -78,25 +63,16 @@ final class LoopTransactionEnvironment implements Environment {
   }
 
   @Override
-  public void sendLazily(int nodeId, TransactionMessage message) {
-    if (nodeId != identity.nodeId() && pacer.isBusy()) {
-      outbox.sendLazily(nodeId, message);
-    } else {
-      send(nodeId, message);
+  public MutableDirectBuffer reserveMessage(
+      int nodeId, int loopSelector, int length, boolean isLazy) {
+    if (nodeId == identity.nodeId()) {
+      return localFrames.reserveRecord(RecordKind.TRANSACTION, loopSelector, length);
     }
-  }
-
-  @Override
-  public void send(int nodeId, TransactionMessage message) {
-    if (nodeId != identity.nodeId()) {
-      outbox.send(nodeId, message);
-      return;
+    Outbox.Urgency urgency = Outbox.Urgency.NORMAL;
+    if (isLazy && pacer.isBusy()) {
+      context.countEvent(LoopEvent.MESSAGE_DEFERRED);
+      urgency = Outbox.Urgency.LAZY;
     }
-    int loopIndex = identity.getTargetLoopIndex(message);
-    if (loopIndex == identity.loopIndex()) {
-      localMessages.add(message);
-    } else {
-      siblingFrames.getFrame(loopIndex).addTransactionMessages(message);
-    }
+    return outbox.reserveRecord(nodeId, RecordKind.TRANSACTION, loopSelector, length, urgency);
   }
 }

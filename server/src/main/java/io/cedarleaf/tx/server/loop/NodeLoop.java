@@ -11,12 +11,13 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.membership.MetadataStateMachine;
-import io.cedarleaf.tx.server.proto.Frame;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
@@ -25,6 +26,7 @@ import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.transaction.TransactionService;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +55,7 @@ public final class NodeLoop implements AutoCloseable {
   private final FrameBudget frameBudget;
   private final Outbox outbox;
   private final ReplicaScheduler scheduler;
-  private final LoopTransactionEnvironment transactionEnvironment;
+  private final LocalFrames localFrames;
   private final TransactionService transactions;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
@@ -91,7 +93,9 @@ public final class NodeLoop implements AutoCloseable {
     outbox = new Outbox(context, environment, frameBudget);
     var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
-    transactionEnvironment = new LoopTransactionEnvironment(context, environment, outbox, pacer);
+    localFrames = new LocalFrames(context, environment);
+    var transactionEnvironment =
+        new LoopTransactionEnvironment(context, environment, outbox, localFrames, pacer);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
     snapshotSender = new SnapshotSender(context, outbox);
     snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
@@ -107,7 +111,8 @@ public final class NodeLoop implements AutoCloseable {
                 disk.getStore()::listFileChecks,
                 environment::listFileChecks));
     balancer = new LeaderBalancer(context, disk, outbox, snapshotSender, replicasByGroup.values());
-    var membershipEnvironment = new LoopMembershipEnvironment(context, environment, outbox);
+    var membershipEnvironment =
+        new LoopMembershipEnvironment(context, environment, outbox, localFrames);
     mapAgent = new MapAgent(membershipEnvironment, map);
     moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
     replicaSet =
@@ -116,6 +121,7 @@ public final class NodeLoop implements AutoCloseable {
         new FrameRouter(
             context,
             environment,
+            outbox,
             replicasByGroup,
             transactions,
             snapshotSender,
@@ -157,13 +163,9 @@ public final class NodeLoop implements AutoCloseable {
     return balancer.isDraining();
   }
 
-  /** Accepts a frame from another node or a sibling loop. */
-  public void receive(Frame frame) {
-    context.runTask(
-        () -> {
-          outbox.observeFrame(frame);
-          router.routeFrame(frame, started);
-        });
+  /** Handles a frame from another node or a sibling loop. Keeps no reference to its memory. */
+  public void receive(ByteBuf frame) {
+    context.runTask(() -> router.routeFrame(frame, started));
   }
 
   /** Reports that nodeId has refused a connection, so that its groups need not wait for it. */
@@ -296,19 +298,28 @@ public final class NodeLoop implements AutoCloseable {
       scheduler.unblockReplicas();
       int passCount = 0;
       do {
-        transactionEnvironment.deliverLocalMessages(transactions);
+        deliverOwnFrame();
         scheduler.advanceReplicas();
         transactions.finishTurn();
-      } while (transactionEnvironment.hasLocalMessages() && ++passCount < MAX_LOCAL_PASS_COUNT);
+      } while (localFrames.hasOwnFrame() && ++passCount < MAX_LOCAL_PASS_COUNT);
       scheduler.startRoundIfDue();
       scheduler.flushReplicas();
       disk.syncLog();
       outbox.flush();
-      transactionEnvironment.flushSiblingFrames();
+      localFrames.sendSiblingFrames(identity.nodeId());
     }
     context.finishTurn();
-    if (started && (scheduler.hasDirtyReplicas() || transactionEnvironment.hasLocalMessages())) {
+    if (started && (scheduler.hasDirtyReplicas() || localFrames.hasOwnFrame())) {
       context.requestTurnEnd();
+    }
+  }
+
+  /** Records that this loop sends to itself meanwhile wait for the next call. */
+  private void deliverOwnFrame() {
+    if (localFrames.hasOwnFrame()) {
+      ByteBuf frame = localFrames.takeOwnFrame();
+      router.routeFrame(frame, started);
+      frame.release();
     }
   }
 
@@ -348,7 +359,18 @@ public final class NodeLoop implements AutoCloseable {
 
     @Override
     public void sendMessage(RaftMessage message, boolean isUrgent) {
-      outbox.send(message, isUrgent);
+      ProtoBuffers.writeMessage(
+          message,
+          outbox.reserveRecord(
+              message.getTargetId(),
+              RecordKind.RAFT,
+              message.getGroup(),
+              message.getSerializedSize(),
+              isUrgent ? Outbox.Urgency.IMMEDIATE : Outbox.Urgency.NORMAL),
+          0);
+      if (message.hasSupersededNotice()) {
+        outbox.markToEachProcess(message.getTargetId());
+      }
     }
 
     @Override

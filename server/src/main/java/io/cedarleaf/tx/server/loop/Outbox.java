@@ -1,39 +1,42 @@
 package io.cedarleaf.tx.server.loop;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.MessageLite;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
-import io.cedarleaf.tx.server.proto.ComparisonMessage;
-import io.cedarleaf.tx.server.proto.Frame;
-import io.cedarleaf.tx.server.proto.MembershipMessage;
-import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.server.transport.FrameWriter;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Collects messages into one frame for each other node, and sends it at the end of the turn in
- * which its most urgent message is due. A transaction message, or an append that no commit waits
- * for, is due once the link's interval has passed, a lazy one after a timeout, and any other at
- * once.
+ * which its most urgent message is due.
  */
 final class Outbox {
+  /** When a record is due. */
+  enum Urgency {
+    /** At the end of this turn. */
+    IMMEDIATE,
+    /** Once the link's interval has passed. */
+    NORMAL,
+    /** After a timeout, so that it usually shares a frame. */
+    LAZY
+  }
+
   /** A frame goes this much early rather than have a timer and a turn of its own. */
   private static final long TIMER_SLACK_NANOS = MILLISECONDS.toNanos(1);
 
   private final LoopContext context;
   private final LoopEnvironment environment;
   private final FrameBudget budget;
-  private final Map<Integer, Link> linksByNodeId = new HashMap<>();
+  private final Int2ObjectHashMap<Link> linksByNodeId = new Int2ObjectHashMap<>();
 
   /** The links that have a frame. */
   private final List<Link> pendingLinks = new ArrayList<>();
@@ -43,15 +46,15 @@ final class Outbox {
 
   private static final class Link {
     final int nodeId;
-    Frame.@Nullable Builder frame;
-    long sizeBytes;
+    final FrameWriter frame;
     long dueNanos;
     long sentNanos;
 
     /** The interval that the other end has asked for. */
     long peerIntervalNanos;
 
-    Link(int nodeId, long sentNanos) {
+    Link(int nodeId, FrameWriter frame, long sentNanos) {
+      this.frame = frame;
       this.nodeId = nodeId;
       this.sentNanos = sentNanos;
     }
@@ -64,49 +67,52 @@ final class Outbox {
     this.nextTurnNanos = context.getNowNanos();
   }
 
-  void send(RaftMessage message, boolean isUrgent) {
-    Link link = getLink(message.getTargetId());
-    Frame.Builder frame =
-        reserveSpace(link, message, isUrgent ? link.sentNanos : getIntervalEndNanos(link));
-    frame.addRaftMessages(message);
-    if (message.hasSupersededNotice()) {
-      frame.setToEachProcess(true);
-    }
-  }
-
-  void send(int nodeId, TransactionMessage message) {
+  /** Adds a record, and returns its body, which the caller must fill before the next call. */
+  MutableDirectBuffer reserveRecord(
+      int nodeId, RecordKind kind, int target, int length, Urgency urgency) {
     Link link = getLink(nodeId);
-    reserveSpace(link, message, getIntervalEndNanos(link)).addTransactionMessages(message);
+    if (link.frame.isEmpty()) {
+      pendingLinks.add(link);
+    } else if (link.frame.getSizeBytes() + length > context.getOptions().batching().frameBytes()) {
+      // An oversized record travels alone.
+      context.countEvent(LoopEvent.FRAME_SPLIT);
+      sendFrame(link);
+    }
+    long dueNanos =
+        switch (urgency) {
+          case IMMEDIATE -> link.sentNanos;
+          case NORMAL ->
+              link.sentNanos + Math.max(budget.getIntervalNanos(), link.peerIntervalNanos);
+          case LAZY -> context.getNowNanos() + Environment.MAX_LAZY_DELAY_NANOS;
+        };
+    if (link.frame.isEmpty() || dueNanos - link.dueNanos < 0) {
+      link.dueNanos = dueNanos;
+    }
+    return link.frame.reserveRecord(kind, target, length);
   }
 
-  void sendLazily(int nodeId, TransactionMessage message) {
-    context.countEvent(LoopEvent.MESSAGE_DEFERRED);
-    long dueNanos = context.getNowNanos() + Environment.MAX_LAZY_DELAY_NANOS;
-    reserveSpace(getLink(nodeId), message, dueNanos).addTransactionMessages(message);
+  void sendMessage(int nodeId, RecordKind kind, int group, MessageLite message) {
+    ProtoBuffers.writeMessage(
+        message,
+        reserveRecord(nodeId, kind, group, message.getSerializedSize(), Urgency.IMMEDIATE),
+        0);
   }
 
   void send(int nodeId, SnapshotMessage message) {
-    reserveSpace(nodeId, message).addSnapshotMessages(message);
+    sendMessage(nodeId, RecordKind.SNAPSHOT, message.getGroup(), message);
   }
 
-  void send(int nodeId, ReplicaReport message) {
-    reserveSpace(nodeId, message).addReplicaReports(message);
-  }
-
-  void send(int nodeId, ComparisonMessage message) {
-    reserveSpace(nodeId, message).addComparisonMessages(message);
-  }
-
-  void send(int nodeId, MembershipMessage message) {
-    reserveSpace(nodeId, message).addMembershipMessages(message);
+  /** Has the last record for nodeId sent to each process that may run as that node. */
+  void markToEachProcess(int nodeId) {
+    getLink(nodeId).frame.markToEachProcess();
   }
 
   /** Takes note of any frame that this loop has received. */
-  void observeFrame(Frame frame) {
-    if (frame.hasIntervalMicros()) {
+  void observeFrame(int sourceNodeId, int intervalMicros) {
+    if (intervalMicros != FrameWriter.NO_INTERVAL) {
       budget.countFrame();
-      getLink(frame.getSourceNodeId()).peerIntervalNanos =
-          Math.min(MICROSECONDS.toNanos(frame.getIntervalMicros()), FrameBudget.MAX_INTERVAL_NANOS);
+      getLink(sourceNodeId).peerIntervalNanos =
+          Math.min(MICROSECONDS.toNanos(intervalMicros), FrameBudget.MAX_INTERVAL_NANOS);
     }
   }
 
@@ -121,7 +127,7 @@ final class Outbox {
         waitNanos = Math.min(waitNanos, link.dueNanos - nowNanos);
       }
     }
-    pendingLinks.removeIf(link -> link.frame == null);
+    pendingLinks.removeIf(link -> link.frame.isEmpty());
     long scheduledNanos = nextTurnNanos - nowNanos;
     if (waitNanos < NodeLoop.TICK_NANOS && (scheduledNanos <= 0 || scheduledNanos > waitNanos)) {
       nextTurnNanos = nowNanos + waitNanos;
@@ -129,51 +135,25 @@ final class Outbox {
     }
   }
 
-  private long getIntervalEndNanos(Link link) {
-    return link.sentNanos + Math.max(budget.getIntervalNanos(), link.peerIntervalNanos);
-  }
-
   private Link getLink(int nodeId) {
-    return linksByNodeId.computeIfAbsent(
-        nodeId, _ -> new Link(nodeId, context.getNowNanos() - FrameBudget.MAX_INTERVAL_NANOS));
-  }
-
-  private Frame.Builder reserveSpace(int nodeId, MessageLite message) {
-    Link link = getLink(nodeId);
-    return reserveSpace(link, message, link.sentNanos);
-  }
-
-  /** Returns the frame to which message must be added. An oversized message travels alone. */
-  private Frame.Builder reserveSpace(Link link, MessageLite message, long dueNanos) {
-    // The message caches its size, which serialization needs anyway.
-    int messageBytes = message.getSerializedSize();
-    if (link.frame == null) {
-      pendingLinks.add(link);
-    } else if (link.sizeBytes + messageBytes > context.getOptions().batching().frameBytes()) {
-      context.countEvent(LoopEvent.FRAME_SPLIT);
-      sendFrame(link);
+    Link link = linksByNodeId.get(nodeId);
+    if (link == null) {
+      link =
+          new Link(
+              nodeId,
+              new FrameWriter(environment.getFrameAllocator()),
+              context.getNowNanos() - FrameBudget.MAX_INTERVAL_NANOS);
+      linksByNodeId.put(nodeId, link);
     }
-    if (link.frame == null) {
-      link.frame = Frame.newBuilder();
-      link.dueNanos = dueNanos;
-    } else if (dueNanos - link.dueNanos < 0) {
-      link.dueNanos = dueNanos;
-    }
-    link.sizeBytes += messageBytes;
-    return link.frame;
+    return link;
   }
 
   private void sendFrame(Link link) {
     context.countEvent(LoopEvent.FRAME_SENT);
     budget.countFrame();
+    int intervalMicros = (int) NANOSECONDS.toMicros(budget.getIntervalNanos());
     environment.sendToNode(
-        link.nodeId,
-        requireNonNull(link.frame)
-            .setSourceNodeId(context.getNodeId())
-            .setIntervalMicros((int) NANOSECONDS.toMicros(budget.getIntervalNanos()))
-            .build());
-    link.frame = null;
-    link.sizeBytes = 0;
+        link.nodeId, link.frame.finishFrame(context.getNodeId(), intervalMicros));
     link.sentNanos = context.getNowNanos();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.ComparisonRound;
 import io.cedarleaf.tx.server.proto.ComparisonVerdict;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.SliceDigest;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -186,7 +188,7 @@ final class ReplicaComparator {
   private void applyVerdict(
       ReplicaDriver replica, ComparisonRound round, ComparisonVerdict verdict) {
     ComparisonState state = replica.getComparison();
-    if (!isCurrent(replica, round) || !round.equals(state.answeredRound)) {
+    if (!isCurrent(replica, round) || !Objects.equals(round, state.answeredRound)) {
       return;
     }
     state.answeredRound = null;
@@ -215,7 +217,7 @@ final class ReplicaComparator {
     if (nodeId == context.getNodeId()) {
       receiveMessage(replica, nodeId, message);
     } else {
-      outbox.send(nodeId, message);
+      outbox.sendMessage(nodeId, RecordKind.COMPARISON, message.getRound().getGroup(), message);
     }
   }
 }

@@ -2,10 +2,10 @@ package io.cedarleaf.tx.server.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.CodedInputStream;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +36,9 @@ final class DescriptionRequest extends MessageChannel {
   }
 
   @Override
-  void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
-    HelloReply reply = HelloReply.parseFrom(message);
+  void onMessage(ByteBuf message) throws IOException {
+    HelloReply reply =
+        HelloReply.parseFrom(message.skipBytes(FrameLayout.PREFIX_BYTES).nioBuffer());
     if (!reply.hasDescription()) {
       throw new IOException(reply.getRefusal());
     }

@@ -2,11 +2,12 @@ package io.cedarleaf.tx.server.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.CodedInputStream;
-import io.cedarleaf.tx.server.proto.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public abstract class FrameChannel extends MessageChannel {
   static final int FRAMES_PER_ANSWER = 4;
 
   private final LinkTimeouts timeouts;
+  private final FrameReader validator = new FrameReader();
 
   private @Nullable FrameListener receiver;
   private boolean answerDue;
@@ -39,17 +41,19 @@ public abstract class FrameChannel extends MessageChannel {
 
   /** Takes the frames that arrive on a channel. */
   public interface FrameListener {
-    void receiveFrame(Frame frame, int sizeBytes);
 
     /** Called whenever the machine of nodeId answers that nothing listens on the peer port. */
     default void reportNodeDown(int nodeId) {}
+
+    /** frame is valid during the call only. */
+    void receiveFrame(ByteBuf frame);
   }
 
   FrameChannel(LinkTimeouts timeouts) {
     this.timeouts = timeouts;
   }
 
-  abstract void onHandshakeMessage(CodedInputStream message) throws IOException;
+  abstract void onHandshakeMessage(ByteBuffer message) throws IOException;
 
   /** Ends the handshake. Must be called on the event loop that owns the channel from now on. */
   final void startFrames(FrameListener frameReceiver) {
@@ -65,15 +69,15 @@ public abstract class FrameChannel extends MessageChannel {
     return receiver != null && getChannel().isActive();
   }
 
-  /** Returns false if frame was dropped because the queue is full. */
-  final boolean writeFrame(Frame frame) {
+  /** Takes ownership of frame. Returns false if it was dropped because the queue is full. */
+  final boolean writeFrame(ByteBuf frame) {
     boolean queued = queueFrame(frame);
     getChannel().flush();
     return queued;
   }
 
   /** Like {@link #writeFrame}, without the flush. */
-  final boolean queueFrame(Frame frame) {
+  final boolean queueFrame(ByteBuf frame) {
     used = true;
     // The other end counts from an earlier moment, so it reaches this count no later.
     if (++framesSentSinceInput >= FRAMES_PER_ANSWER) {
@@ -100,13 +104,15 @@ public abstract class FrameChannel extends MessageChannel {
   }
 
   @Override
-  final void onMessage(CodedInputStream message, int sizeBytes) throws IOException {
+  final void onMessage(ByteBuf message) throws IOException {
     if (receiver == null) {
-      onHandshakeMessage(message);
-    } else if (sizeBytes > 0) {
+      onHandshakeMessage(message.skipBytes(FrameLayout.PREFIX_BYTES).nioBuffer());
+    } else if (message.readableBytes() > FrameLayout.PREFIX_BYTES) {
       used = true;
       answerDue |= ++framesReceivedSinceOutput >= FRAMES_PER_ANSWER;
-      receiver.receiveFrame(Frame.parseFrom(message), sizeBytes);
+      // An exception closes the connection here, but would stop the node in the receiver.
+      validator.validateFrame(message);
+      receiver.receiveFrame(message);
     }
   }
 
@@ -124,8 +130,9 @@ public abstract class FrameChannel extends MessageChannel {
     }
   }
 
-  private boolean queueIfWritable(Frame frame) {
+  private boolean queueIfWritable(ByteBuf frame) {
     if (!getChannel().isWritable()) {
+      frame.release();
       return false;
     }
     answerDue = false;
@@ -149,7 +156,7 @@ public abstract class FrameChannel extends MessageChannel {
     if (!getChannel().isOpen()) {
       return;
     }
-    if (answerDue && queueIfWritable(Frame.getDefaultInstance())) {
+    if (answerDue && queueIfWritable(Unpooled.copyInt(0))) {
       getChannel().flush();
     }
     if (answerExpected && ++silentCheckCount > timeouts.responseMillis() / CHECK_INTERVAL_MILLIS) {

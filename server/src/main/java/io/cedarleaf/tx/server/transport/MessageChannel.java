@@ -2,10 +2,7 @@ package io.cedarleaf.tx.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -13,13 +10,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a peer connection, which carries length-prefixed Protocol Buffers messages. A message
- * is copied once from the socket buffer into its own array, which its byte fields then alias.
+ * One end of a peer connection, which carries length-prefixed messages. A message is read in the
+ * socket's buffer, unless it spans several reads.
  */
 abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   static final int WIRE_VERSION = 2;
@@ -27,15 +22,15 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   /** Leaves room for the envelope of a message of the largest size. */
   static final int MAX_FRAME_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);
 
-  private final ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES);
-  private @Nullable ByteBuffer body;
+  private @Nullable ByteBuf partialMessage;
   private @Nullable Channel channel;
   private @Nullable Throwable failure;
 
   /** Returns the largest length that the next message may have. */
   abstract int getMaxMessageBytes();
 
-  abstract void onMessage(CodedInputStream message, int sizeBytes) throws IOException;
+  /** message starts with its length at index 0, and is valid during the call only. */
+  abstract void onMessage(ByteBuf message) throws IOException;
 
   abstract void onClosed(Throwable cause);
 
@@ -44,29 +39,19 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   final boolean hasPartialMessage() {
-    return body != null;
+    return partialMessage != null;
   }
 
   final void writeMessage(MessageLite message) {
-    queueMessage(message);
+    byte[] bytes = message.toByteArray();
+    queueMessage(getChannel().alloc().ioBuffer().writeInt(bytes.length).writeBytes(bytes));
     getChannel().flush();
   }
 
-  /** Queues message until the channel's next flush. */
-  final void queueMessage(MessageLite message) {
-    int length = message.getSerializedSize();
-    ByteBuf buffer = getChannel().alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
-    try {
-      var output = CodedOutputStream.newInstance(buffer.internalNioBuffer(Integer.BYTES, length));
-      message.writeTo(output);
-      output.flush();
-    } catch (IOException e) {
-      buffer.release();
-      throw new UncheckedIOException(e);
-    }
+  /** Queues message, which starts with its length, until the next flush, and then releases it. */
+  final void queueMessage(ByteBuf message) {
     // The void promise reports a failure to exceptionCaught.
-    var _ =
-        getChannel().write(buffer.writerIndex(Integer.BYTES + length), getChannel().voidPromise());
+    var _ = getChannel().write(message, getChannel().voidPromise());
   }
 
   final void closeChannel(Throwable cause) {
@@ -79,31 +64,19 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
-    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, 1 << 20));
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64 << 10, 64 << 10, 1 << 20));
   }
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, ByteBuf input)
       throws IOException {
     while (input.isReadable() && failure == null && context.channel().isOpen()) {
-      if (body == null) {
-        if (!fillBuffer(prefix, input)) {
-          return;
-        }
-        int length = prefix.getInt(0);
-        prefix.clear();
-        if (length < 0 || length > getMaxMessageBytes()) {
-          throw new IOException(
-              "message length is %d; the limit is %d".formatted(length, getMaxMessageBytes()));
-        }
-        body = ByteBuffer.allocate(length);
-      }
-      if (fillBuffer(body, input)) {
-        int length = body.capacity();
-        CodedInputStream message = UnsafeByteOperations.unsafeWrap(body.array()).newCodedInput();
-        message.enableAliasing(true);
-        body = null;
-        onMessage(message, length);
+      if (partialMessage == null && input.isReadable(getRequiredBytes(input))) {
+        onMessage(input.readSlice(getRequiredBytes(input)));
+      } else {
+        extendPartialMessage(input);
       }
     }
   }
@@ -115,14 +88,39 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
+    if (partialMessage != null) {
+      partialMessage.release();
+      partialMessage = null;
+    }
     onClosed(failure != null ? failure : new IOException("the peer closed the connection"));
   }
 
-  /** Returns whether target is full. */
-  private static boolean fillBuffer(ByteBuffer target, ByteBuf input) {
-    int length = Math.min(target.remaining(), input.readableBytes());
-    input.readBytes(target.array(), target.arrayOffset() + target.position(), length);
-    target.position(target.position() + length);
-    return !target.hasRemaining();
+  private void extendPartialMessage(ByteBuf input) throws IOException {
+    if (partialMessage == null) {
+      partialMessage = getChannel().alloc().ioBuffer(getRequiredBytes(input));
+    }
+    ByteBuf message = partialMessage;
+    int missingBytes = getRequiredBytes(message) - message.readableBytes();
+    message
+        .ensureWritable(missingBytes)
+        .writeBytes(input, Math.min(missingBytes, input.readableBytes()));
+    if (message.readableBytes() == getRequiredBytes(message)) {
+      partialMessage = null;
+      try {
+        onMessage(message);
+      } finally {
+        message.release();
+      }
+    }
+  }
+
+  /** Returns the size of the next message in bytes, or of its prefix while that is incomplete. */
+  private int getRequiredBytes(ByteBuf bytes) throws IOException {
+    int length = bytes.isReadable(FrameLayout.PREFIX_BYTES) ? bytes.getInt(bytes.readerIndex()) : 0;
+    if (length < 0 || length > getMaxMessageBytes()) {
+      throw new IOException(
+          "message length is %d; the limit is %d".formatted(length, getMaxMessageBytes()));
+    }
+    return FrameLayout.PREFIX_BYTES + length;
   }
 }

@@ -2,15 +2,15 @@ package io.cedarleaf.tx.server.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.CodedInputStream;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -65,24 +65,29 @@ public final class PeerLink {
     return connected;
   }
 
-  /** Returns false if frame was dropped. A frame that was accepted may still be lost. */
-  public boolean sendFrame(Frame frame) {
-    if (frame.getSerializedSize() > MessageChannel.MAX_FRAME_BYTES) {
+  /**
+   * Takes ownership of frame. Returns false if it was dropped. A frame that was accepted may still
+   * be lost.
+   */
+  public boolean sendFrame(ByteBuf frame) {
+    if (frame.readableBytes() > MessageChannel.MAX_FRAME_BYTES) {
       logger.error(
           "Dropped a frame of {} bytes; the limit is {}",
-          frame.getSerializedSize(),
+          frame.readableBytes(),
           MessageChannel.MAX_FRAME_BYTES);
+      frame.release();
       return false;
     }
     if (acceptedChannel != null && acceptedChannel.isEstablished()) {
-      if (frame.getToEachProcess() && connected) {
-        acceptedChannel.writeFrame(frame);
+      if (frame.getBoolean(FrameLayout.TO_EACH_PROCESS_OFFSET) && connected) {
+        acceptedChannel.writeFrame(frame.copy());
       } else if (hello.getTargetNodeId() < hello.getSourceNodeId() || !connected) {
         return acceptedChannel.writeFrame(frame);
       }
     }
     if (connection == null) {
       if (System.nanoTime() - nextConnectNanos < 0) {
+        frame.release();
         return false;
       }
       connection = new Connection();
@@ -93,7 +98,7 @@ public final class PeerLink {
   }
 
   private final class Connection extends FrameChannel {
-    private final List<Frame> framesBeforeHandshake = new ArrayList<>();
+    private final List<ByteBuf> framesBeforeHandshake = new ArrayList<>();
     private long bytesBeforeHandshake;
     private @Nullable Future<?> idleCheck;
 
@@ -101,15 +106,16 @@ public final class PeerLink {
       super(timeouts.get());
     }
 
-    boolean sendFrame(Frame frame) {
+    boolean sendFrame(ByteBuf frame) {
       if (isEstablished()) {
         return writeFrame(frame);
       }
       if (bytesBeforeHandshake > MAX_QUEUED_BYTES) {
+        frame.release();
         return false;
       }
       framesBeforeHandshake.add(frame);
-      bytesBeforeHandshake += frame.getSerializedSize();
+      bytesBeforeHandshake += frame.readableBytes();
       return true;
     }
 
@@ -120,7 +126,7 @@ public final class PeerLink {
     }
 
     @Override
-    void onHandshakeMessage(CodedInputStream message) throws IOException {
+    void onHandshakeMessage(ByteBuffer message) throws IOException {
       String refusal = HelloReply.parseFrom(message).getRefusal();
       if (!refusal.isEmpty()) {
         throw new IOException(refusal);
@@ -135,12 +141,14 @@ public final class PeerLink {
         failureLogged = false;
       }
       framesBeforeHandshake.forEach(this::queueFrame);
-      getChannel().flush();
       framesBeforeHandshake.clear();
+      getChannel().flush();
     }
 
     @Override
     void onClosed(Throwable cause) {
+      framesBeforeHandshake.forEach(ByteBuf::release);
+      framesBeforeHandshake.clear();
       if (!equals(connection)) {
         return;
       }

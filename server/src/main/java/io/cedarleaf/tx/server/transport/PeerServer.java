@@ -3,7 +3,6 @@ package io.cedarleaf.tx.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.CodedInputStream;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
@@ -21,6 +20,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -225,7 +225,7 @@ public final class PeerServer implements AutoCloseable {
     }
 
     @Override
-    void onHandshakeMessage(CodedInputStream message) throws IOException {
+    void onHandshakeMessage(ByteBuffer message) throws IOException {
       if (source != null) {
         throw new IOException("a frame arrived before the handshake ended");
       }

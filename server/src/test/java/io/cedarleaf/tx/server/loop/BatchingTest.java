@@ -4,9 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
-import io.cedarleaf.tx.server.proto.Frame;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.server.transport.RecordKind;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,10 +19,8 @@ import org.junit.jupiter.api.Test;
 final class BatchingTest {
   private static final int MAX_FRAME_RATE = 10_000;
   private static final int PEER_ID = 1;
-  private static final TransactionMessage CALL = TransactionMessage.getDefaultInstance();
-  private static final RaftMessage APPEND = RaftMessage.newBuilder().setTargetId(PEER_ID).build();
 
-  private final List<Frame> frames = new ArrayList<>();
+  private final List<FrameCopy> frames = new ArrayList<>();
   private final TreeSet<Long> timerNanos = new TreeSet<>();
   private long nowNanos;
   private final LoopEnvironment environment = new FakeEnvironment();
@@ -38,37 +37,36 @@ final class BatchingTest {
 
   @Test
   void sendsLazyMessageWithTheNextFrame() {
-    outbox.sendLazily(PEER_ID, CALL);
+    sendRecord(PEER_ID, Outbox.Urgency.LAZY);
     advanceTime(39);
     assertThat(frames).isEmpty();
 
-    outbox.send(PEER_ID, CALL);
+    sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
     outbox.flush();
-    assertThat(frames).extracting(Frame::getTransactionMessagesCount).containsExactly(2);
+    assertThat(frames).extracting(frame -> frame.records().size()).containsExactly(2);
   }
 
   @Test
   void sendsLazyMessageAloneAfterTimeout() {
-    outbox.sendLazily(PEER_ID, CALL);
+    sendRecord(PEER_ID, Outbox.Urgency.LAZY);
     advanceTime(40);
     assertThat(frames).hasSize(1);
   }
 
   @Test
   void keepsIntervalOfPeerExceptForUrgentAppend() {
-    outbox.observeFrame(
-        Frame.newBuilder().setSourceNodeId(PEER_ID).setIntervalMicros(5_000).build());
-    outbox.send(PEER_ID, CALL);
+    outbox.observeFrame(PEER_ID, 5_000);
+    sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
     outbox.flush();
-    outbox.send(PEER_ID, CALL);
-    outbox.send(APPEND, /* isUrgent= */ false);
+    sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
+    sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
     outbox.flush();
     assertThat(frames).hasSize(1);
     assertThat(timerNanos).containsExactly(MILLISECONDS.toNanos(5));
 
-    outbox.send(APPEND, /* isUrgent= */ true);
+    sendRecord(PEER_ID, Outbox.Urgency.IMMEDIATE);
     outbox.flush();
-    assertThat(frames).extracting(Frame::getRaftMessagesCount).containsExactly(0, 2);
+    assertThat(frames).extracting(frame -> frame.records().size()).containsExactly(1, 3);
   }
 
   @Test
@@ -77,7 +75,7 @@ final class BatchingTest {
     frames.clear();
     sendToAllPeers(1_000);
     assertThat(frames.size()).isBetween(MAX_FRAME_RATE * 8 / 10, MAX_FRAME_RATE * 11 / 10);
-    assertThat(frames.getLast().getIntervalMicros()).isPositive();
+    assertThat(frames.getLast().intervalMicros()).isPositive();
 
     for (int millis = 0; millis < 1_000; millis++) {
       advanceTime(1);
@@ -97,6 +95,10 @@ final class BatchingTest {
     assertThat(pacer.isBusy()).isFalse();
   }
 
+  private void sendRecord(int nodeId, Outbox.Urgency urgency) {
+    outbox.reserveRecord(nodeId, RecordKind.TRANSACTION, 0, 0, urgency);
+  }
+
   private int startRounds() {
     int roundCount = 0;
     while (pacer.tryStartRound()) {
@@ -109,7 +111,7 @@ final class BatchingTest {
   private void sendToAllPeers(int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis++) {
       for (int nodeId = 1; nodeId <= 50; nodeId++) {
-        outbox.send(nodeId, CALL);
+        sendRecord(nodeId, Outbox.Urgency.NORMAL);
       }
       advanceTime(1);
     }
@@ -151,12 +153,18 @@ final class BatchingTest {
     }
 
     @Override
-    public void sendToNode(int nodeId, Frame frame) {
-      frames.add(frame);
+    public ByteBufAllocator getFrameAllocator() {
+      return ByteBufAllocator.DEFAULT;
     }
 
     @Override
-    public void sendToLoop(int loopIndex, Frame frame) {}
+    public void sendToNode(int nodeId, ByteBuf frame) {
+      frames.add(FrameCopy.decodeFrame(frame));
+      frame.release();
+    }
+
+    @Override
+    public void sendToLoop(int loopIndex, ByteBuf frame) {}
 
     @Override
     public void storeMap(ClusterMap map) {}

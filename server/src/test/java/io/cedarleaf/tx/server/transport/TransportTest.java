@@ -9,13 +9,12 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
-import io.cedarleaf.tx.raft.proto.AppendRequest;
-import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
-import io.cedarleaf.tx.server.proto.Frame;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -54,7 +53,7 @@ class TransportTest {
 
   private static final class Receiver implements PeerServer.FrameReceiver {
     final EventLoop eventLoop = Sockets.createEventLoop("receiver").next();
-    final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+    final BlockingQueue<FrameCopy> frames = new LinkedBlockingQueue<>();
     final BlockingQueue<FrameChannel> channels = new LinkedBlockingQueue<>();
 
     @Override
@@ -63,10 +62,10 @@ class TransportTest {
     }
 
     @Override
-    public void receiveFrame(Frame frame, int sizeBytes) {
+    public void receiveFrame(ByteBuf frame) {
       assertThat(eventLoop.inEventLoop()).isTrue();
-      assertThat(sizeBytes).isEqualTo(frame.getSerializedSize());
-      frames.add(frame);
+      assertThat(frame.readableBytes()).isEqualTo(FrameCopy.decodeFrame(frame).computeSizeBytes());
+      frames.add(FrameCopy.decodeFrame(frame));
     }
 
     @Override
@@ -77,7 +76,7 @@ class TransportTest {
 
   private final EventLoop sender = Sockets.createEventLoop("sender").next();
   private final List<Receiver> receivers = List.of(new Receiver(), new Receiver());
-  private final BlockingQueue<Frame> returnedFrames = new LinkedBlockingQueue<>();
+  private final BlockingQueue<FrameCopy> returnedFrames = new LinkedBlockingQueue<>();
   private PeerServer server;
   private int port;
   private LinkTimeouts timeouts = LinkTimeouts.computeForCluster(2);
@@ -102,14 +101,14 @@ class TransportTest {
   @Test
   void deliversFramesOfAllSizesInOrderOnTheMatchingLoop() throws Exception {
     PeerLink link = createLink(port);
-    List<Frame> frames =
+    List<FrameCopy> frames =
         IntStream.of(0, 1, 70_000, Limits.MAX_MESSAGE_BYTES, 5)
             .mapToObj(TransportTest::createFrame)
             .toList();
-    for (Frame frame : frames) {
+    for (FrameCopy frame : frames) {
       assertThat(sendFrame(link, frame)).isTrue();
     }
-    for (Frame frame : frames) {
+    for (FrameCopy frame : frames) {
       assertThat(receivers.get(1).frames.take().equals(frame)).isTrue();
     }
     assertThat(receivers.get(0).frames).isEmpty();
@@ -126,7 +125,7 @@ class TransportTest {
             PeerSecurity.NONE,
             hello,
             () -> timeouts,
-            (frame, _) -> returnedFrames.add(frame)),
+            frame -> returnedFrames.add(FrameCopy.decodeFrame(frame))),
         createFrame(1));
     Receiver receiver = receivers.get(1);
     FrameChannel channel = receiver.channels.take();
@@ -135,16 +134,11 @@ class TransportTest {
     Hello reverseHello = hello.toBuilder().setSourceNodeId(0).setTargetNodeId(1).build();
     var reverse =
         new PeerLink(
-            receiver.eventLoop,
-            address,
-            PeerSecurity.NONE,
-            reverseHello,
-            () -> timeouts,
-            (_, _) -> {});
+            receiver.eventLoop, address, PeerSecurity.NONE, reverseHello, () -> timeouts, _ -> {});
     receiver.eventLoop.execute(
         () -> {
           reverse.adoptChannel(channel);
-          reverse.sendFrame(createFrame(2));
+          reverse.sendFrame(encodeFrame(createFrame(2)));
         });
 
     assertThat(returnedFrames.take()).isEqualTo(createFrame(2));
@@ -163,7 +157,7 @@ class TransportTest {
   void boundsItsQueueAndReplacesSilentConnection() throws Exception {
     try (var listener = new ServerSocket(0, 8, LOOPBACK)) {
       PeerLink link = createLink(listener.getLocalPort());
-      Frame frame = createFrame(1 << 20);
+      FrameCopy frame = createFrame(1 << 20);
       sendFrame(link, frame);
       try (Socket silent = listener.accept()) {
         new DataOutputStream(silent.getOutputStream()).writeInt(0);
@@ -171,7 +165,9 @@ class TransportTest {
         while (sendFrame(link, frame)) {
           assertThat(++acceptedCount).isLessThan(200);
         }
-        var _ = sender.scheduleAtFixedRate(() -> link.sendFrame(frame), 0, 20, MILLISECONDS);
+        var _ =
+            sender.scheduleAtFixedRate(
+                () -> link.sendFrame(encodeFrame(frame)), 0, 20, MILLISECONDS);
         try (Socket replacement = listener.accept()) {
           assertThat(Hello.parseFrom(readMessage(replacement))).isEqualTo(HELLO);
         }
@@ -211,17 +207,12 @@ class TransportTest {
   void acceptsAThousandNodesAtOnce() throws Exception {
     int nodeCount = 1_000;
     LinkTimeouts largeTimeouts = LinkTimeouts.computeForCluster(nodeCount);
-    Frame frame = createFrame(100);
+    FrameCopy frame = createFrame(100);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       Hello hello = HELLO.toBuilder().setSourceNodeId(nodeId).build();
       sendFrame(
           new PeerLink(
-              sender,
-              "127.0.0.1:" + port,
-              PeerSecurity.NONE,
-              hello,
-              () -> largeTimeouts,
-              (_, _) -> {}),
+              sender, "127.0.0.1:" + port, PeerSecurity.NONE, hello, () -> largeTimeouts, _ -> {}),
           frame);
     }
     for (int count = 0; count < nodeCount; count++) {
@@ -243,12 +234,11 @@ class TransportTest {
   void acknowledgesCompleteFrames() throws IOException {
     try (var socket = new Socket(LOOPBACK, port)) {
       exchangeHello(socket, HELLO);
-      Frame frame = createFrame(1);
+      FrameCopy frame = createFrame(1);
       // One write, because a partial message would be acknowledged too.
       var output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
       for (int count = 0; count < FrameChannel.FRAMES_PER_ANSWER; count++) {
-        output.writeInt(frame.getSerializedSize());
-        frame.writeTo(output);
+        encodeFrame(frame).readBytes(output, frame.computeSizeBytes()).release();
       }
       output.flush();
       assertThat(readMessage(socket)).isEmpty();
@@ -269,21 +259,25 @@ class TransportTest {
               PeerSecurity.NONE,
               HELLO,
               () -> timeouts,
-              (_, _) -> {});
-      Frame frame = createFrame(1);
+              _ -> {});
+      FrameCopy frame = createFrame(1);
       receiver.eventLoop.execute(
           () -> {
             link.adoptChannel(channel);
             for (int count = 0; count < FrameChannel.FRAMES_PER_ANSWER; count++) {
-              link.sendFrame(frame);
+              link.sendFrame(encodeFrame(frame));
             }
           });
       for (int count = 0; count < FrameChannel.FRAMES_PER_ANSWER; count++) {
-        assertThat(Frame.parseFrom(readMessage(silent))).isEqualTo(frame);
+        assertThat(
+                FrameCopy.decodeFrame(
+                    Unpooled.wrappedBuffer(
+                        silent.getInputStream().readNBytes(frame.computeSizeBytes()))))
+            .isEqualTo(frame);
       }
 
       assertThat(silent.getInputStream().read()).isEqualTo(-1);
-      receiver.eventLoop.execute(() -> link.sendFrame(frame));
+      receiver.eventLoop.execute(() -> link.sendFrame(encodeFrame(frame)));
       try (Socket replacement = listener.accept()) {
         assertThat(Hello.parseFrom(readMessage(replacement))).isEqualTo(HELLO);
       }
@@ -308,6 +302,36 @@ class TransportTest {
     }
   }
 
+  @Test
+  void reassemblesFramesFromSingleBytes() throws Exception {
+    try (var socket = new Socket(LOOPBACK, port)) {
+      socket.setTcpNoDelay(true);
+      exchangeHello(socket, HELLO);
+      ByteBuf bytes = encodeFrame(createFrame(9));
+      while (bytes.isReadable()) {
+        socket.getOutputStream().write(bytes.readByte());
+        Thread.sleep(1);
+      }
+      bytes.release();
+
+      assertThat(receivers.get(1).frames.take()).isEqualTo(createFrame(9));
+    }
+  }
+
+  @Test
+  void closesConnectionWithRecordBeyondItsFrame() throws IOException {
+    try (var socket = new Socket(LOOPBACK, port)) {
+      exchangeHello(socket, HELLO);
+      ByteBuf bytes =
+          encodeFrame(createFrame(9))
+              .setInt(FrameLayout.HEADER_BYTES + FrameLayout.RECORD_LENGTH_OFFSET, 10);
+      bytes.readBytes(socket.getOutputStream(), bytes.readableBytes()).release();
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      assertThat(receivers.get(1).frames).isEmpty();
+    }
+  }
+
   /** Node 1 has two processes: one has connected to node 0, and the other holds the address. */
   @Test
   void sendsAMarkedFrameToBothProcessesOfANode() throws Exception {
@@ -324,13 +348,14 @@ class TransportTest {
               loop.eventLoop,
               successorPort,
               HELLO.toBuilder().setSourceNodeId(0).setTargetNodeId(1).build());
-      loop.eventLoop.submit(() -> link.sendFrame(createFrame(2))).get();
+      loop.eventLoop.submit(() -> link.sendFrame(encodeFrame(createFrame(2)))).get();
       successorLoop.frames.take();
       FrameChannel acceptedChannel = loop.channels.take();
       loop.eventLoop.submit(() -> link.adoptChannel(acceptedChannel)).get();
 
-      Frame frame = createFrame(3).toBuilder().setToEachProcess(true).build();
-      loop.eventLoop.submit(() -> link.sendFrame(frame)).get();
+      FrameCopy frame = createFrame(3);
+      ByteBuf marked = encodeFrame(frame).setBoolean(FrameLayout.TO_EACH_PROCESS_OFFSET, true);
+      loop.eventLoop.submit(() -> link.sendFrame(marked)).get();
 
       assertThat(successorLoop.frames.take()).isEqualTo(frame);
       assertThat(returnedFrames.take()).isEqualTo(frame);
@@ -359,14 +384,14 @@ class TransportTest {
         PeerSecurity.NONE,
         hello,
         () -> timeouts,
-        (frame, _) -> returnedFrames.add(frame));
+        frame -> returnedFrames.add(FrameCopy.decodeFrame(frame)));
   }
 
-  private boolean sendFrame(PeerLink link, Frame frame) throws Exception {
-    return sender.submit(() -> link.sendFrame(frame)).get();
+  private boolean sendFrame(PeerLink link, FrameCopy frame) throws Exception {
+    return sender.submit(() -> link.sendFrame(encodeFrame(frame))).get();
   }
 
-  private void sendUntilReceived(PeerLink link, Frame frame) throws Exception {
+  private void sendUntilReceived(PeerLink link, FrameCopy frame) throws Exception {
     do {
       sendFrame(link, frame);
     } while (!frame.equals(receivers.get(1).frames.poll(20, MILLISECONDS)));
@@ -389,15 +414,14 @@ class TransportTest {
     return input.readNBytes(input.readInt());
   }
 
-  private static Frame createFrame(int dataBytes) {
+  private static FrameCopy createFrame(int dataBytes) {
     byte[] data = new byte[dataBytes];
     new Random(dataBytes).nextBytes(data);
-    return Frame.newBuilder()
-        .addRaftMessages(
-            RaftMessage.newBuilder()
-                .setAppendRequest(
-                    AppendRequest.newBuilder()
-                        .addEntries(Entry.newBuilder().setData(ByteString.copyFrom(data)))))
-        .build();
+    return new FrameCopy(
+        1, 0, List.of(new FrameRecord(RecordKind.RAFT, 7, ByteString.copyFrom(data))));
+  }
+
+  private static ByteBuf encodeFrame(FrameCopy frame) {
+    return frame.encodeFrame(ByteBufAllocator.DEFAULT);
   }
 }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
 import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import org.agrona.MutableDirectBuffer;
 
 /** The clock and network of one event loop. */
 public interface Environment {
@@ -27,14 +28,25 @@ public interface Environment {
   long getEpochMicros();
 
   /**
-   * Sends a message, which may be lost, delayed or duplicated. A call goes to the loop that owns
-   * its group on nodeId, and a reply to the loop that it names. nodeId may be this node; delivery
-   * then also happens after this method returns, and without serialization.
+   * Sends a message, which may be lost, delayed or duplicated, to loop {@code loopSelector %
+   * loopCount} of nodeId. Returns its length uninitialized bytes, which the caller must fill before
+   * it reserves another message. nodeId may be this node; delivery then also happens later.
+   *
+   * @param isLazy the message may wait to share a packet with a later one
    */
-  void send(int nodeId, TransactionMessage message);
+  MutableDirectBuffer reserveMessage(int nodeId, int loopSelector, int length, boolean isLazy);
 
-  /** Like {@link #send}, but the message may wait to share a packet with a later one. */
+  default void send(int nodeId, TransactionMessage message) {
+    send(nodeId, message, false);
+  }
+
+  private void send(int nodeId, TransactionMessage message, boolean isLazy) {
+    int loopSelector = message.hasReply() ? message.getLoopIndex() : message.getGroup();
+    reserveMessage(nodeId, loopSelector, message.getSerializedSize(), isLazy)
+        .putBytes(0, message.toByteArray());
+  }
+
   default void sendLazily(int nodeId, TransactionMessage message) {
-    send(nodeId, message);
+    send(nodeId, message, true);
   }
 }

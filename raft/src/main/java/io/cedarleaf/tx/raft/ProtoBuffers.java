@@ -1,0 +1,37 @@
+package io.cedarleaf.tx.raft;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.UncheckedIOException;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Nests the rare messages, which are Protocol Buffers, in Agrona buffers. */
+public final class ProtoBuffers {
+  private ProtoBuffers() {}
+
+  public static void writeMessage(MessageLite message, MutableDirectBuffer buffer, int offset) {
+    buffer.putBytes(offset, message.toByteArray());
+  }
+
+  public static <T> T parseMessage(Parser<T> parser, DirectBuffer buffer) {
+    return parseMessage(parser, buffer, 0, buffer.capacity());
+  }
+
+  /** The result shares no memory with buffer. */
+  public static <T> T parseMessage(Parser<T> parser, DirectBuffer buffer, int offset, int length) {
+    byte[] bytes = new byte[length];
+    buffer.getBytes(offset, bytes);
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return parser.parseFrom(input);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(
+          "a message of length=%d is malformed".formatted(bytes.length), e);
+    }
+  }
+}

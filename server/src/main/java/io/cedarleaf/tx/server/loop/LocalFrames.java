@@ -1,0 +1,47 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.server.transport.FrameWriter;
+import io.cedarleaf.tx.server.transport.RecordKind;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.agrona.MutableDirectBuffer;
+
+/** Collects records from one source node into one frame for each loop of this node. */
+final class LocalFrames {
+  private final LoopContext context;
+  private final LoopIdentity identity;
+  private final LoopEnvironment environment;
+  private final FrameWriter[] frames;
+
+  LocalFrames(LoopContext context, LoopEnvironment environment) {
+    this.context = context;
+    this.environment = environment;
+    identity = context.getIdentity();
+    frames = new FrameWriter[identity.loopCount()];
+    Arrays.setAll(frames, _ -> new FrameWriter(environment.getFrameAllocator()));
+  }
+
+  /** Adds a record, and returns its body, which the caller must fill before the next call. */
+  MutableDirectBuffer reserveRecord(RecordKind kind, int target, int length) {
+    return frames[identity.getLoopIndexOf(target)].reserveRecord(kind, target, length);
+  }
+
+  boolean hasOwnFrame() {
+    return !frames[identity.loopIndex()].isEmpty();
+  }
+
+  /** Returns what this loop has sent to itself. The caller must release it. */
+  ByteBuf takeOwnFrame() {
+    return frames[identity.loopIndex()].finishFrame(identity.nodeId(), FrameWriter.NO_INTERVAL);
+  }
+
+  void sendSiblingFrames(int sourceNodeId) {
+    for (int loopIndex = 0; loopIndex < frames.length; loopIndex++) {
+      if (loopIndex != identity.loopIndex() && !frames[loopIndex].isEmpty()) {
+        context.countEvent(LoopEvent.FRAME_ROUTED_TO_SIBLING);
+        environment.sendToLoop(
+            loopIndex, frames[loopIndex].finishFrame(sourceNodeId, FrameWriter.NO_INTERVAL));
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.cedarleaf.tx.server.transport;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** An immutable copy of a frame, for the tools that inspect and disturb traffic. */
+public record FrameCopy(int sourceNodeId, int intervalMicros, List<FrameRecord> records) {
+  public static FrameCopy decodeFrame(ByteBuf frame) {
+    var reader = new FrameReader();
+    reader.wrapFrame(frame);
+    List<FrameRecord> records = new ArrayList<>();
+    while (reader.readRecord()) {
+      byte[] body = new byte[reader.getBody().capacity()];
+      reader.getBody().getBytes(0, body);
+      records.add(
+          new FrameRecord(
+              reader.getKind(), reader.getTarget(), UnsafeByteOperations.unsafeWrap(body)));
+    }
+    return new FrameCopy(reader.getSourceNodeId(), reader.getIntervalMicros(), records);
+  }
+
+  /** Requires a record. The caller must release the result. */
+  public ByteBuf encodeFrame(ByteBufAllocator allocator) {
+    var writer = new FrameWriter(allocator);
+    for (FrameRecord record : records) {
+      writer
+          .reserveRecord(record.kind(), record.target(), record.body().size())
+          .putBytes(0, record.body().toByteArray());
+    }
+    return writer.finishFrame(sourceNodeId, intervalMicros);
+  }
+
+  public FrameCopy filterRecords(Predicate<FrameRecord> filter) {
+    return new FrameCopy(sourceNodeId, intervalMicros, records.stream().filter(filter).toList());
+  }
+
+  public int computeSizeBytes() {
+    int sizeBytes = FrameLayout.HEADER_BYTES;
+    for (FrameRecord record : records) {
+      sizeBytes += FrameLayout.RECORD_HEADER_BYTES + record.body().size();
+    }
+    return sizeBytes;
+  }
+}

@@ -17,6 +17,13 @@ public interface StorageEnvironment {
    */
   void executeInBackground(Runnable task);
 
+  /**
+   * Like executeInBackground, for the log's writes and syncs. Called on the loop, one at a time.
+   */
+  default void executeOnLogThread(Runnable task) {
+    executeInBackground(task);
+  }
+
   /** Must stop the node. Called from any thread. Callbacks of the failed operation never run. */
   void reportFatalError(Throwable error);
 }

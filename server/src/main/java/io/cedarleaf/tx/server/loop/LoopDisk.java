@@ -13,8 +13,10 @@ import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import org.agrona.collections.IntArrayQueue;
+import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +42,15 @@ final class LoopDisk implements AutoCloseable {
   private final ReplicaMarks marks;
   private final InstallSpace installSpace;
   private final long maxLogBytes;
-  private final ArrayDeque<Long> syncStartNanos = new ArrayDeque<>();
-  private List<Runnable> durabilityCallbacks = new ArrayList<>();
+  private final Queue<Runnable> durabilityCallbacks = new ArrayDeque<>();
+  private final Runnable finishSyncTask = this::finishSync;
+
+  // For each turn that awaits its sync: its time, and its number of durabilityCallbacks.
+  private final LongArrayQueue syncStartNanos = new LongArrayQueue();
+  private final IntArrayQueue syncWriteCounts = new IntArrayQueue();
+
+  private int turnWriteCount;
+  private long reportedSyncCount;
   private long appendedBytes;
   private long storeAvailableNanos;
   private long healthyFromNanos;
@@ -136,22 +145,17 @@ final class LoopDisk implements AutoCloseable {
       }
     }
     durabilityCallbacks.add(callback);
+    turnWriteCount++;
   }
 
   /** Starts the sync of this turn's writes. */
   void syncLog() {
-    if (durabilityCallbacks.isEmpty()) {
-      return;
+    if (turnWriteCount > 0) {
+      syncStartNanos.addLong(context.getNowNanos());
+      syncWriteCounts.addInt(turnWriteCount);
+      turnWriteCount = 0;
+      log.sync(finishSyncTask);
     }
-    List<Runnable> callbacks = durabilityCallbacks;
-    durabilityCallbacks = new ArrayList<>();
-    syncStartNanos.add(context.getNowNanos());
-    context.countEvent(LoopEvent.LOG_SYNC);
-    log.sync(
-        () -> {
-          syncStartNanos.remove();
-          callbacks.forEach(Runnable::run);
-        });
   }
 
   boolean isStoreBacklogFull() {
@@ -164,8 +168,8 @@ final class LoopDisk implements AutoCloseable {
       storeAvailableNanos = nowNanos;
     }
     loadWaitTicks = store.pollLoadProgress() ? 0 : loadWaitTicks + 1;
-    Long oldestSyncNanos = syncStartNanos.peek();
-    if (isStoreStalled() || (oldestSyncNanos != null && nowNanos - oldestSyncNanos > STALL_NANOS)) {
+    if (isStoreStalled()
+        || (!syncStartNanos.isEmpty() && nowNanos - syncStartNanos.peekLong() > STALL_NANOS)) {
       healthyFromNanos = nowNanos + QUARANTINE_NANOS;
     }
   }
@@ -186,6 +190,16 @@ final class LoopDisk implements AutoCloseable {
     marks.close();
     try (store) {
       log.close();
+    }
+  }
+
+  private void finishSync() {
+    for (; reportedSyncCount < log.getSyncCount(); reportedSyncCount++) {
+      context.countEvent(LoopEvent.LOG_SYNC);
+    }
+    syncStartNanos.removeLong();
+    for (int count = syncWriteCounts.removeInt(); count > 0; count--) {
+      durabilityCallbacks.remove().run();
     }
   }
 }

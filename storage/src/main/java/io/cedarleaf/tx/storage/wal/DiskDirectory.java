@@ -38,8 +38,14 @@ public final class DiskDirectory implements LogDirectory {
   }
 
   @Override
-  public void renameFile(String name, String newName) throws IOException {
-    Files.move(path.resolve(name), path.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+  public void moveFile(String name, LogDirectory target, String newName) throws IOException {
+    Path newPath = ((DiskDirectory) target).path.resolve(newName);
+    Files.move(path.resolve(name), newPath, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void linkFile(String name, LogDirectory target, String linkName) throws IOException {
+    Files.createLink(((DiskDirectory) target).path.resolve(linkName), path.resolve(name));
   }
 
   @Override
@@ -109,6 +115,11 @@ public final class DiskDirectory implements LogDirectory {
       while (source.hasRemaining()) {
         position += channel.write(source, position);
       }
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      channel.truncate(sizeBytes);
     }
 
     @Override

@@ -21,6 +21,9 @@ public interface LogDirectory {
     /** Writes the remainder of source. */
     void write(long position, ByteBuffer source) throws IOException;
 
+    /** Drops the bytes from sizeBytes on, if there are any. */
+    void truncate(long sizeBytes) throws IOException;
+
     /** Makes the content and size durable. */
     void sync() throws IOException;
   }
@@ -30,7 +33,15 @@ public interface LogDirectory {
   /** Opens the file, creating it if it does not exist. */
   LogFile openFile(String name) throws IOException;
 
-  void renameFile(String name, String newName) throws IOException;
+  default void renameFile(String name, String newName) throws IOException {
+    moveFile(name, this, newName);
+  }
+
+  /** target must be on the same file system. */
+  void moveFile(String name, LogDirectory target, String newName) throws IOException;
+
+  /** Creates a hard link. Fails if the file system has none, or target is on another one. */
+  void linkFile(String name, LogDirectory target, String linkName) throws IOException;
 
   void deleteFile(String name) throws IOException;
 

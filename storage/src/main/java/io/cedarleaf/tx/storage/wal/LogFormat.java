@@ -1,10 +1,13 @@
 package io.cedarleaf.tx.storage.wal;
 
-import com.google.protobuf.CodedOutputStream;
+import static com.google.protobuf.CodedOutputStream.computeInt64Size;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+
+import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,9 @@ final class LogFormat {
   static final int FRAME_HEADER_BYTES = 24;
   static final int FRAME_ALIGNMENT = 8;
   static final int RECORD_HEADER_BYTES = 8;
+
+  /** Five tags and their varints. */
+  static final int MAX_ENTRY_PREFIX_BYTES = 5 * 11;
 
   private static final long SEGMENT_MAGIC = 0x4345444152_57414CL; // "CEDARWAL"
   private static final int FRAME_MAGIC = 0xF7A3E001;
@@ -57,16 +63,45 @@ final class LogFormat {
     return FRAME_HEADER_BYTES + Math.ceilDiv(payloadBytes, FRAME_ALIGNMENT) * FRAME_ALIGNMENT;
   }
 
-  /** Writes frame, with its padding, from index 0 of buffer and leaves buffer ready for reading. */
-  static void encodeFrame(Frame frame, ByteBuffer buffer) throws IOException {
-    buffer.clear().position(FRAME_HEADER_BYTES);
-    encodeRecords(frame.records, buffer);
-    int checksum = computeChecksum(buffer.slice(FRAME_HEADER_BYTES, frame.payloadBytes));
-    var header = new FrameHeader(frame.payloadBytes, checksum, frame.oldestSequence);
-    buffer.put(new byte[getFrameBytes(frame.payloadBytes) - buffer.position()]).flip();
-    buffer.putInt(FRAME_MAGIC).putInt(frame.payloadBytes).putInt(checksum);
-    buffer.putLong(frame.oldestSequence);
-    buffer.putInt(computeChecksum(header, frame.segment, frame.position)).rewind();
+  /**
+   * Appends what precedes the data in the serialized LogRecord of an entry, byte for byte. index
+   * and term must be positive.
+   */
+  static void encodeEntryPrefix(
+      ByteBuffer buffer, int group, long index, long term, int dataBytes) {
+    int entryBytes =
+        computeInt64Size(Entry.INDEX_FIELD_NUMBER, index)
+            + computeInt64Size(Entry.TERM_FIELD_NUMBER, term)
+            + computeInt64Size(Entry.DATA_FIELD_NUMBER, dataBytes)
+            + dataBytes;
+    if (group != 0) {
+      encodeField(buffer, LogRecord.GROUP_FIELD_NUMBER, WIRETYPE_VARINT, group);
+    }
+    encodeField(buffer, LogRecord.ENTRY_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, entryBytes);
+    encodeField(buffer, Entry.INDEX_FIELD_NUMBER, WIRETYPE_VARINT, index);
+    encodeField(buffer, Entry.TERM_FIELD_NUMBER, WIRETYPE_VARINT, term);
+    encodeField(buffer, Entry.DATA_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, dataBytes);
+  }
+
+  /** Adds the checksums, the header and the padding to the frame that ends at buffer's position. */
+  static void completeFrame(
+      ByteBuffer buffer, Segment segment, long position, long oldestSequence) {
+    int end = buffer.position();
+    var checksum = new CRC32C();
+    for (int start = FRAME_HEADER_BYTES; start < end; start = buffer.position()) {
+      int bodyStart = start + RECORD_HEADER_BYTES;
+      checksum.reset();
+      checksum.update(buffer.limit(bodyStart + buffer.getInt(start)).position(bodyStart));
+      buffer.limit(buffer.capacity()).putInt(start + Integer.BYTES, (int) checksum.getValue());
+    }
+    int payloadBytes = end - FRAME_HEADER_BYTES;
+    int payloadChecksum = computeChecksum(buffer.slice(FRAME_HEADER_BYTES, payloadBytes));
+    var header = new FrameHeader(payloadBytes, payloadChecksum, oldestSequence);
+    buffer.rewind().putInt(FRAME_MAGIC).putInt(payloadBytes).putInt(payloadChecksum);
+    buffer.putLong(oldestSequence).putInt(computeChecksum(header, segment, position)).position(end);
+    while (buffer.position() < getFrameBytes(payloadBytes)) {
+      buffer.put((byte) 0);
+    }
   }
 
   /** Returns null unless buffer has, at index, the header of a frame written at position. */
@@ -108,15 +143,12 @@ final class LogFormat {
     return computeChecksum(fields.putLong(header.oldestSequence()).flip());
   }
 
-  private static void encodeRecords(List<LogRecord> records, ByteBuffer buffer) throws IOException {
-    for (LogRecord record : records) {
-      int length = record.getSerializedSize();
-      ByteBuffer body = buffer.slice(buffer.position() + RECORD_HEADER_BYTES, length);
-      var output = CodedOutputStream.newInstance(body);
-      record.writeTo(output);
-      output.flush();
-      buffer.putInt(length).putInt(computeChecksum(body.rewind()));
-      buffer.position(buffer.position() + length);
+  /** Appends a one-byte tag, and value or a length as a varint. */
+  private static void encodeField(ByteBuffer buffer, int fieldNumber, int wireType, long value) {
+    buffer.put((byte) ((fieldNumber << 3) | wireType));
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      buffer.put((byte) (value | 0x80));
     }
+    buffer.put((byte) value);
   }
 }

@@ -5,40 +5,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.LogPosition;
-import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.storage.proto.LogRecord;
-import java.util.ArrayList;
+import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** The hard state and entry locations of each group. Writing and recovery build it the same way. */
 final class LogIndex {
   private static final HardState INITIAL_HARD_STATE =
       HardState.newBuilder().setVotedFor(-1).build();
 
-  /** Where an entry's record is, and what recovery needs to know about the entry. */
-  record Location(
-      long index,
-      long term,
-      @Nullable Membership membership,
-      Segment segment,
-      long position,
-      int sizeBytes) {
-    /** Returns whether recovery found the record damaged. */
-    boolean isDamaged() {
-      return sizeBytes == 0;
-    }
-
-    Entry createOutline() {
-      var entry = Entry.newBuilder().setIndex(index).setTerm(term);
-      return (membership == null ? entry : entry.setMembership(membership)).build();
-    }
-  }
-
   private static final class GroupLog {
-    final List<Location> locations = new ArrayList<>();
+    final EntryLocations locations = new EntryLocations();
     HardState hardState = INITIAL_HARD_STATE;
     LogPosition releasedPosition = LogPosition.getDefaultInstance();
 
@@ -50,36 +28,14 @@ final class LogIndex {
       mayLackEntries = incomplete;
       mayLackVote = incomplete;
     }
-
-    boolean canAppend(long index) {
-      return locations.isEmpty() || index <= locations.getLast().index() + 1;
-    }
-
-    /** Returns the number of retained entries at or below index. */
-    int countThrough(long index) {
-      return locations.isEmpty()
-          ? 0
-          : Math.clamp(index - locations.getFirst().index(), -1, locations.size() - 1) + 1;
-    }
-
-    void discardRange(int from, int to) {
-      List<Location> range = locations.subList(from, to);
-      range.forEach(location -> location.segment().referenceCount--);
-      range.clear();
-    }
   }
 
-  private final Map<Integer, GroupLog> groups = new TreeMap<>();
+  private final Int2ObjectHashMap<GroupLog> groups = new Int2ObjectHashMap<>();
 
   private boolean hasGap;
 
   void applyRecord(LogRecord record, Segment segment, long position) {
-    GroupLog log = groups.get(record.getGroup());
-    if (log == null) {
-      log = new GroupLog();
-      log.setIncomplete(hasGap);
-      groups.put(record.getGroup(), log);
-    }
+    GroupLog log = getOrCreateLog(record.getGroup());
     switch (record.getChangeCase()) {
       case ENTRY -> appendEntry(log, record, segment, position, LogFormat.getRecordBytes(record));
       case HARD_STATE -> {
@@ -89,11 +45,25 @@ final class LogIndex {
       case RELEASED_INDEX -> releaseEntries(log, record);
       case INCOMPLETE -> log.setIncomplete(record.getIncomplete());
       case REMOVED -> {
-        log.discardRange(0, log.locations.size());
+        log.locations.discardFrom(0);
         groups.remove(record.getGroup());
       }
       case CHANGE_NOT_SET -> throw new IllegalArgumentException("log record has no change");
     }
+  }
+
+  /** Like applyRecord, for the record of an entry with data. */
+  void applyEntry(
+      int group,
+      long index,
+      long term,
+      Segment segment,
+      long position,
+      int recordBytes,
+      int dataBytes) {
+    GroupLog log = getOrCreateLog(group);
+    discardReplacedEntries(log, group, index, term);
+    log.locations.addEntry(index, term, segment, position, recordBytes, dataBytes);
   }
 
   /** Adds an entry whose data is unreadable. Returns false if it does not fit its group's log. */
@@ -103,7 +73,7 @@ final class LogIndex {
     if (log == null
         || entry.getTerm() > log.hardState.getTerm()
         || entry.getIndex() <= log.releasedPosition.getIndex()
-        || !log.canAppend(entry.getIndex())) {
+        || !log.locations.canAppend(entry.getIndex())) {
       return false;
     }
     appendEntry(log, record, segment, position, /* sizeBytes= */ 0);
@@ -133,15 +103,8 @@ final class LogIndex {
     return log == null ? LogPosition.getDefaultInstance() : log.releasedPosition;
   }
 
-  /** Returns 0 if the entry at index is not retained. */
-  long findTerm(int group, long index) {
-    List<Location> locations = getLocations(group);
-    long offset = locations.isEmpty() ? -1 : index - locations.getFirst().index();
-    return offset >= 0 && offset < locations.size() ? locations.get((int) offset).term() : 0;
-  }
-
   List<Integer> getGroups() {
-    return List.copyOf(groups.keySet());
+    return groups.keySet().stream().sorted().toList();
   }
 
   HardState getHardState(int group) {
@@ -150,42 +113,57 @@ final class LogIndex {
   }
 
   /** Returns the contiguous retained entries, as a list that later records change. */
-  List<Location> getLocations(int group) {
+  EntryLocations getLocations(int group) {
     GroupLog log = groups.get(group);
-    return log == null ? List.of() : log.locations;
+    return log == null ? new EntryLocations() : log.locations;
+  }
+
+  private GroupLog getOrCreateLog(int group) {
+    GroupLog log = groups.get(group);
+    if (log == null) {
+      log = new GroupLog();
+      log.setIncomplete(hasGap);
+      groups.put(group, log);
+    }
+    return log;
   }
 
   private static void appendEntry(
       GroupLog log, LogRecord record, Segment segment, long position, int sizeBytes) {
     Entry entry = record.getEntry();
-    log.discardRange(log.countThrough(entry.getIndex() - 1), log.locations.size());
-    if (!log.locations.isEmpty()) {
+    discardReplacedEntries(log, record.getGroup(), entry.getIndex(), entry.getTerm());
+    log.locations.addEntry(
+        entry.getIndex(), entry.getTerm(), segment, position, sizeBytes, entry.getData().size());
+    if (entry.hasMembership()) {
+      log.locations.setMembership(entry.getIndex(), entry.getMembership());
+    }
+  }
+
+  private static void discardReplacedEntries(GroupLog log, int group, long index, long term) {
+    log.locations.discardFrom(index);
+    boolean follows = log.locations.canAppend(index);
+    if (!log.locations.isEmpty() && (!follows || log.mayLackEntries)) {
       Location last = log.locations.getLast();
-      boolean follows = log.canAppend(entry.getIndex());
       checkArgument(
-          follows || log.mayLackEntries || last.isDamaged(),
+          log.mayLackEntries || last.isDamaged(),
           "index=%s does not follow lastIndex=%s in group=%s",
-          entry.getIndex(),
+          index,
           last.index(),
-          record.getGroup());
+          group);
       // Only an equal term proves that the gap replaced none of the earlier entries.
-      if (!follows || (log.mayLackEntries && last.term() != entry.getTerm())) {
-        log.discardRange(0, log.locations.size());
+      if (!follows || last.term() != term) {
+        log.locations.discardFrom(0);
       }
     }
-    if (entry.getIndex() <= log.releasedPosition.getIndex()) {
+    if (index <= log.releasedPosition.getIndex()) {
       log.releasedPosition = LogPosition.getDefaultInstance();
     }
     log.mayLackEntries = false;
-    Membership membership = entry.hasMembership() ? entry.getMembership() : null;
-    log.locations.add(
-        new Location(entry.getIndex(), entry.getTerm(), membership, segment, position, sizeBytes));
-    segment.referenceCount++;
   }
 
   private static void releaseEntries(GroupLog log, LogRecord record) {
     long index = record.getReleasedIndex();
-    log.discardRange(0, log.countThrough(index));
+    log.locations.discardThrough(index);
     if (index == Long.MAX_VALUE) {
       log.releasedPosition = LogPosition.getDefaultInstance();
       log.mayLackEntries = false;

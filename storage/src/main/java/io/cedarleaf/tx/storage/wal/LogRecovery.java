@@ -81,6 +81,7 @@ final class LogRecovery {
       segment = new Segment(sequence, 0, UNKNOWN_SIZE);
     }
     segment.setFile(file);
+    segment.recovered = true;
     return segment;
   }
 

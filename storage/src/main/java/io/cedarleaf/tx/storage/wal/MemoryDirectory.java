@@ -94,8 +94,13 @@ public final class MemoryDirectory implements LogDirectory {
   }
 
   @Override
-  public void renameFile(String name, String newName) {
-    files.put(newName, Objects.requireNonNull(files.remove(name), name));
+  public void moveFile(String name, LogDirectory target, String newName) {
+    ((MemoryDirectory) target).files.put(newName, Objects.requireNonNull(files.remove(name), name));
+  }
+
+  @Override
+  public void linkFile(String name, LogDirectory target, String linkName) {
+    ((MemoryDirectory) target).files.put(linkName, Objects.requireNonNull(files.get(name), name));
   }
 
   @Override
@@ -176,6 +181,14 @@ public final class MemoryDirectory implements LogDirectory {
       saveBlocks((int) position, end);
       source.get(content, (int) position, source.remaining());
       size = Math.max(size, end);
+    }
+
+    @Override
+    public void truncate(long sizeBytes) {
+      int end = (int) Math.min(size, sizeBytes);
+      Arrays.fill(content, end, size, (byte) 0);
+      size = end;
+      durableSize = Math.min(durableSize, end);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One file of the log. */
@@ -25,8 +26,23 @@ final class Segment {
   /** The retained entries in this segment, plus those being read. Used on the loop. */
   int referenceCount;
 
-  /** No further frame may start in this segment. Used on the loop. */
-  boolean closed;
+  /** The end of the last frame that this process has synced. Used on the loop. */
+  long durableBytes;
+
+  /** False once it has had a {@link SharedSegment}. Used on the loop. */
+  boolean shareable = true;
+
+  /** An earlier process wrote the file, which may therefore have another name and owner. */
+  boolean recovered;
+
+  /** The log and its SharedSegment, as far as they have not released the file. */
+  final AtomicInteger ownerCount = new AtomicInteger(1);
+
+  /** Its SharedSegment has no name for the file yet, so the log must keep its own. */
+  volatile boolean awaitsLink;
+
+  /** No further frame may start in this segment. */
+  volatile boolean closed;
 
   private volatile @Nullable LogFile file;
 
@@ -42,6 +58,23 @@ final class Segment {
 
   String getName() {
     return formatName(sequence, SUFFIX);
+  }
+
+  String getSpareName() {
+    return formatName(sequence, SPARE_SUFFIX);
+  }
+
+  /** Returns a positive number for the byte at offset that no other byte of the log has. */
+  long getLogPosition(long offset) {
+    return (sequence << Integer.SIZE) + offset;
+  }
+
+  /** The inverse of getLogPosition. Returns -1 unless all length bytes are durable in this file. */
+  int findDurableOffset(long logPosition, int length) {
+    long offset = logPosition - getLogPosition(0);
+    return offset > 0 && offset + length <= Math.min(durableBytes, Integer.MAX_VALUE)
+        ? (int) offset
+        : -1;
   }
 
   /** Available once the segment has been recovered or created on disk. */

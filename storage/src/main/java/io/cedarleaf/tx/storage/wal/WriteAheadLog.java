@@ -11,7 +11,7 @@ import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
-import io.cedarleaf.tx.storage.wal.LogIndex.Location;
+import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,18 +42,34 @@ public final class WriteAheadLog implements AutoCloseable {
   private final LogIndex index = new LogIndex();
   private final Deque<Segment> segments = new ArrayDeque<>();
   private final BackgroundTasks backgroundTasks;
-  private final WorkerGroup writer;
+  private final WorkerGroup cleaner;
   private final WorkerGroup readers;
 
-  /** Collects changes while at most one earlier frame is being written. */
-  private @Nullable Frame openFrame;
+  private final Runnable startBatchTask = this::startBatch;
+  private final Runnable writeBatchTask;
+  private final Runnable finishBatchTask = this::finishBatch;
+  private final Queue<Runnable> syncCallbacks = new ArrayDeque<>();
 
-  private List<Runnable> syncCallbacks = new ArrayList<>();
+  /** They are retired only after writingFrame, which may hold their entries' replacements. */
+  private final Queue<Segment> unusedSegments = new ArrayDeque<>();
+
+  /** Collects changes, if isFrameOpen, while at most one earlier frame is being written. */
+  private Frame openFrame = new Frame();
+
+  private Frame writingFrame = new Frame();
+  private boolean isFrameOpen;
+
+  /** The segment of the last durable frame. */
+  private @Nullable Segment durableSegment;
+
+  /** How many of syncCallbacks the running batch completes. */
+  private int batchCallbackCount;
 
   /** Whether a batch is scheduled or being written. */
   private boolean syncing;
 
   private long nextSyncNanos;
+  private long syncCount;
   private int writingBytes;
   private int rewriteCount;
 
@@ -65,7 +83,9 @@ public final class WriteAheadLog implements AutoCloseable {
     this.options = options;
     this.environment = environment;
     backgroundTasks = new BackgroundTasks(environment);
-    writer = new WorkerGroup(backgroundTasks, 1);
+    cleaner = new WorkerGroup(backgroundTasks, 1);
+    BackgroundTasks.Task write = this::writeBatch;
+    writeBatchTask = () -> backgroundTasks.runTask(write);
     readers = new WorkerGroup(backgroundTasks, READ_WORKER_COUNT);
     nextSyncNanos = environment.getNowNanos();
   }
@@ -80,9 +100,10 @@ public final class WriteAheadLog implements AutoCloseable {
       log.segments.addAll(recovery.recoverSegments());
       log.recoveryProblem = recovery.getFirstProblem();
       // The new segment records where the last one ends, which cuts off a torn tail for good.
-      Frame firstFrame = log.startSegment();
-      firstFrame.finishFrame(log.segments.getFirst().sequence);
-      files.writeFrame(firstFrame);
+      log.startSegment();
+      log.closeFrame();
+      files.writeFrame(log.writingFrame);
+      log.finishWrite();
       return log;
     } catch (IOException | RuntimeException error) {
       files.closeFiles();
@@ -150,6 +171,44 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  /** Like appendEntries, for one entry with data. Copies the data, and allocates nothing. */
+  public void appendEntry(
+      int group, long entryIndex, long term, DirectBuffer data, int offset, int length) {
+    Frame frame = getOpenFrame();
+    long position = frame.getEndPosition();
+    frame.addEntry(group, entryIndex, term, data, offset, length);
+    int recordBytes = (int) (frame.getEndPosition() - position);
+    index.applyEntry(group, entryIndex, term, frame.getSegment(), position, recordBytes, length);
+  }
+
+  /**
+   * Returns the log position of an entry's data, or 0 if the log lacks that entry. Consecutive
+   * bytes have consecutive positions, which are valid until the log is closed.
+   */
+  public long findDataPosition(int group, long entryIndex, long term) {
+    EntryLocations locations = index.getLocations(group);
+    return locations.findTerm(entryIndex) == term ? locations.findDataPosition(entryIndex) : 0;
+  }
+
+  /**
+   * Shares the segment with these bytes. Returns null if they are not durable yet, or if it is
+   * retired, recovered or was shared before.
+   */
+  public @Nullable SharedSegment shareSegment(long logPosition, int length) {
+    for (Segment segment : segments) {
+      if (segment.shareable && segment.findDurableOffset(logPosition, length) >= 0) {
+        return new SharedSegment(segment, files);
+      }
+    }
+    return null;
+  }
+
+  /** Blocks. Links the newest segment into directory as linkName, to test that it is possible. */
+  public void probeLink(LogDirectory directory, String linkName) throws IOException {
+    files.linkFile(segments.getLast(), directory, linkName);
+    directory.deleteFile(linkName);
+  }
+
   public void saveHardState(int group, HardState hardState) {
     addRecord(createRecord(group).setHardState(hardState));
   }
@@ -197,7 +256,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Discards the entries up to and including lastIndex, which a flushed checkpoint must cover. */
   public void releaseEntries(int group, long lastIndex) {
-    addRecord(createRelease(group, lastIndex, index.findTerm(group, lastIndex)));
+    addRecord(createRelease(group, lastIndex, index.getLocations(group).findTerm(lastIndex)));
     if (isOldestSegmentUnused()) {
       sync(() -> {});
     }
@@ -243,13 +302,15 @@ public final class WriteAheadLog implements AutoCloseable {
   public boolean expireSegments() {
     long expiredSequence = nextExpiredSequence;
     Segment last = segments.getLast();
-    last.closed |= last.sequence <= expiredSequence;
-    if (last.closed && openFrame == null) {
-      openFrame = startSegment();
+    if (last.sequence <= expiredSequence) {
+      last.closed = true;
+    }
+    if (last.closed && !isFrameOpen) {
+      startSegment();
       sync(() -> {});
     }
     nextExpiredSequence = segments.getLast().sequence;
-    writer.submitTask(files::deleteUnusedSpares);
+    cleaner.submitTask(files::deleteUnusedSpares);
     return segments.getFirst().sequence < expiredSequence;
   }
 
@@ -258,9 +319,14 @@ public final class WriteAheadLog implements AutoCloseable {
     return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
   }
 
+  /** Returns the number of syncs that have started since open. Calls of sync may share one. */
+  public long getSyncCount() {
+    return syncCount;
+  }
+
   /** Returns the size of the changes that are not yet durable. */
   public long getBacklogBytes() {
-    return (long) writingBytes + (openFrame == null ? 0 : openFrame.payloadBytes);
+    return (long) writingBytes + (isFrameOpen ? openFrame.getPayloadBytes() : 0);
   }
 
   /** Waits for running background tasks and closes the files. Does not sync. */
@@ -301,15 +367,27 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   private void addRecord(LogRecord.Builder builder) {
-    if (openFrame == null) {
-      Segment last = segments.getLast();
-      openFrame = !isFull(last) && !last.closed ? new Frame(last) : startSegment();
-    }
     LogRecord record = builder.build();
-    index.applyRecord(record, openFrame.segment, openFrame.addRecord(record));
+    Frame frame = getOpenFrame();
+    index.applyRecord(record, frame.getSegment(), frame.getEndPosition());
+    frame.addRecord(record);
   }
 
-  /** Returns the new segment's first frame, which carries forward all but the entries. */
+  private Frame getOpenFrame() {
+    if (isFrameOpen) {
+      return openFrame;
+    }
+    Segment last = segments.getLast();
+    return isFull(last) || last.closed ? startSegment() : startFrame();
+  }
+
+  private Frame startFrame() {
+    isFrameOpen = true;
+    openFrame.startFrame(segments.getLast());
+    return openFrame;
+  }
+
+  /** Opens the new segment's first frame, which carries forward all but the entries. */
   private Frame startSegment() {
     Segment last = segments.peekLast();
     long salt = environment.getNowNanos();
@@ -317,7 +395,7 @@ public final class WriteAheadLog implements AutoCloseable {
         last == null
             ? new Segment(1, salt, 0)
             : new Segment(last.sequence + 1, salt, last.sizeBytes));
-    var frame = new Frame(segments.getLast());
+    Frame frame = startFrame();
     for (int group : index.getGroups()) {
       frame.addRecord(createRecord(group).setHardState(index.getHardState(group)).build());
       LogPosition released = index.getReleasedPosition(group);
@@ -336,53 +414,75 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   private boolean isOldestSegmentUnused() {
-    return segments.size() > 1 && segments.getFirst().referenceCount == 0;
+    Segment oldest = segments.getFirst();
+    return segments.size() > 1 && oldest.referenceCount == 0 && !oldest.awaitsLink;
   }
 
   private void scheduleBatch() {
     syncing = true;
     long delayNanos = nextSyncNanos - environment.getNowNanos();
     if (delayNanos > 0) {
-      environment.schedule(delayNanos, this::startBatch);
+      environment.schedule(delayNanos, startBatchTask);
     } else {
-      environment.execute(this::startBatch);
+      startBatch();
     }
   }
 
   private void startBatch() {
-    List<Runnable> callbacks = syncCallbacks;
-    syncCallbacks = new ArrayList<>();
-    Frame frame = openFrame;
-    if (frame == null) {
-      finishBatch(callbacks);
+    batchCallbackCount = syncCallbacks.size();
+    if (!isFrameOpen) {
+      environment.execute(finishBatchTask);
       return;
     }
-    openFrame = null;
-    writingBytes = frame.payloadBytes;
     nextSyncNanos = environment.getNowNanos() + options.minSyncIntervalNanos();
-    // They are retired only after this frame, which may hold their entries' replacements.
-    var unusedSegments = new ArrayList<Segment>();
     while (isOldestSegmentUnused()) {
       unusedSegments.add(segments.removeFirst());
     }
-    frame.finishFrame(segments.getFirst().sequence);
-    writer.submitTask(
-        () -> {
-          files.writeFrame(frame);
-          environment.execute(() -> finishBatch(callbacks));
-          for (Segment segment : unusedSegments) {
-            files.retireSegment(segment, isFull(segment));
-          }
-        });
+    closeFrame();
+    syncCount++;
+    environment.executeOnLogThread(writeBatchTask);
   }
 
-  private void finishBatch(List<Runnable> callbacks) {
-    writingBytes = 0;
+  private void closeFrame() {
+    Frame frame = openFrame;
+    openFrame = writingFrame;
+    writingFrame = frame;
+    isFrameOpen = false;
+    writingBytes = frame.getPayloadBytes();
+    frame.finishFrame(segments.getFirst().sequence);
+  }
+
+  /** Runs on the log thread. */
+  private void writeBatch() throws IOException {
+    files.writeFrame(writingFrame);
+    environment.execute(finishBatchTask);
+  }
+
+  private void finishBatch() {
+    finishWrite();
+    for (int count = 0; count < batchCallbackCount; count++) {
+      syncCallbacks.remove().run();
+    }
     syncing = false;
     if (!syncCallbacks.isEmpty()) {
       scheduleBatch();
     }
-    callbacks.forEach(Runnable::run);
+  }
+
+  /** Follows the sync of writingFrame. Idempotent. */
+  private void finishWrite() {
+    writingBytes = 0;
+    Segment previous = durableSegment;
+    durableSegment = writingFrame.getSegment();
+    durableSegment.durableBytes = durableSegment.sizeBytes;
+    if (previous != null && !previous.equals(durableSegment)) {
+      // Erases what a longer predecessor has left in a reused file.
+      cleaner.submitTask(() -> previous.getFile().truncate(previous.sizeBytes));
+    }
+    while (!unusedSegments.isEmpty()) {
+      Segment segment = unusedSegments.remove();
+      cleaner.submitTask(() -> files.retireSegment(segment, isFull(segment)));
+    }
   }
 
   private LogPosition findStart(int group, SnapshotMetadata checkpoint) {
@@ -396,11 +496,11 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   private boolean connectsTo(int group, LogPosition start) {
-    List<Location> locations = index.getLocations(group);
+    EntryLocations locations = index.getLocations(group);
     return locations.isEmpty()
         ? index.getReleasedPosition(group).equals(start)
         : locations.getFirst().index() == start.getIndex() + 1
-            || (start.getTerm() > 0 && index.findTerm(group, start.getIndex()) == start.getTerm());
+            || (start.getTerm() > 0 && locations.findTerm(start.getIndex()) == start.getTerm());
   }
 
   private List<Location> selectLocations(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,6 +200,23 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void readsBackEntriesOfEverySizeAndTerm() throws IOException {
+    openLog(directory);
+    var entries = new ArrayList<Entry>();
+    for (int shift = 0; shift <= 24; shift++) {
+      entries.add(createEntry(120 + shift, 1L << (2 * shift), (1 << shift) - 1));
+      appendData(300, entries.getLast());
+    }
+    syncLog();
+    openLog(directory);
+
+    List<Entry> result =
+        environment.awaitResult(done -> log.readEntries(300, 120, 144, Long.MAX_VALUE, done));
+
+    assertThat(result).isEqualTo(entries);
+  }
+
+  @Test
   void keepsOnlyEntriesThatConnectToTheCheckpoint() throws IOException {
     writeEntries(5);
     Entry membership =
@@ -252,7 +270,7 @@ class WriteAheadLogTest {
         replaced.clear();
       }
       entries.add(createEntry(index, 1, random.nextInt(900)));
-      log.appendEntries(group, List.of(entries.getLast()));
+      appendData(group, entries.getLast());
     }
     return new GroupState(state.term(), entries);
   }
@@ -329,6 +347,11 @@ class WriteAheadLogTest {
     environment.runUntilIdle();
 
     assertThat(log.expireSegments()).isTrue();
+  }
+
+  private void appendData(int group, Entry entry) {
+    var data = new UnsafeBuffer(entry.getData().toByteArray());
+    log.appendEntry(group, entry.getIndex(), entry.getTerm(), data, 0, data.capacity());
   }
 
   private void syncLog() {

@@ -1,0 +1,48 @@
+package io.cedarleaf.tx.storage.wal;
+
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import java.io.IOException;
+
+/**
+ * A second owner's share of a segment's file, whose durable bytes stay as they are until that owner
+ * releases it. Each owner has its own hard link, so after a restart they are independent.
+ */
+public final class SharedSegment {
+  private final Segment segment;
+  private final SegmentFiles files;
+
+  SharedSegment(Segment segment, SegmentFiles files) {
+    this.segment = segment;
+    this.files = files;
+    segment.shareable = false;
+    segment.awaitsLink = true;
+    segment.ownerCount.incrementAndGet();
+  }
+
+  /** Returns the file, for reading only. */
+  public LogFile getFile() {
+    return segment.getFile();
+  }
+
+  /**
+   * Returns the file offset of these bytes of the log, or -1 unless they are durable in this file.
+   */
+  public int findDurableOffset(long logPosition, int length) {
+    return segment.findDurableOffset(logPosition, length);
+  }
+
+  /** Gives the file the second owner's name, and has the log continue in a new segment. Blocks. */
+  public void linkFile(LogDirectory directory, String name) throws IOException {
+    segment.closed = true;
+    files.linkFile(segment, directory, name);
+    segment.awaitsLink = false;
+  }
+
+  /**
+   * Removes the name of linkFile durably. If isReusable, the log may overwrite the file. Blocks.
+   */
+  public void releaseFile(LogDirectory directory, String name, boolean isReusable)
+      throws IOException {
+    files.releaseFile(segment, directory, name, isReusable);
+  }
+}

@@ -118,6 +118,10 @@ final class AsyncStore {
     return openBatch.writes;
   }
 
+  BlobStore getBlobs() {
+    return store;
+  }
+
   /** Returns the value of a data row if that needs neither I/O nor a pending write. */
   byte @Nullable [] findCachedValue(byte[] key) {
     return store.findCachedValue(key);

@@ -1,15 +1,21 @@
 package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.GarbageList;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Tombstones stay until the tombstone horizon has passed them too.
  */
 final class GarbageCollector {
-  private static final int MAX_LIST_KEY_COUNT = 1024;
+  private static final int MAX_REUSED_LIST_COUNT = 8;
+  private static final int MAX_LOCATED_LIST_COUNT = 512;
   private static final int MAX_STEP_BYTES = 128 << 10;
   private static final long STEP_DELAY_NANOS = 5_000_000;
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
-
-  private static final class PendingList {
-    final GarbageList.Builder keys = GarbageList.newBuilder();
-    long timestamp;
-    int keyCount;
-  }
 
   /** The loads that started between two collections and have not completed. */
   static final class LoadEpoch {
@@ -36,7 +37,19 @@ final class GarbageCollector {
   private final GroupKeys keys;
   private final AsyncStore store;
   private final StorageEnvironment environment;
-  private final List<PendingList> pendingLists = new ArrayList<>();
+  private final List<GarbageListEncoder> pendingLists = new ArrayList<>();
+  private final Deque<GarbageListEncoder> freeLists = new ArrayDeque<>();
+
+  /**
+   * By list key, the blob locations of the list's rows, which spare the blob collector its lookups.
+   * They are never stored, since a list may be exported to a replica with other locations.
+   */
+  private final NavigableMap<byte[], long[]> blobLocations =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+  /** The result of the one step that runs at a time. */
+  private final WriteBatch stepWrites = new WriteBatch();
+
   private LoadEpoch loadEpoch = new LoadEpoch();
   private boolean collecting;
   private boolean stopped;
@@ -47,22 +60,28 @@ final class GarbageCollector {
     this.environment = environment;
   }
 
-  /** Marks row as garbage for reads at or above timestamp. */
-  void addRow(RowKeyEncoder row, long timestamp) {
-    reserveKey(timestamp).addRowKeys(UnsafeByteOperations.unsafeWrap(row.copyKey()));
+  /** Marks row as garbage for reads at or above timestamp. blobLocation is 0 if unknown. */
+  void addRow(RowKeyEncoder row, long timestamp, long blobLocation) {
+    selectList().addRow(row, timestamp, blobLocation);
   }
 
   /** Marks all older rows of row's key, and row itself if it is a tombstone. */
   void addCoveringRow(RowKeyEncoder row, long timestamp) {
-    reserveKey(timestamp).addCoveringRowKeys(UnsafeByteOperations.unsafeWrap(row.copyKey()));
+    selectList().addCoveringRow(row, timestamp);
   }
 
   /** Writes what was marked since the last checkpoint. After a crash, replay marks it again. */
   void writeLists(long checkpointIndex) {
     for (int index = 0; index < pendingLists.size(); index++) {
-      PendingList list = pendingLists.get(index);
-      byte[] key = keys.createGarbageKey(list.timestamp, checkpointIndex, index);
-      store.openWrites().addPut(Table.METADATA, key, list.keys.build().toByteString());
+      GarbageListEncoder list = pendingLists.get(index);
+      byte[] key = keys.createGarbageKey(list.getMaxTimestamp(), checkpointIndex, index);
+      if (blobLocations.size() < MAX_LOCATED_LIST_COUNT) {
+        blobLocations.put(key, list.copyBlobLocations());
+      }
+      list.writeList(key, store.openWrites());
+      if (freeLists.size() < MAX_REUSED_LIST_COUNT) {
+        freeLists.push(list);
+      }
     }
     pendingLists.clear();
   }
@@ -94,14 +113,11 @@ final class GarbageCollector {
     return stopped;
   }
 
-  private GarbageList.Builder reserveKey(long timestamp) {
-    if (pendingLists.isEmpty() || pendingLists.getLast().keyCount == MAX_LIST_KEY_COUNT) {
-      pendingLists.add(new PendingList());
+  private GarbageListEncoder selectList() {
+    if (pendingLists.isEmpty() || pendingLists.getLast().isFull()) {
+      pendingLists.add(freeLists.isEmpty() ? new GarbageListEncoder() : freeLists.pop());
     }
-    PendingList list = pendingLists.getLast();
-    list.keyCount++;
-    list.timestamp = Math.max(list.timestamp, timestamp);
-    return list.keys;
+    return pendingLists.getLast();
   }
 
   private void runStep(Sweep sweep, LoadEpoch earlierLoads) {
@@ -131,8 +147,8 @@ final class GarbageCollector {
     private byte[] listKey = keys.createGarbageKey(0, 0, 0);
     private byte[] tombstoneListKey = keys.createTombstoneListKey(listKey);
 
-    /** The list in progress. It is deleted last, so a crash only repeats work. */
-    private @Nullable GarbageList list;
+    /** Those of the list in progress. It is deleted last, so a crash only repeats work. */
+    private @Nullable List<ByteString> coveringRows;
 
     private int coveringRowIndex;
     private byte @Nullable [] resumeKey;
@@ -144,35 +160,53 @@ final class GarbageCollector {
 
     /** Returns a bounded number of deletes; none at the end of the pass. */
     WriteBatch findDeletes(View view) throws IOException {
-      var deletes = new WriteBatch();
-      if (list == null) {
+      WriteBatch deletes = stepWrites;
+      deletes.clear();
+      if (coveringRows == null) {
         Cursor cursor = view.getCursor(Table.METADATA);
         byte[] key = cursor.seek(listKey);
         if (key == null || GroupKeys.getGarbageTimestamp(key) > horizon) {
           return findRetainedTombstones(cursor);
         }
         listKey = key;
-        list = GarbageList.parseFrom(cursor.getValue());
+        coveringRows = deleteListedRows(cursor.getValue(), deletes);
         coveringRowIndex = 0;
-        addDeletes(list.getRowKeysList(), deletes);
       }
-      for (; coveringRowIndex < list.getCoveringRowKeysCount(); coveringRowIndex++) {
-        byte[] coveringRow = list.getCoveringRowKeys(coveringRowIndex).toByteArray();
+      for (; coveringRowIndex < coveringRows.size(); coveringRowIndex++) {
+        byte[] coveringRow = coveringRows.get(coveringRowIndex).toByteArray();
         resumeKey = findCoveredRows(view.getCursor(Table.DATA), coveringRow, deletes);
         if (resumeKey != null) {
           return deletes;
         }
       }
       // A tombstone hides the older rows until all of them are gone.
-      deleteOrRetainTombstones(list, deletes);
+      deleteOrRetainTombstones(coveringRows, deletes);
       deletes.addDelete(Table.METADATA, listKey);
-      list = null;
+      coveringRows = null;
       return deletes;
     }
 
-    private void deleteOrRetainTombstones(GarbageList finishedList, WriteBatch writes) {
-      List<ByteString> tombstones =
-          finishedList.getCoveringRowKeysList().stream().filter(Sweep::isTombstone).toList();
+    /** Returns the covering rows of list. Parsing it as a message would allocate for each row. */
+    private List<ByteString> deleteListedRows(byte[] list, WriteBatch deletes) throws IOException {
+      long[] locations = blobLocations.remove(listKey);
+      var covering = new ArrayList<ByteString>();
+      var input = CodedInputStream.newInstance(list);
+      int rowIndex = 0;
+      while (!input.isAtEnd()) {
+        if (WireFormat.getTagFieldNumber(input.readTag()) == GarbageList.ROW_KEYS_FIELD_NUMBER) {
+          int length = input.readRawVarint32();
+          long location = locations == null ? 0 : locations[rowIndex++];
+          deletes.addDataDelete(list, input.getTotalBytesRead(), length, location);
+          input.skipRawBytes(length);
+        } else {
+          covering.add(input.readBytes());
+        }
+      }
+      return covering;
+    }
+
+    private void deleteOrRetainTombstones(List<ByteString> rows, WriteBatch writes) {
+      List<ByteString> tombstones = rows.stream().filter(Sweep::isTombstone).toList();
       if (GroupKeys.getGarbageTimestamp(listKey) <= tombstoneHorizon) {
         addDeletes(tombstones, writes);
       } else if (!tombstones.isEmpty()) {

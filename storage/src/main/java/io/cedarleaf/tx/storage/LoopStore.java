@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage;
 
+import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
@@ -15,12 +16,15 @@ public final class LoopStore implements AutoCloseable {
   private final AsyncStore store;
   private final StorageEnvironment environment;
   private final MemoryBudget indexBudget;
-  private final Map<Integer, ReplicaStore> replicasByGroup = new HashMap<>();
+  private final Map<Integer, VersionedStore> replicasByGroup = new HashMap<>();
 
   /** Takes ownership of store: a RocksStore, or a MemoryStore in a simulation. */
   public LoopStore(KeyValueStore store, StorageEnvironment environment) {
     this.store = new AsyncStore(store, environment);
     this.environment = environment;
+    this.store
+        .getBlobs()
+        .setRelocationListener(references -> environment.execute(() -> updateBlobs(references)));
     this.indexBudget = new MemoryBudget(store::getRecordIndexBytes);
   }
 
@@ -101,5 +105,17 @@ public final class LoopStore implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  private void updateBlobs(WriteBatch references) {
+    for (int position = 0;
+        position < references.getSizeBytes();
+        position = references.getNextPosition(position)) {
+      VersionedStore replica =
+          replicasByGroup.get(Ints.fromByteArray(references.copyKey(position)));
+      if (replica != null) {
+        replica.updateBlob(references, position);
+      }
+    }
   }
 }

@@ -123,7 +123,7 @@ final class RecordKey {
     return end;
   }
 
-  private EncodedKey toEncodedKey() {
+  EncodedKey toEncodedKey() {
     return new EncodedKey()
         .wrap(new UnsafeBuffer(bytes), Integer.BYTES, bytes.length - Integer.BYTES);
   }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -46,6 +47,17 @@ public final class ValueSlice {
 
   public long getLogPosition() {
     return logPosition;
+  }
+
+  /** Returns the CRC-32C of the bytes. */
+  int computeChecksum(CRC32C checksum, byte[] scratch) {
+    checksum.reset();
+    for (int start = 0; start < length; start += scratch.length) {
+      int pieceBytes = Math.min(scratch.length, length - start);
+      buffer.getBytes(offset + start, scratch, 0, pieceBytes);
+      checksum.update(scratch, 0, pieceBytes);
+    }
+    return (int) checksum.getValue();
   }
 
   public ByteString toByteString() {

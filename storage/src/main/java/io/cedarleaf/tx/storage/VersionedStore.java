@@ -22,10 +22,12 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.index.CachedRow;
 import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.index.RecordIndex;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.storage.proto.RowChunk;
@@ -35,14 +37,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The multi-version store of one replica, as rows of its loop's key-value store. */
-final class VersionedStore implements ReplicaStore {
+final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader {
   private static final int MAX_POINT_READ_KEY_COUNT = 8;
 
+  private static final int CHECKSUM_SCRATCH_BYTES = 2 << 10;
   private static final int FIXED64_FIELD_BYTES = 1 + Long.BYTES;
 
   private final int group;
@@ -52,6 +56,8 @@ final class VersionedStore implements ReplicaStore {
   private final RecordIndex index;
   private final HeadLoader headLoader;
   private final RowKeyEncoder rowKey;
+  private final CRC32C valueChecksum = new CRC32C();
+  private final byte[] checksumScratch = new byte[CHECKSUM_SCRATCH_BYTES];
   private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[2 * FIXED64_FIELD_BYTES]);
 
   /** Stopped and replaced when the rows are deleted. */
@@ -70,7 +76,7 @@ final class VersionedStore implements ReplicaStore {
     this.keys = new GroupKeys(group);
     this.store = store;
     this.environment = environment;
-    this.index = new RecordIndex(indexBudget, this::readCachedValue);
+    this.index = new RecordIndex(indexBudget, this);
     this.headLoader = new HeadLoader(index, this::readHead);
     this.rowKey = new RowKeyEncoder(group);
     this.collector = new GarbageCollector(keys, store, environment);
@@ -84,13 +90,16 @@ final class VersionedStore implements ReplicaStore {
       RecordKind previousKind,
       long previousVersion) {
     rowKey.encodeRow(key, timestamp, RecordKey.VALUE);
-    putDataRow(key, value.getBuffer(), value.getOffset(), value.getLength());
+    if (!tryPutReference(key, timestamp, value)) {
+      putDataRow(key, value.getBuffer(), value.getOffset(), value.getLength());
+      index.putValue(key, timestamp, value);
+    }
     if (previousKind == RecordKind.VALUE && previousVersion < timestamp) {
-      collector.addRow(rowKey.encodeRow(key, previousVersion, RecordKey.VALUE), timestamp);
+      rowKey.encodeRow(key, previousVersion, RecordKey.VALUE);
+      collector.addRow(rowKey, timestamp, index.findReplacedBlob(previousVersion));
     } else if (previousKind != RecordKind.ABSENT) {
       collector.addCoveringRow(rowKey, timestamp);
     }
-    index.putValue(key, timestamp, value);
   }
 
   @Override
@@ -352,6 +361,41 @@ final class VersionedStore implements ReplicaStore {
     store.flush(callback);
   }
 
+  /** Follows a blob that the blob collector has moved. */
+  void updateBlob(WriteBatch references, int position) {
+    byte[] row = references.copyKey(position);
+    var recordKey = RecordKey.extractFromRow(row);
+    index.updateBlob(
+        recordKey.toEncodedKey(),
+        recordKey.getTimestamp(row),
+        references.getBlobLocation(position),
+        references.getBlobLength(position),
+        references.getBlobChecksum(position));
+  }
+
+  /** Writes the row of rowKey as a reference to the log's copy of value, if that is possible. */
+  private boolean tryPutReference(EncodedKey key, long timestamp, ValueSlice value) {
+    BlobStore blobs = store.getBlobs();
+    int length = value.getLength();
+    if (value.getLogPosition() == ValueSlice.NO_LOG_POSITION
+        || length < blobs.getBlobOptions().minBlobBytes()) {
+      return false;
+    }
+    int checksum = value.computeChecksum(valueChecksum, checksumScratch);
+    long location =
+        blobs.referToLog(
+            rowKey.getBuffer(), 0, rowKey.getLength(), value.getLogPosition(), length, checksum);
+    if (location == 0) {
+      return false;
+    }
+    store
+        .openWrites()
+        .addReference(rowKey.getArray(), rowKey.getLength(), location, length, checksum);
+    headLoader.observeWrite(key);
+    index.putBlob(key, timestamp, location, length, checksum);
+    return true;
+  }
+
   /** Writes the row whose key rowKey holds. */
   private void putDataRow(EncodedKey key, DirectBuffer value, int offset, int length) {
     store
@@ -386,7 +430,13 @@ final class VersionedStore implements ReplicaStore {
     loadPoint(view -> new RecordReader(group, view).readHead(recordKey), callback);
   }
 
-  private boolean readCachedValue(EncodedKey key, long version, ValueSlice result) {
+  @Override
+  public boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view) {
+    return store.getBlobs().readCachedBlob(location, length, checksum, view);
+  }
+
+  @Override
+  public boolean readCachedValue(EncodedKey key, long version, ValueSlice result) {
     byte[] value = store.findCachedValue(rowKey.encodeRow(key, version, RecordKey.VALUE).copyKey());
     if (value != null) {
       result.wrap(new UnsafeBuffer(value), 0, value.length, ValueSlice.NO_LOG_POSITION);

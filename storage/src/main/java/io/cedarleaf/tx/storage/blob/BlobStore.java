@@ -29,7 +29,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ public final class BlobStore implements KeyValueStore {
   private final Queue<RetiredFile> retiredFiles = new ConcurrentLinkedQueue<>();
   private final NavigableMap<Integer, String> damageByGroup = new ConcurrentSkipListMap<>();
   private volatile long retirementCount;
+  private volatile Consumer<WriteBatch> relocationListener = _ -> {};
 
   /** Held from the append of a blob to the write of its row. Guards the fields below. */
   private final Object writeLock = new Object();
@@ -139,6 +142,27 @@ public final class BlobStore implements KeyValueStore {
           ? null
           : files.readCachedBlob(reference);
     }
+  }
+
+  /** listener receives the new references of relocated blobs, on a background thread. */
+  public void setRelocationListener(Consumer<WriteBatch> listener) {
+    relocationListener = listener;
+  }
+
+  /** Returns the location of the blob at logPosition, or 0 if the value must be written. */
+  public long referToLog(
+      DirectBuffer rowKey,
+      int keyOffset,
+      int keyLength,
+      long logPosition,
+      int length,
+      int checksum) {
+    return 0;
+  }
+
+  /** Makes view a view of the blob if that is in memory. Does no I/O, so a loop may call it. */
+  public boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view) {
+    return false;
   }
 
   /** Returns whether further flushes may free space, even without further writes. */
@@ -267,6 +291,7 @@ public final class BlobStore implements KeyValueStore {
       }
       unchangedKeys.clear();
       write(puts);
+      reportRelocation(rowWrites);
     }
   }
 
@@ -319,6 +344,19 @@ public final class BlobStore implements KeyValueStore {
       }
     }
     rowWrites.addWrite(batch, position);
+  }
+
+  private void reportRelocation(WriteBatch batch) {
+    var references = new WriteBatch();
+    for (int position = 0;
+        position < batch.getSizeBytes();
+        position = batch.getNextPosition(position)) {
+      byte[] key = batch.copyKey(position);
+      var blob = requireNonNull(BlobReference.decodeRowValue(batch.copyValue(position)));
+      long location = ((long) blob.fileNumber() << Integer.SIZE) | blob.offset();
+      references.addReference(key, key.length, location, blob.length(), blob.checksum());
+    }
+    relocationListener.accept(references);
   }
 
   private byte[] resolveValue(byte[] key, byte[] rowValue) {

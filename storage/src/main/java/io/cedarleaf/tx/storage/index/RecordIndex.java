@@ -9,6 +9,7 @@ import io.cedarleaf.tx.storage.ValueSlice;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ public final class RecordIndex {
   public interface LargeValueReader {
     /** Makes result a view of the value, or returns false. */
     boolean readCachedValue(EncodedKey key, long version, ValueSlice result);
+
+    /** Makes view a view of the blob, or returns false. */
+    boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view);
   }
 
   private static final int PREVIOUS_VERSION_COUNT = 256;
@@ -39,6 +43,7 @@ public final class RecordIndex {
   private final ContentArena arena;
   private final KeyDigest digest = new KeyDigest();
   private final CachedRow row = new CachedRow();
+  private final DirectBuffer blobView = new UnsafeBuffer();
 
   /** Direct-mapped by digest. A version here directly precedes the key's newest one. */
   private final long[] previousVersions = new long[PREVIOUS_VERSION_COUNT * IndexEntry.WORD_COUNT];
@@ -70,6 +75,31 @@ public final class RecordIndex {
 
   public void putValue(EncodedKey key, long timestamp, ValueSlice value) {
     copyToBlock(replaceRecord(key, RecordKind.VALUE, timestamp), /* headerBytes= */ 0, value);
+  }
+
+  /** Like putValue, for a value that is the given blob. */
+  public void putBlob(EncodedKey key, long timestamp, long location, int length, int checksum) {
+    replaceRecord(key, RecordKind.VALUE, timestamp).setBlob(location, length, checksum);
+  }
+
+  /**
+   * Returns the location of the blob of version, if the previous call has replaced it, or else 0.
+   */
+  public long findReplacedBlob(long version) {
+    IndexEntry entry = selectPreviousVersion();
+    boolean matches = entry.matchesDigest(digest) && entry.getVersion() == version;
+    return matches && entry.hasBlob() ? entry.getContent() : 0;
+  }
+
+  /** Records where the value of version is, if that is still the key's newest one. */
+  public void updateBlob(EncodedKey key, long version, long location, int length, int checksum) {
+    IndexEntry entry = findEntry(key);
+    if (entry != null
+        && entry.getKind() == RecordKind.VALUE
+        && entry.getVersion() == version
+        && !entry.hasBlock()) {
+      entry.setBlob(location, length, checksum);
+    }
   }
 
   public void putTombstone(EncodedKey key, long timestamp) {
@@ -171,6 +201,11 @@ public final class RecordIndex {
     if (row.kind == RecordKind.ABSENT || row.kind == RecordKind.COUNTER) {
       row.total = entry.getContent();
       return true;
+    }
+    if (entry.hasBlob()) {
+      row.value.wrap(blobView, 0, entry.getSize(), NO_LOG_POSITION);
+      return largeValueReader.readCachedBlob(
+          entry.getContent(), entry.getSize(), entry.getChecksum(), blobView);
     }
     if (!entry.hasBlock()) {
       return row.kind == RecordKind.VALUE

@@ -172,6 +172,8 @@ public final class MemoryStore implements KeyValueStore {
         byte[] key = batch.copyKey(position);
         switch (batch.getOperation(position)) {
           case PUT -> rows.put(key, unsafeWrap(batch.copyValue(position)));
+          case PUT_REFERENCE ->
+              throw new IllegalArgumentException("operation=PUT_REFERENCE needs a BlobStore");
           case DELETE -> rows.remove(key);
           case DELETE_RANGE -> rows.subMap(key, batch.copyValue(position)).clear();
         }

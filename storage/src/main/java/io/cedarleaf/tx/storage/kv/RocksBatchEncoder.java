@@ -43,6 +43,8 @@ final class RocksBatchEncoder {
       output.writeRawByte(
           switch (operation) {
             case PUT -> PUT_TAG;
+            case PUT_REFERENCE ->
+                throw new IllegalArgumentException("operation=PUT_REFERENCE needs a BlobStore");
             case DELETE -> DELETE_TAG;
             case DELETE_RANGE -> DELETE_RANGE_TAG;
           });

@@ -15,10 +15,13 @@ import org.agrona.ExpandableArrayBuffer;
  * first is at 0, and {@link #getNextPosition} of the last is {@link #getSizeBytes}.
  */
 public final class WriteBatch {
-  /** A range deletion ends before the key that is stored as its value. */
+  /** What a write does with its key. */
   public enum Operation {
     PUT,
+    /** A put of a data row whose value is already in a blob file. Only a BlobStore accepts it. */
+    PUT_REFERENCE,
     DELETE,
+    /** Ends before the key that is stored as its value. */
     DELETE_RANGE
   }
 
@@ -59,12 +62,27 @@ public final class WriteBatch {
     return this;
   }
 
-  public WriteBatch addDelete(Table table, byte[] key) {
-    return addDelete(table, key, 0, key.length);
+  /** location, length and checksum are those of the blob. */
+  public WriteBatch addReference(
+      byte[] key, int keyLength, long location, int length, int checksum) {
+    int offset = addKey(Operation.PUT_REFERENCE, Table.DATA, key, 0, keyLength, 2 * Long.BYTES);
+    buffer.putLong(offset, location);
+    buffer.putInt(offset + Long.BYTES, length);
+    buffer.putInt(offset + Long.BYTES + Integer.BYTES, checksum);
+    return this;
   }
 
-  public WriteBatch addDelete(Table table, byte[] bytes, int keyOffset, int keyLength) {
-    addKey(Operation.DELETE, table, bytes, keyOffset, keyLength, 0);
+  public WriteBatch addDelete(Table table, byte[] key) {
+    addKey(Operation.DELETE, table, key, 0, key.length, 0);
+    return this;
+  }
+
+  /**
+   * Deletes a data row that refers, or once referred, to the blob at blobLocation; 0 if unknown.
+   */
+  public WriteBatch addDataDelete(byte[] bytes, int keyOffset, int keyLength, long blobLocation) {
+    int offset = addKey(Operation.DELETE, Table.DATA, bytes, keyOffset, keyLength, Long.BYTES);
+    buffer.putLong(offset, blobLocation);
     return this;
   }
 
@@ -135,6 +153,19 @@ public final class WriteBatch {
 
   public int getValueLength(int position) {
     return buffer.getInt(position + VALUE_LENGTH);
+  }
+
+  /** For PUT_REFERENCE and DELETE. Returns 0 if the write names no blob. */
+  public long getBlobLocation(int position) {
+    return getValueLength(position) == 0 ? 0 : buffer.getLong(getValueOffset(position));
+  }
+
+  public int getBlobLength(int position) {
+    return buffer.getInt(getValueOffset(position) + Long.BYTES);
+  }
+
+  public int getBlobChecksum(int position) {
+    return buffer.getInt(getValueOffset(position) + Long.BYTES + Integer.BYTES);
   }
 
   public byte[] copyKey(int position) {

@@ -18,6 +18,7 @@ import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.StoredIntent;
+import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.read.Reader;
 import io.cedarleaf.tx.transaction.read.SnapshotRead;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -42,6 +43,9 @@ final class ShardLeader {
   private final AbortDetailEraser detailEraser;
   private boolean serving;
 
+  /** The last tick did not exceed the read ceiling, and no other is requested yet. */
+  private boolean needsFloor;
+
   /** 0 until this leader has applied one of its own proposals. */
   private long appliedIndex;
 
@@ -62,7 +66,22 @@ final class ShardLeader {
   /** Every entry of earlier terms must have been applied. */
   void start() {
     leadership.ticks.reportUsedTimestamp(leadership.state.getNewestCommitTimestamp());
-    leadership.ticks.fetchTick(leadership::isActive, this::startServing);
+    leadership.ticks.reportUsedTimestamp(leadership.state.getReadCeiling() - ReadCeiling.INTERVAL);
+    leadership.ticks.reportReadCeiling(leadership.state.getReadCeiling());
+    fetchFloor();
+  }
+
+  private void fetchFloor() {
+    needsFloor = false;
+    leadership.ticks.fetchTick(
+        leadership::isActive,
+        tick -> {
+          if (tick > leadership.state.getReadCeiling()) {
+            startServing(tick);
+          } else {
+            needsFloor = true;
+          }
+        });
   }
 
   /** tick exceeds every timestamp that an earlier leader has read or committed. */
@@ -189,6 +208,8 @@ final class ShardLeader {
       purger.tick();
       detailEraser.tick();
       leadership.proposals.flush();
+    } else if (needsFloor) {
+      fetchFloor();
     }
   }
 

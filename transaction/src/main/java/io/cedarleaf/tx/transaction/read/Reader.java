@@ -12,32 +12,14 @@ import java.util.Map;
 public final class Reader {
   final Validator validator;
   final Leadership leadership;
+  final ReadCeiling ceiling;
   private final List<SnapshotRead> staleReads = new ArrayList<>();
   private final Map<KeyState, ReadQueue> queues = new LinkedHashMap<>();
-
-  /** This replica still led at some moment after it learned of this tick. */
-  private long confirmedTick;
 
   public Reader(Validator validator) {
     this.validator = validator;
     this.leadership = validator.leadership;
-  }
-
-  /**
-   * Calls back once no later leader can commit at or below snapshot, which must not exceed the
-   * newest tick. A later leader's floor is a tick that it fetches after this confirmation.
-   */
-  void confirmSnapshot(long snapshot, Runnable callback) {
-    if (snapshot <= confirmedTick) {
-      callback.run();
-      return;
-    }
-    long newestTick = leadership.ticks.getNewestTick();
-    leadership.confirmLeadership(
-        () -> {
-          confirmedTick = Math.max(confirmedTick, newestTick);
-          callback.run();
-        });
+    this.ceiling = new ReadCeiling(leadership);
   }
 
   void addStaleRead(SnapshotRead read) {

@@ -128,12 +128,17 @@ public final class SnapshotRead {
         reader.addStaleRead(this);
       }
     }
-    reader.confirmSnapshot(
-        snapshot,
-        () -> {
-          confirmed = true;
-          readIfReady();
-        });
+    reader.ceiling.recordRead(snapshot);
+    if (reader.ceiling.coversSnapshot(snapshot)) {
+      onConfirmed();
+    } else {
+      reader.ceiling.confirmNewestTick(this::onConfirmed);
+    }
+  }
+
+  private void onConfirmed() {
+    confirmed = true;
+    readIfReady();
   }
 
   private void findBlockers() {

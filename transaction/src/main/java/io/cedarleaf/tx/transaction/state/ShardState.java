@@ -32,6 +32,7 @@ public final class ShardState {
   private static final ByteString HORIZON_KEY = ByteString.EMPTY;
   private static final ByteString TOMBSTONE_HORIZON_KEY = ByteString.copyFromUtf8("tombstone");
   private static final ByteString NEWEST_COMMIT_KEY = ByteString.copyFromUtf8("commit");
+  private static final ByteString READ_CEILING_KEY = ByteString.copyFromUtf8("read");
 
   public final CheckpointTable<StoredIntent> validatedIntents =
       new CheckpointTable<>(1, StoredIntent.parser());
@@ -54,6 +55,7 @@ public final class ShardState {
   private long horizon;
   private long tombstoneHorizon;
   private long newestCommitTimestamp;
+  private long readCeiling;
   private long finishCount;
 
   public ShardState(ShardStore store) {
@@ -81,6 +83,11 @@ public final class ShardState {
   private long getConditionSnapshot(TransactionId id) {
     OpenRecord staged = stagedIntents.get(Messages.toUuid(id));
     return staged == null ? Steps.NO_SNAPSHOT : staged.getConditionSnapshot();
+  }
+
+  /** Returns the timestamp up to which a leader serves reads without a confirmation. */
+  public long getReadCeiling() {
+    return readCeiling;
   }
 
   public long getNewestCommitTimestamp() {
@@ -132,6 +139,7 @@ public final class ShardState {
           advanceHorizons(command.getAdvanceHorizon(), findOldestConditionSnapshot());
       case ADVANCE_BOTH_HORIZONS ->
           advanceHorizons(command.getAdvanceBothHorizons(), Steps.NO_SNAPSHOT);
+      case RAISE_READ_CEILING -> readCeiling = Math.max(readCeiling, command.getRaiseReadCeiling());
       case PIN -> maintenance.applyPin(command.getPin(), horizon);
       case RESTORE -> {
         long restoreHorizon = maintenance.applyRestore(command.getRestore());
@@ -270,6 +278,7 @@ public final class ShardState {
     writeTimestamp(HORIZON_KEY, horizon);
     writeTimestamp(TOMBSTONE_HORIZON_KEY, tombstoneHorizon);
     writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
+    writeTimestamp(READ_CEILING_KEY, readCeiling);
   }
 
   private void writeTimestamp(ByteString key, long timestamp) {
@@ -285,6 +294,7 @@ public final class ShardState {
     // A store of format 3 has no such row, and has removed tombstones up to its horizon.
     tombstoneHorizon = findTimestamp(rows, TOMBSTONE_HORIZON_KEY, horizon);
     newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY, 0);
+    readCeiling = findTimestamp(rows, READ_CEILING_KEY, 0);
   }
 
   private static long findTimestamp(List<StateRow> rows, ByteString key, long defaultTimestamp) {

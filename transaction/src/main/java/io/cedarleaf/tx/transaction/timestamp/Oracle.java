@@ -27,6 +27,9 @@ public final class Oracle implements GroupReplica {
   /** Ticks follow the wall clock, but within a tenth of the rate of the monotonic clock. */
   private static final int SLEW_DIVISOR = 10;
 
+  /** How far ticks may run ahead of the oracle's clock in order to pass read ceilings. */
+  private static final long MAX_LEAD_MICROS = 1_000_000;
+
   /** The group's other tables hold the cluster map. */
   private static final int TABLE = 0;
 
@@ -107,6 +110,7 @@ public final class Oracle implements GroupReplica {
         lastTick = usedMicros * Timestamps.TICK_SPACING;
         clockMicros = Math.max(clockMicros, usedMicros);
       }
+      skipToReadCeiling(call.getReadCeiling());
       long tick = getNextTick();
       if (tick <= ceiling) {
         lastTick = tick;
@@ -117,6 +121,12 @@ public final class Oracle implements GroupReplica {
       }
     }
     responder.sendReply(Reply.newBuilder().setTick(reply));
+  }
+
+  /** Spares a new shard leader the wait. The clock does not follow, so it catches up with ticks. */
+  private void skipToReadCeiling(long readCeiling) {
+    long maxTick = (clockMicros + MAX_LEAD_MICROS) * Timestamps.TICK_SPACING;
+    lastTick = Math.max(lastTick, Math.min(readCeiling, maxTick));
   }
 
   @Override

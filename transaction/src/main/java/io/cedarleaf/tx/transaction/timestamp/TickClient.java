@@ -49,6 +49,7 @@ public final class TickClient {
   private long resendNanos;
   private long newestTick;
   private long usedTimestamp;
+  private long readCeiling;
 
   public TickClient(LoopContext context) {
     this.context = context;
@@ -78,6 +79,11 @@ public final class TickClient {
     usedTimestamp = Math.max(usedTimestamp, timestamp);
   }
 
+  /** Makes later requests ask the oracle to skip past ceiling, which it may do only in part. */
+  public void reportReadCeiling(long ceiling) {
+    readCeiling = Math.max(readCeiling, ceiling);
+  }
+
   /** Calls back with a tick above every timestamp that anyone had acknowledged before this call. */
   public void fetchTick(BooleanSupplier isActive, LongConsumer callback) {
     nextRound.callers.add(new Caller(isActive, callback));
@@ -86,6 +92,7 @@ public final class TickClient {
   /** Answers a relay_tick call. A round that is already sent may bring a tick that is too old. */
   public void relayTick(Call call, Responder responder) {
     reportUsedTimestamp(call.getUsedTimestamp());
+    reportReadCeiling(call.getReadCeiling());
     nextRound.requesters.put(new Requester(responder.nodeId(), responder.loopIndex()), responder);
   }
 
@@ -108,7 +115,7 @@ public final class TickClient {
       resendNanos = computeResendNanos();
     }
     nextRound.callId = context.allocateCallId();
-    sender.sendRequest(nextRound.callId, getUsedTimestamp());
+    sender.sendRequest(nextRound.callId, createBounds());
     sentRounds.add(nextRound);
     nextRound = new Round();
     nextRoundNanos = context.getNowNanos() + sender.getRoute().intervalNanos();
@@ -119,7 +126,7 @@ public final class TickClient {
     if (!sentRounds.isEmpty() && context.hasPassed(resendNanos)) {
       resendNanos = computeResendNanos();
       nextRound.callers.removeIf(caller -> !caller.isActive.getAsBoolean());
-      sender.resendRequest(sentRounds.getLast().callId, getUsedTimestamp());
+      sender.resendRequest(sentRounds.getLast().callId, createBounds());
     }
   }
 
@@ -172,7 +179,10 @@ public final class TickClient {
     return context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS * factor);
   }
 
-  private long getUsedTimestamp() {
-    return Math.max(usedTimestamp, newestTick);
+  private Call createBounds() {
+    return Call.newBuilder()
+        .setUsedTimestamp(Math.max(usedTimestamp, newestTick))
+        .setReadCeiling(readCeiling)
+        .build();
   }
 }

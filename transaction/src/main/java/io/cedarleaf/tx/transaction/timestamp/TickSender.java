@@ -49,21 +49,21 @@ final class TickSender {
     responsiveIds = Sharding.getReplicaNodes(context.map, group);
   }
 
-  void sendRequest(long callId, long usedTimestamp) {
+  void sendRequest(long callId, Call bounds) {
     if (targetIndex > 0 && context.hasPassed(nextProbeNanos)) {
       nextProbeNanos = context.getDeadlineNanos(PROBE_INTERVAL_MILLIS);
       for (int index = 0; index < targetIndex; index++) {
-        sendToTarget(index, callId, usedTimestamp);
+        sendToTarget(index, callId, bounds);
       }
     }
-    sendToTarget(targetIndex, callId, usedTimestamp);
+    sendToTarget(targetIndex, callId, bounds);
   }
 
   /**
    * Repeats a request that timed out. While the oracle has no leader all requests do, so going
    * through every relay before the oracle keeps that load away from its replicas.
    */
-  void resendRequest(long callId, long usedTimestamp) {
+  void resendRequest(long callId, Call bounds) {
     int targetCount = route.relayIds().size() + (route.includesOracle() ? 1 : 0);
     if (targetCount > 1) {
       context.countEvent(Event.TICK_RELAY_TIMED_OUT);
@@ -71,7 +71,7 @@ final class TickSender {
     targetIndex = (targetIndex + 1) % targetCount;
     nextProbeNanos = context.getDeadlineNanos(PROBE_INTERVAL_MILLIS);
     responsiveIds = Sharding.getReplicaNodes(context.map, group);
-    sendToTarget(targetIndex, callId, usedTimestamp);
+    sendToTarget(targetIndex, callId, bounds);
   }
 
   void recordRelayReply(int relayId) {
@@ -85,8 +85,8 @@ final class TickSender {
     responsiveIds = confirmingIds;
   }
 
-  private void sendToTarget(int index, long callId, long usedTimestamp) {
-    Call.Builder builder = Call.newBuilder().setUsedTimestamp(usedTimestamp);
+  private void sendToTarget(int index, long callId, Call bounds) {
+    Call.Builder builder = bounds.toBuilder();
     if (index < route.relayIds().size()) {
       Call call = builder.setRelayTick(Empty.getDefaultInstance()).build();
       context.sendCall(route.relayIds().get(index), group, callId, call);

@@ -114,4 +114,20 @@
   <sbe:message name="ProtobufCommand" id="8" description="A rare command.">
     <data name="command" id="1" type="LongBytes" description="A cedartx.transaction.Command."/>
   </sbe:message>
+
+  <!-- Messages between event loops. Each is a CallHeader, and then the body of its MessageType. -->
+  <types>
+    <enum name="MessageType" encodingType="uint8">
+      <validValue name="CALL" description="A cedartx.transaction.Call.">1</validValue>
+      <validValue name="REPLY" description="A cedartx.transaction.Reply.">2</validValue>
+    </enum>
+  </types>
+
+  <sbe:message name="CallHeader" id="32">
+    <field name="callId" id="1" type="int64"/>
+    <field name="term" id="2" type="int64" description="In a reply, the term of the replica."/>
+    <field name="groupNumber" id="3" type="int32"/>
+    <field name="callerLoopIndex" id="4" type="int16" description="-1 in a reply."/>
+    <field name="messageType" id="5" type="MessageType"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -7,7 +7,7 @@ import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.server.transport.FrameRecord;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
     DirectBuffer body = record.copyBody();
     return switch (record.kind()) {
       case RAFT -> ProtoBuffers.parseMessage(RaftMessage.parser(), body);
-      case TRANSACTION -> ProtoBuffers.parseMessage(TransactionMessage.parser(), body);
+      case TRANSACTION -> new TransactionMessage().wrap(body);
       case SNAPSHOT -> ProtoBuffers.parseMessage(SnapshotMessage.parser(), body);
       case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);
       case COMPARISON -> ProtoBuffers.parseMessage(ComparisonMessage.parser(), body);

@@ -2,13 +2,15 @@ package io.cedarleaf.tx.simulation;
 
 import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
+import com.google.common.collect.ImmutableList;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -88,7 +90,13 @@ final class NetworkFaults {
 
   /** Selects one kind of message, so that it is disturbed while everything else makes progress. */
   private Predicate<Envelope> drawMessageFilter() {
-    Call.BodyCase callKind = chooseValue(random, List.of(Call.BodyCase.values()));
+    Enum<?> messageType =
+        chooseValue(
+            random,
+            ImmutableList.<Enum<?>>builder()
+                .add(MessageType.values())
+                .add(Call.BodyCase.values())
+                .build());
     RaftMessage.BodyCase raftKind = chooseValue(random, List.of(RaftMessage.BodyCase.values()));
     Predicate<Envelope> kind =
         switch (random.nextInt(11)) {
@@ -102,9 +110,7 @@ final class NetworkFaults {
               Envelope.matching(TransactionMessage.class, each -> each.getCall().hasValidate());
           case 7 ->
               Envelope.matching(TransactionMessage.class, each -> each.getCall().hasResolve());
-          default ->
-              Envelope.matching(
-                  TransactionMessage.class, each -> each.getCall().getBodyCase() == callKind);
+          default -> Envelope.matching(TransactionMessage.class, each -> each.hasType(messageType));
         };
     double probability = chooseValue(random, List.of(0.1, 0.5, 1.0));
     return kind.and(_ -> random.nextDouble() < probability);

@@ -6,9 +6,7 @@ import io.cedarleaf.tx.server.transport.FrameCopy;
 import io.cedarleaf.tx.server.transport.FrameRecord;
 import io.cedarleaf.tx.simulation.ScaleReport.MessageType;
 import io.cedarleaf.tx.simulation.ScaleReport.Traffic;
-import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -95,15 +93,7 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
           when raft.hasAppendRequest() && raft.getAppendRequest().getEntriesCount() == 0 ->
           "raft append without entries";
       case RaftMessage raft -> "raft " + raft.getBodyCase();
-      case TransactionMessage transaction when transaction.hasCall() -> {
-        Call call = transaction.getCall();
-        yield "call " + (call.hasRequest() ? call.getRequest().getBodyCase() : call.getBodyCase());
-      }
-      case TransactionMessage transaction -> {
-        Reply reply = transaction.getReply();
-        yield "reply "
-            + (reply.hasResponse() ? reply.getResponse().getBodyCase() : reply.getBodyCase());
-      }
+      case TransactionMessage transaction -> transaction.getTypeName();
       case MembershipMessage membership -> "membership " + membership.getBodyCase();
       default -> message.getClass().getSimpleName();
     };

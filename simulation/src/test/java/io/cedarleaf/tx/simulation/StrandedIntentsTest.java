@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.workload.history.FinalPhase;
 import io.cedarleaf.tx.workload.history.StrandedSaves;
 import java.time.Duration;

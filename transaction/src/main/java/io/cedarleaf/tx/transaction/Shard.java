@@ -3,12 +3,12 @@ package io.cedarleaf.tx.transaction;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.CommandBatch;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
@@ -107,9 +107,9 @@ final class Shard implements GroupReplica {
   }
 
   @Override
-  public void handleCall(Call call, Responder responder) {
+  public void handleCall(TransactionMessage message, Responder responder) {
     if (leader != null && leader.isServing()) {
-      leader.handleCall(call, responder);
+      leader.handleCall(message, responder);
     } else {
       responder.sendNotLeader(log.getLeaderId());
     }

@@ -22,6 +22,7 @@ import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.read.Reader;
 import io.cedarleaf.tx.transaction.read.SnapshotRead;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -143,7 +144,8 @@ final class ShardLeader {
     }
   }
 
-  void handleCall(Call call, Responder responder) {
+  void handleCall(TransactionMessage message, Responder responder) {
+    Call call = message.getCall();
     if (maintainer.refuseIfRestoring(call, responder)) {
       return;
     }

@@ -9,10 +9,11 @@ import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
+import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
@@ -21,25 +22,30 @@ import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import io.cedarleaf.tx.transaction.timestamp.Oracle;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** The transaction protocol on one event loop. Single-threaded and deterministic. */
 public final class TransactionService {
   public static final long TICK_INTERVAL_NANOS = 10_000_000;
 
   private final LoopContext context;
+  private final Messenger messenger;
   private final Router router;
   private final TickClient ticks;
   private final Gateway gateway;
-  private final Map<Integer, GroupReplica> replicas = new LinkedHashMap<>();
+  private final Int2ObjectHashMap<GroupReplica> replicas = new Int2ObjectHashMap<>();
+  private final TransactionMessage receivedMessage = new TransactionMessage();
   private final BitSet groupsWithDataLoss = new BitSet();
 
   public TransactionService(Environment environment, ClusterMap map, TransactionOptions options) {
     this.context = new LoopContext(environment, map, options);
-    this.router = new Router(context);
-    this.ticks = new TickClient(context);
+    this.messenger =
+        new Messenger(context, message -> handleMessage(environment.getNodeId(), message));
+    this.router = new Router(context, messenger);
+    this.ticks = new TickClient(context, messenger);
     this.gateway = new Gateway(context, router, ticks);
   }
 
@@ -79,36 +85,39 @@ public final class TransactionService {
     gateway.submit(request, callback);
   }
 
-  public void receive(int sourceNodeId, TransactionMessage message) {
-    int group = message.getGroup();
-    if (message.hasCall()) {
-      GroupReplica replica = replicas.get(group);
-      var responder =
-          new Responder(
-              context.environment,
-              sourceNodeId,
-              group,
-              message.getLoopIndex(),
-              message.getCallId(),
-              replica == null ? 0 : replica.getTerm());
-      if (needsDataLossReport(group, message.getCall())) {
-        responder.sendReply(Reply.newBuilder().setDataLoss(Empty.getDefaultInstance()));
-      }
-      if (message.getCall().hasRelayTick()) {
-        ticks.relayTick(message.getCall(), responder);
-      } else if (replica == null) {
-        responder.sendNotLeader(-1);
-      } else {
-        replica.handleCall(message.getCall(), responder);
-      }
+  /** Handles a {@link TransactionMessage}, whose bytes need to be valid during this call only. */
+  public void receive(int sourceNodeId, DirectBuffer buffer, int offset, int length) {
+    handleMessage(sourceNodeId, receivedMessage.wrap(buffer, offset, length));
+    context.runDeferredTasks();
+  }
+
+  private void handleMessage(int sourceNodeId, TransactionMessage message) {
+    if (!message.isReply()) {
+      handleCall(sourceNodeId, message);
     } else if (message.getReply().hasDataLoss()) {
-      context.dataLossReports.addReport(group, context.getNowNanos());
-    } else if (group == Sharding.getMetadataGroup(context.map)) {
+      context.dataLossReports.addReport(message.getGroup(), context.getNowNanos());
+    } else if (message.getGroup() == Sharding.getMetadataGroup(context.map)) {
       ticks.receiveReply(sourceNodeId, message.getCallId(), message.getReply());
     } else {
-      router.receiveReply(sourceNodeId, group, message.getCallId(), message.getReply());
+      router.receiveReply(sourceNodeId, message);
     }
-    context.runDeferredTasks();
+  }
+
+  private void handleCall(int sourceNodeId, TransactionMessage message) {
+    GroupReplica replica = replicas.get(message.getGroup());
+    Responder responder =
+        messenger.createResponder(sourceNodeId, message, replica == null ? 0 : replica.getTerm());
+    Call call = message.getCall();
+    if (needsDataLossReport(message.getGroup(), call)) {
+      responder.sendReply(Reply.newBuilder().setDataLoss(Empty.getDefaultInstance()));
+    }
+    if (call.hasRelayTick()) {
+      ticks.relayTick(call, responder);
+    } else if (replica == null) {
+      responder.sendNotLeader(-1);
+    } else {
+      replica.handleCall(message, responder);
+    }
   }
 
   private boolean needsDataLossReport(int group, Call call) {
@@ -130,9 +139,13 @@ public final class TransactionService {
    * Must be called at the end of each loop turn, before proposals are taken and frames are sent.
    */
   public void finishTurn() {
-    gateway.finishTurn();
-    replicas.values().forEach(GroupReplica::finishTurn);
-    ticks.finishTurn();
+    do {
+      context.runDeferredTasks();
+      gateway.finishTurn();
+      context.runDeferredTasks();
+      replicas.values().forEach(GroupReplica::finishTurn);
+      ticks.finishTurn();
+    } while (context.hasDeferredTasks());
   }
 
   /** Adds this loop's counts of protocol events to counts. */

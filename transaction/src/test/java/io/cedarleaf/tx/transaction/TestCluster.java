@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 
 /**
  * Three shards and the oracle on one thread. Each replica has a node to itself, so no two share a
@@ -133,7 +134,11 @@ public final class TestCluster {
       progressed |= group.advanceLog();
     }
     for (TestNetwork.Envelope envelope : network.takeMessages()) {
-      nodes.get(envelope.targetId()).service.receive(envelope.sourceId(), envelope.message());
+      DirectBuffer buffer = envelope.message().getBuffer();
+      nodes
+          .get(envelope.targetId())
+          .service
+          .receive(envelope.sourceId(), buffer, 0, buffer.capacity());
       progressed = true;
     }
     return progressed;

@@ -1,12 +1,12 @@
 package io.cedarleaf.tx.transaction;
 
-import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Delivers messages in order and at once, except those that a test holds. */
 final class TestNetwork {
@@ -21,6 +21,7 @@ final class TestNetwork {
     private Filter(Predicate<Envelope> predicate, boolean holds) {
       this.predicate = predicate;
       this.holds = holds;
+      sendReservedMessage();
       filters.add(this);
     }
 
@@ -44,21 +45,24 @@ final class TestNetwork {
   private final List<Filter> filters = new ArrayList<>();
   private final ArrayDeque<Envelope> inFlight = new ArrayDeque<>();
   private final Runnable runUntilIdle;
+  private Envelope reservedMessage;
 
   TestNetwork(Runnable runUntilIdle) {
     this.runUntilIdle = runUntilIdle;
   }
 
-  static Predicate<Envelope> isCall(Call.BodyCase type, int targetGroup) {
+  static Predicate<Envelope> isCall(Enum<?> type, int targetGroup) {
     return envelope ->
         envelope.message.getGroup() == targetGroup
-            && envelope.message.getCall().getBodyCase() == type;
+            && !envelope.message.isReply()
+            && envelope.message.hasType(type);
   }
 
-  static Predicate<Envelope> isReply(Reply.BodyCase type, int sourceGroup) {
+  static Predicate<Envelope> isReply(Enum<?> type, int sourceGroup) {
     return envelope ->
         envelope.message.getGroup() == sourceGroup
-            && envelope.message.getReply().getBodyCase() == type;
+            && envelope.message.isReply()
+            && envelope.message.hasType(type);
   }
 
   static Predicate<Envelope> isFrom(TestReplica replica) {
@@ -78,7 +82,20 @@ final class TestNetwork {
     return new Filter(predicate, false);
   }
 
-  void send(Envelope envelope) {
+  /** Returns the buffer for a message, which passes the filters once the sender has filled it. */
+  MutableDirectBuffer reserveMessage(int sourceId, int targetId, int length) {
+    sendReservedMessage();
+    var buffer = new UnsafeBuffer(new byte[length]);
+    reservedMessage = new Envelope(sourceId, targetId, new TransactionMessage().wrap(buffer));
+    return buffer;
+  }
+
+  private void sendReservedMessage() {
+    if (reservedMessage == null) {
+      return;
+    }
+    Envelope envelope = reservedMessage;
+    reservedMessage = null;
     for (Filter filter : filters) {
       if (filter.predicate.test(envelope)) {
         filter.envelopes.add(envelope);
@@ -91,6 +108,7 @@ final class TestNetwork {
   }
 
   List<Envelope> takeMessages() {
+    sendReservedMessage();
     List<Envelope> envelopes = List.copyOf(inFlight);
     inFlight.clear();
     return envelopes;

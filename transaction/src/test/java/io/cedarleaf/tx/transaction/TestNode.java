@@ -2,7 +2,6 @@ package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.StorageEnvironment;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayDeque;
@@ -76,17 +75,7 @@ final class TestNode implements Environment, StorageEnvironment {
   @Override
   public MutableDirectBuffer reserveMessage(
       int targetId, int loopSelector, int length, boolean isLazy) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void sendLazily(int targetId, TransactionMessage message) {
-    send(targetId, message);
-  }
-
-  @Override
-  public void send(int targetId, TransactionMessage message) {
-    cluster.network.send(new TestNetwork.Envelope(nodeId, targetId, message));
+    return cluster.network.reserveMessage(nodeId, targetId, length);
   }
 
   @Override

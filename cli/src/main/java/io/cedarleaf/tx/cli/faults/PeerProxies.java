@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
-import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.FrameCopy;
 import io.cedarleaf.tx.server.transport.RecordKind;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -201,9 +200,7 @@ final class PeerProxies implements AutoCloseable {
             .filterRecords(
                 record ->
                     record.kind() != RecordKind.TRANSACTION
-                        || !filter.test(
-                            ProtoBuffers.parseMessage(
-                                TransactionMessage.parser(), record.copyBody())));
+                        || !filter.test(new TransactionMessage().wrap(record.copyBody())));
     return frame.records().isEmpty()
         ? new byte[0]
         : ByteBufUtil.getBytes(

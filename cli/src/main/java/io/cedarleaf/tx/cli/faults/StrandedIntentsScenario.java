@@ -6,7 +6,7 @@ import io.cedarleaf.tx.cli.operator.ClusterStatus;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.history.StrandedSaves;

@@ -10,7 +10,6 @@ import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.server.transport.FrameReader;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.TransactionService;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import org.agrona.DirectBuffer;
@@ -76,9 +75,7 @@ final class FrameRouter {
   private void deliverRecord(int sourceId, RecordKind kind, int target, DirectBuffer body) {
     ReplicaDriver replica = replicasByGroup.get(target);
     switch (kind) {
-      case TRANSACTION ->
-          transactions.receive(
-              sourceId, ProtoBuffers.parseMessage(TransactionMessage.parser(), body));
+      case TRANSACTION -> transactions.receive(sourceId, body, 0, body.capacity());
       case MEMBERSHIP ->
           mapAgent.receive(sourceId, ProtoBuffers.parseMessage(MembershipMessage.parser(), body));
       case RAFT -> {

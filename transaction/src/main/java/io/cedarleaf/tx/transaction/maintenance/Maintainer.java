@@ -99,7 +99,7 @@ public final class Maintainer {
             .setUsedTimestamp(state.getBackupSnapshot())
             .build();
     for (int nodeId : Sharding.getReplicaNodes(context.map, group)) {
-      context.sendCall(nodeId, group, context.allocateCallId(), raise);
+      leadership.router.messenger.sendCall(nodeId, group, context.allocateCallId(), raise);
     }
     leadership.sendRefusal(
         responder,

@@ -1,11 +1,11 @@
 package io.cedarleaf.tx.transaction.rpc;
 
-import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 
 /** A state machine that also answers calls and keeps timers. */
 public interface GroupReplica extends GroupStateMachine {
-  void handleCall(Call call, Responder responder);
+  /** message is valid during this call only. */
+  void handleCall(TransactionMessage message, Responder responder);
 
   long getTerm();
 

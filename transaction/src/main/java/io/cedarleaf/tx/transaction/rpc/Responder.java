@@ -1,25 +1,22 @@
 package io.cedarleaf.tx.transaction.rpc;
 
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
-import io.cedarleaf.tx.transaction.runtime.Environment;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import org.agrona.MutableDirectBuffer;
 
 /** Sends the reply to one call. A call that gets no reply is resent by its {@link Router}. */
 public record Responder(
-    Environment environment, int nodeId, int group, int loopIndex, long callId, long term) {
+    Messenger messenger, int nodeId, int group, int loopIndex, long callId, long term) {
   public void sendReply(Reply.Builder reply) {
-    environment.send(nodeId, createMessage(reply));
+    messenger.sendReply(this, reply.setTerm(term).build());
   }
 
-  private TransactionMessage createMessage(Reply.Builder reply) {
-    return TransactionMessage.newBuilder()
-        .setGroup(group)
-        .setLoopIndex(loopIndex)
-        .setCallId(callId)
-        .setReply(reply.setTerm(term))
-        .build();
+  /** Returns the buffer in which to encode the body, at {@link TransactionMessage#BODY_OFFSET}. */
+  public MutableDirectBuffer reserveReply(MessageType type, int bodyLength) {
+    return messenger.reserveReply(this, type, bodyLength, false);
   }
 
   /** For a refusal, use {@link Leadership#sendRefusal}. */
@@ -33,8 +30,11 @@ public record Responder(
 
   /** For a call whose reply no client waits for. */
   public void sendDoneLazily() {
-    environment.sendLazily(
-        nodeId, createMessage(Reply.newBuilder().setDone(Empty.getDefaultInstance())));
+    Reply reply = Reply.newBuilder().setDone(Empty.getDefaultInstance()).build();
+    ProtoBuffers.writeMessage(
+        reply,
+        messenger.reserveReply(this, MessageType.REPLY, reply.getSerializedSize(), true),
+        TransactionMessage.BODY_OFFSET);
   }
 
   /** States that the call was not executed. leaderId is -1 if it is unknown. */

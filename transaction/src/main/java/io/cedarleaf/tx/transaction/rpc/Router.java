@@ -1,23 +1,26 @@
 package io.cedarleaf.tx.transaction.rpc;
 
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Delivers calls to shard leaders, at least once. It follows redirects, probes a shard's replicas
@@ -35,7 +38,6 @@ public final class Router {
   /** Extends the resend timeout by the time that a call takes at 10 MB/s. */
   private static final long RESEND_NANOS_PER_BYTE = 100;
 
-  private static final int NOT_SENT = -1;
   private static final Call PROBE = Call.newBuilder().setProbe(Empty.getDefaultInstance()).build();
 
   /** Receives the first reply of a leader. */
@@ -44,54 +46,40 @@ public final class Router {
     void accept(Reply reply, boolean inDoubt);
   }
 
-  private static final class PendingCall {
-    final Supplier<Call> call;
-    final BooleanSupplier isActive;
-    final Callback callback;
-    int targetNodeId = NOT_SENT;
-    long sentNanos;
-    int timeoutCount;
-    boolean inDoubt;
-    boolean isLazy;
+  /** A rare call, whose body and reply are protocol buffers. */
+  private static class ProtobufCall extends PendingCall {
+    private final Supplier<Call> call;
+    private final BooleanSupplier isActive;
+    private final Callback callback;
 
-    /** When a reply is expected at the latest. Resends do not change it. */
-    long dueNanos;
-
-    PendingCall(Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
+    ProtobufCall(Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
       this.call = call;
       this.isActive = isActive;
       this.callback = callback;
     }
-  }
 
-  private static final class Route {
-    final int shard;
-    final Map<Long, PendingCall> calls = new LinkedHashMap<>();
-    final CallBacklog backlog;
-    int leaderId;
+    @Override
+    protected boolean isActive() {
+      return isActive.getAsBoolean();
+    }
 
-    /** The term in which leaderId leads, or 0 if leaderId is a guess. */
-    long term;
+    @Override
+    protected void send() {
+      sendCall(call.get());
+    }
 
-    /** Cleared when leaderId refuses a call; new calls then wait for a probe. */
-    boolean serving = true;
-
-    long nextProbeNanos;
-
-    /** When the leader last answered a call. */
-    long replyNanos;
-
-    Route(int shard, int leaderId, LoopContext context) {
-      long nowNanos = context.getNowNanos();
-      this.backlog = new CallBacklog(context);
-      this.shard = shard;
-      this.leaderId = leaderId;
-      this.nextProbeNanos = nowNanos;
-      this.replyNanos = nowNanos - PROBE_INTERVAL_NANOS;
+    @Override
+    protected void onReply(TransactionMessage reply) {
+      callback.accept(reply.getReply(), isInDoubt());
     }
   }
 
+  public final Messenger messenger;
+
   private final LoopContext context;
+
+  private final Long2ObjectHashMap<PendingCall> callsById = new Long2ObjectHashMap<>();
+  private final LongPredicate backlogSender = this::sendIfActive;
   private final List<Route> routes = new ArrayList<>();
 
   /** Includes every shard that has calls, so that an idle tick does not visit all routes. */
@@ -100,12 +88,15 @@ public final class Router {
   private final long probeCallId;
   private long tickCount;
 
-  public Router(LoopContext context) {
+  public Router(LoopContext context, Messenger messenger) {
     this.context = context;
+    this.messenger = messenger;
     this.probeCallId = context.allocateCallId();
+    long replyNanos = context.getNowNanos() - PROBE_INTERVAL_NANOS;
     for (int shard = 0; shard < context.map.getShardsCount(); shard++) {
       int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
-      routes.add(new Route(shard, preferredLeaderId, context));
+      routes.add(
+          new Route(shard, preferredLeaderId, messenger, new CallBacklog(context), replyNanos));
     }
   }
 
@@ -120,28 +111,46 @@ public final class Router {
 
   /** Sends call until a leader replies or isActive turns false. call is evaluated for each send. */
   public void call(int shard, Supplier<Call> call, BooleanSupplier isActive, Callback callback) {
-    startCall(shard, new PendingCall(call, isActive, callback), 0);
-  }
-
-  private void startCall(int shard, PendingCall pending, long lazyDelayNanos) {
-    pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos() + lazyDelayNanos;
-    Route route = routes.get(shard);
-    long callId = context.allocateCallId();
-    if (route.calls.isEmpty()) {
-      route.backlog.reset();
-    }
-    route.calls.put(callId, pending);
-    activeShards.set(shard);
-    if (route.serving && !route.backlog.isCongested()) {
-      sendCall(route, callId, pending);
-    } else {
-      route.backlog.addCall(callId);
-      sendBacklog(route);
-    }
+    startCall(shard, new ProtobufCall(call, isActive, callback));
   }
 
   public void call(int shard, Call call, BooleanSupplier isActive, Consumer<Reply> callback) {
     call(shard, () -> call, isActive, (reply, _) -> callback.accept(reply));
+  }
+
+  /** Sends pending, which must not be pending already, until a leader replies. */
+  public void startCall(int shard, PendingCall pending) {
+    verify(pending.route == null, "the call to shard=%s is pending already", shard);
+    Route route = routes.get(shard);
+    if (route.oldestCall == null) {
+      route.backlog.reset();
+    }
+    pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos();
+    pending.timeoutCount = 0;
+    pending.inDoubt = false;
+    assignCallId(pending);
+    route.addCall(pending);
+    activeShards.set(shard);
+    if (route.serving && !route.backlog.isCongested()) {
+      sendCall(route, pending);
+    } else {
+      route.backlog.addCall(pending.callId);
+      sendBacklog(route);
+    }
+  }
+
+  /** Ensures that pending is not sent again and gets no reply. It need not be pending. */
+  public void cancelCall(PendingCall pending) {
+    if (pending.route != null) {
+      pending.route.removeCall(pending);
+      callsById.remove(pending.callId);
+    }
+  }
+
+  private void assignCallId(PendingCall pending) {
+    pending.targetNodeId = PendingCall.NOT_SENT;
+    pending.callId = context.allocateCallId();
+    callsById.put(pending.callId, pending);
   }
 
   /**
@@ -150,18 +159,37 @@ public final class Router {
    */
   public void callInBackground(
       int shard, Call call, boolean isLazy, BooleanSupplier isActive, Runnable callback) {
-    var pending = new PendingCall(() -> call, isActive, (_, _) -> callback.run());
-    pending.isLazy = isLazy;
-    startCall(shard, pending, 2 * Environment.MAX_LAZY_DELAY_NANOS);
+    var pending =
+        new ProtobufCall(() -> call, isActive, (_, _) -> callback.run()) {
+          @Override
+          protected void send() {
+            ProtoBuffers.writeMessage(
+                call,
+                messenger.reserveCall(
+                    targetNodeId,
+                    shard,
+                    callId,
+                    MessageType.CALL,
+                    call.getSerializedSize(),
+                    isLazy),
+                TransactionMessage.BODY_OFFSET);
+          }
+        };
+    startCall(shard, pending);
+    pending.dueNanos += 2 * Environment.MAX_LAZY_DELAY_NANOS;
   }
 
-  public void receiveReply(int sourceNodeId, int shard, long callId, Reply reply) {
-    Route route = routes.get(shard);
-    if (reply.hasNotLeader()) {
-      receiveRedirect(route, sourceNodeId, callId, reply);
+  public void receiveReply(int sourceNodeId, TransactionMessage reply) {
+    Route route = routes.get(reply.getGroup());
+    long callId = reply.getCallId();
+    if (reply.getReply().hasNotLeader()) {
+      receiveRedirect(route, sourceNodeId, reply);
       return;
     }
-    PendingCall pending = route.calls.remove(callId);
+    PendingCall pending = callsById.remove(callId);
+    if (pending != null) {
+      route.removeCall(pending);
+    }
     if (sourceNodeId == route.leaderId) {
       route.replyNanos = context.getNowNanos();
     }
@@ -176,29 +204,27 @@ public final class Router {
     // The reply to a repeated call may be that of any of its sends, which only overrates a leader.
     route.backlog.recordReply(pending.sentNanos);
     sendBacklog(route);
-    if (pending.isActive.getAsBoolean()) {
-      pending.callback.accept(reply, pending.inDoubt);
+    if (pending.isActive()) {
+      pending.onReply(reply);
     }
   }
 
-  private void receiveRedirect(Route route, int sourceNodeId, long callId, Reply reply) {
-    PendingCall pending = route.calls.get(callId);
+  private void receiveRedirect(Route route, int sourceNodeId, TransactionMessage reply) {
+    PendingCall pending = callsById.get(reply.getCallId());
     boolean refused = pending != null && pending.targetNodeId == sourceNodeId;
-    long nextCallId = callId;
     if (pending != null && refused) {
-      pending.targetNodeId = NOT_SENT;
       // Under the same ID, a duplicate of this redirect would count as the next send's answer.
-      nextCallId = context.allocateCallId();
-      route.calls.remove(callId);
-      route.calls.put(nextCallId, pending);
+      callsById.remove(pending.callId);
+      assignCallId(pending);
     }
-    if (reply.getNotLeader() >= 0 && reply.getTerm() > route.term) {
-      setLeader(route, reply.getNotLeader(), reply.getTerm());
+    int leaderId = reply.getReply().getNotLeader();
+    if (leaderId >= 0 && reply.getTerm() > route.term) {
+      setLeader(route, leaderId, reply.getTerm());
     } else if (pending != null && refused) {
       if (sourceNodeId == route.leaderId) {
         route.serving = false;
       } else {
-        route.backlog.addCall(nextCallId);
+        route.backlog.addCall(pending.callId);
         sendBacklog(route);
       }
     }
@@ -210,45 +236,39 @@ public final class Router {
     route.leaderId = leaderId;
     route.term = term;
     route.serving = true;
-    route.calls.forEach(
-        (callId, pending) -> {
-          if ((changed || pending.targetNodeId == NOT_SENT) && pending.isActive.getAsBoolean()) {
-            // The backoff was for the previous leader.
-            pending.timeoutCount = 0;
-            route.backlog.addCall(callId);
-          }
-        });
+    for (PendingCall pending = route.oldestCall; pending != null; pending = pending.next) {
+      if ((changed || pending.targetNodeId == PendingCall.NOT_SENT) && pending.isActive()) {
+        // The backoff was for the previous leader.
+        pending.timeoutCount = 0;
+        route.backlog.addCall(pending.callId);
+      }
+    }
     sendBacklog(route);
   }
 
   private void sendBacklog(Route route) {
     if (route.serving) {
-      route.backlog.sendCalls(callId -> sendIfActive(route, callId));
+      route.backlog.sendCalls(backlogSender);
     }
   }
 
-  private boolean sendIfActive(Route route, long callId) {
-    PendingCall pending = route.calls.get(callId);
-    if (pending == null || !pending.isActive.getAsBoolean()) {
+  private boolean sendIfActive(long callId) {
+    PendingCall pending = callsById.get(callId);
+    if (pending == null || !pending.isActive()) {
       return false;
     }
-    sendCall(route, callId, pending);
+    sendCall(requireNonNull(pending.route), pending);
     return true;
   }
 
-  private void sendCall(Route route, long callId, PendingCall pending) {
-    if (pending.targetNodeId != NOT_SENT) {
+  private void sendCall(Route route, PendingCall pending) {
+    if (pending.targetNodeId != PendingCall.NOT_SENT) {
       pending.inDoubt = true;
       context.countEvent(Event.CALL_RESENT);
     }
     pending.targetNodeId = route.leaderId;
     pending.sentNanos = context.getNowNanos();
-    TransactionMessage message = context.createMessage(route.shard, callId, pending.call.get());
-    if (pending.isLazy) {
-      context.environment.sendLazily(route.leaderId, message);
-    } else {
-      context.environment.send(route.leaderId, message);
-    }
+    pending.send();
   }
 
   private long getProbeIntervalNanos() {
@@ -261,7 +281,7 @@ public final class Router {
         shard >= 0;
         shard = activeShards.nextSetBit(shard + 1)) {
       Route route = routes.get(shard);
-      if (route.calls.isEmpty()) {
+      if (route.oldestCall == null) {
         activeShards.clear(shard);
         continue;
       }
@@ -278,36 +298,40 @@ public final class Router {
           || silenceNanos >= ELECTION_DELAY_NANOS
           || (!route.serving && leaderSearchDue)) {
         for (int nodeId : Sharding.getReplicaNodes(context.map, route.shard)) {
-          context.sendCall(nodeId, route.shard, probeCallId, PROBE);
+          messenger.sendCall(nodeId, route.shard, probeCallId, PROBE);
         }
       }
     }
   }
 
   /**
-   * Drops inactive calls, and queues those that timed out. Returns the longest time by which a call
-   * is overdue, or -1.
+   * Of the overdue calls, drops the inactive ones and queues those that timed out. Returns the
+   * longest time by which a call is overdue, or -1.
    */
   private long checkCalls(Route route) {
     long nowNanos = context.getNowNanos();
     route.nextProbeNanos = nowNanos + getProbeIntervalNanos();
-    route.calls.values().removeIf(pending -> !pending.isActive.getAsBoolean());
-    route.backlog.retainCalls(route.calls.keySet());
     long overdueNanos = -1;
-    for (Map.Entry<Long, PendingCall> entry : route.calls.entrySet()) {
-      PendingCall pending = entry.getValue();
+    PendingCall next = route.oldestCall;
+    while (next != null && nowNanos - next.dueNanos >= 0) {
+      PendingCall pending = next;
+      next = pending.next;
+      if (!pending.isActive()) {
+        cancelCall(pending);
+        continue;
+      }
       long waitNanos = nowNanos - pending.sentNanos;
       overdueNanos = Math.max(overdueNanos, nowNanos - pending.dueNanos);
       long timeoutNanos =
           RESEND_TIMEOUT_NANOS << Math.min(pending.timeoutCount, MAX_RESEND_DOUBLINGS);
       if (route.serving
-          && pending.targetNodeId != NOT_SENT
+          && pending.targetNodeId != PendingCall.NOT_SENT
           && waitNanos >= timeoutNanos
-          && waitNanos - timeoutNanos
-              >= pending.call.get().getSerializedSize() * RESEND_NANOS_PER_BYTE) {
-        pending.timeoutCount += route.backlog.addCall(entry.getKey()) ? 1 : 0;
+          && waitNanos - timeoutNanos >= pending.sentBytes * RESEND_NANOS_PER_BYTE) {
+        pending.timeoutCount += route.backlog.addCall(pending.callId) ? 1 : 0;
       }
     }
+    route.backlog.retainCalls(callsById.keySet());
     return overdueNanos;
   }
 }

@@ -1,11 +1,10 @@
 package io.cedarleaf.tx.transaction.runtime;
 
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import org.agrona.MutableDirectBuffer;
 
 /** The clock and network of one event loop. */
 public interface Environment {
-  /** How long {@link #sendLazily} may hold a message, not counting the wait for a tick. */
+  /** How long a lazy message may be held, not counting the wait for a tick. */
   long MAX_LAZY_DELAY_NANOS = 40_000_000;
 
   int getNodeId();
@@ -35,18 +34,4 @@ public interface Environment {
    * @param isLazy the message may wait to share a packet with a later one
    */
   MutableDirectBuffer reserveMessage(int nodeId, int loopSelector, int length, boolean isLazy);
-
-  default void send(int nodeId, TransactionMessage message) {
-    send(nodeId, message, false);
-  }
-
-  private void send(int nodeId, TransactionMessage message, boolean isLazy) {
-    int loopSelector = message.hasReply() ? message.getLoopIndex() : message.getGroup();
-    reserveMessage(nodeId, loopSelector, message.getSerializedSize(), isLazy)
-        .putBytes(0, message.toByteArray());
-  }
-
-  default void sendLazily(int nodeId, TransactionMessage message) {
-    send(nodeId, message, true);
-  }
 }

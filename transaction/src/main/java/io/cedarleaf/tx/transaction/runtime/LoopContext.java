@@ -6,8 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.TransactionMessage;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Map;
@@ -82,22 +80,13 @@ final class LoopContext {
     return nextCallId++;
   }
 
-  public void sendCall(int nodeId, int group, long callId, Call call) {
-    environment.send(nodeId, createMessage(group, callId, call));
-  }
-
-  public TransactionMessage createMessage(int group, long callId, Call call) {
-    return TransactionMessage.newBuilder()
-        .setGroup(group)
-        .setLoopIndex(environment.getLoopIndex())
-        .setCallId(callId)
-        .setCall(call)
-        .build();
-  }
-
   /** Runs task after the current event is handled, so that it never sees a half-made change. */
   public void deferTask(Runnable task) {
     deferredTasks.add(task);
+  }
+
+  public boolean hasDeferredTasks() {
+    return !deferredTasks.isEmpty();
   }
 
   /** Must end the handling of every event. */

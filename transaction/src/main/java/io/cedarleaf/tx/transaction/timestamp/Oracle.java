@@ -12,6 +12,7 @@ import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.TickReply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
@@ -102,7 +103,8 @@ public final class Oracle implements GroupReplica {
   }
 
   @Override
-  public void handleCall(Call call, Responder responder) {
+  public void handleCall(TransactionMessage message, Responder responder) {
+    Call call = message.getCall();
     var reply = TickReply.newBuilder().setLeaderId(log.getLeaderId()).setNonce(log.getNonce());
     if (leading) {
       long usedMicros = call.getUsedTimestamp() / Timestamps.TICK_SPACING;

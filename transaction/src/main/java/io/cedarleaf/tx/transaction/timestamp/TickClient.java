@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.timestamp;
 
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
@@ -51,9 +52,9 @@ public final class TickClient {
   private long usedTimestamp;
   private long readCeiling;
 
-  public TickClient(LoopContext context) {
+  public TickClient(LoopContext context, Messenger messenger) {
     this.context = context;
-    this.sender = new TickSender(context);
+    this.sender = new TickSender(context, messenger);
     this.nextRoundNanos = context.getNowNanos();
   }
 

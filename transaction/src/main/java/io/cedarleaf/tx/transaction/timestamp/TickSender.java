@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.timestamp;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
+import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import java.util.List;
@@ -15,6 +16,7 @@ final class TickSender {
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
 
   private final LoopContext context;
+  private final Messenger messenger;
   private final int group;
   private TickRoute route;
 
@@ -26,8 +28,9 @@ final class TickSender {
   /** The oracle's replicas that confirmed the last tick, which are asked first. */
   private List<Integer> responsiveIds;
 
-  TickSender(LoopContext context) {
+  TickSender(LoopContext context, Messenger messenger) {
     this.context = context;
+    this.messenger = messenger;
     this.group = Sharding.getMetadataGroup(context.map);
     this.route = createRoute();
     this.responsiveIds = Sharding.getReplicaNodes(context.map, group);
@@ -89,12 +92,12 @@ final class TickSender {
     Call.Builder builder = bounds.toBuilder();
     if (index < route.relayIds().size()) {
       Call call = builder.setRelayTick(Empty.getDefaultInstance()).build();
-      context.sendCall(route.relayIds().get(index), group, callId, call);
+      messenger.sendCall(route.relayIds().get(index), group, callId, call);
       return;
     }
     Call call = builder.setGetTick(Empty.getDefaultInstance()).build();
     for (int nodeId : responsiveIds) {
-      context.sendCall(nodeId, group, callId, call);
+      messenger.sendCall(nodeId, group, callId, call);
     }
   }
 

@@ -1,0 +1,116 @@
+package io.cedarleaf.tx.transaction.rpc;
+
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.runtime.Environment;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.sbe.CallHeaderEncoder;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import java.util.function.Consumer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Writes the messages of one event loop into its outgoing frames. An immutable body for the loop
+ * itself is not encoded, but passed by reference once the current event has been handled.
+ */
+public final class Messenger {
+  /** The caller's loop index in the header of a reply. */
+  static final int NO_LOOP = -1;
+
+  private final LoopContext context;
+  private final Environment environment;
+  private final Consumer<TransactionMessage> localReceiver;
+  private final CallHeaderEncoder header = new CallHeaderEncoder();
+  private final TransactionMessage localMessage = new TransactionMessage();
+  private final MutableDirectBuffer localHeader =
+      new UnsafeBuffer(new byte[TransactionMessage.BODY_OFFSET]);
+
+  public Messenger(LoopContext context, Consumer<TransactionMessage> localReceiver) {
+    this.context = context;
+    this.environment = context.environment;
+    this.localReceiver = localReceiver;
+  }
+
+  /** Returns the responder for call. term is that of the replica that handles it. */
+  public Responder createResponder(int sourceNodeId, TransactionMessage call, long term) {
+    return new Responder(
+        this, sourceNodeId, call.getGroup(), call.getCallerLoopIndex(), call.getCallId(), term);
+  }
+
+  /** Sends call once, to the loop that owns group on nodeId. */
+  public void sendCall(int nodeId, int group, long callId, Call call) {
+    if (!passCallLocally(nodeId, group, callId, MessageType.CALL, call)) {
+      MutableDirectBuffer buffer =
+          reserveCall(nodeId, group, callId, MessageType.CALL, call.getSerializedSize(), false);
+      ProtoBuffers.writeMessage(call, buffer, TransactionMessage.BODY_OFFSET);
+    }
+  }
+
+  /** Returns false, and does nothing, if the call is for another loop. */
+  boolean passCallLocally(int nodeId, int group, long callId, MessageType type, Object body) {
+    if (nodeId != environment.getNodeId() || !environment.ownsGroup(group)) {
+      return false;
+    }
+    context.deferTask(
+        () -> {
+          writeCallHeader(localHeader, group, callId, type);
+          localReceiver.accept(localMessage.wrapLocal(localHeader, body));
+        });
+    return true;
+  }
+
+  MutableDirectBuffer reserveCall(
+      int nodeId, int group, long callId, MessageType type, int bodyLength, boolean isLazy) {
+    int length = TransactionMessage.BODY_OFFSET + bodyLength;
+    MutableDirectBuffer buffer = environment.reserveMessage(nodeId, group, length, isLazy);
+    writeCallHeader(buffer, group, callId, type);
+    return buffer;
+  }
+
+  void sendReply(Responder responder, Reply reply) {
+    if (responder.nodeId() == environment.getNodeId()
+        && responder.loopIndex() == environment.getLoopIndex()) {
+      context.deferTask(
+          () -> {
+            writeReplyHeader(localHeader, responder, MessageType.REPLY);
+            localReceiver.accept(localMessage.wrapLocal(localHeader, reply));
+          });
+    } else {
+      MutableDirectBuffer buffer =
+          reserveReply(responder, MessageType.REPLY, reply.getSerializedSize(), false);
+      ProtoBuffers.writeMessage(reply, buffer, TransactionMessage.BODY_OFFSET);
+    }
+  }
+
+  MutableDirectBuffer reserveReply(
+      Responder responder, MessageType type, int bodyLength, boolean isLazy) {
+    int length = TransactionMessage.BODY_OFFSET + bodyLength;
+    MutableDirectBuffer buffer =
+        environment.reserveMessage(responder.nodeId(), responder.loopIndex(), length, isLazy);
+    writeReplyHeader(buffer, responder, type);
+    return buffer;
+  }
+
+  private void writeCallHeader(
+      MutableDirectBuffer buffer, int group, long callId, MessageType type) {
+    header
+        .wrap(buffer, 0)
+        .groupNumber(group)
+        .callId(callId)
+        .term(0)
+        .callerLoopIndex((short) environment.getLoopIndex())
+        .messageType(type);
+  }
+
+  private void writeReplyHeader(MutableDirectBuffer buffer, Responder responder, MessageType type) {
+    header
+        .wrap(buffer, 0)
+        .groupNumber(responder.group())
+        .callId(responder.callId())
+        .term(responder.term())
+        .callerLoopIndex((short) NO_LOOP)
+        .messageType(type);
+  }
+}

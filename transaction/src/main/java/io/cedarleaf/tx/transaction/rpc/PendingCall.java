@@ -1,0 +1,58 @@
+package io.cedarleaf.tx.transaction.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call to a shard's leader, which a {@link Router} sends until it has a reply. The object may be
+ * started again after its reply or its cancellation.
+ */
+public abstract class PendingCall {
+  static final int NOT_SENT = -1;
+
+  /** Null unless the call is pending. */
+  @Nullable Route route;
+
+  @Nullable PendingCall previous;
+  @Nullable PendingCall next;
+  long callId;
+  int targetNodeId;
+  long sentNanos;
+  int sentBytes;
+  int timeoutCount;
+  boolean inDoubt;
+
+  /** When a reply is expected at the latest. Resends do not change it. */
+  long dueNanos;
+
+  /** Returns false once the reply is of no use. The router then drops the call. */
+  protected abstract boolean isActive();
+
+  /** Encodes the call for one send, with one of the methods below. */
+  protected abstract void send();
+
+  /** Receives the first reply of a leader, which is valid during this method only. */
+  protected abstract void onReply(TransactionMessage reply);
+
+  /** Returns whether a send of the call went unanswered and may still be executed. */
+  public final boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  /** Returns the buffer in which to encode the body, at {@link TransactionMessage#BODY_OFFSET}. */
+  protected final MutableDirectBuffer reserveCall(MessageType type, int bodyLength) {
+    sentBytes = bodyLength;
+    return requireNonNull(route)
+        .messenger
+        .reserveCall(targetNodeId, route.shard, callId, type, bodyLength, /* isLazy= */ false);
+  }
+
+  protected final void sendCall(Call call) {
+    sentBytes = call.getSerializedSize();
+    requireNonNull(route).messenger.sendCall(targetNodeId, route.shard, callId, call);
+  }
+}

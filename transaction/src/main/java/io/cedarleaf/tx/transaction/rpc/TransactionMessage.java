@@ -1,0 +1,131 @@
+package io.cedarleaf.tx.transaction.rpc;
+
+import com.google.protobuf.Parser;
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.sbe.CallHeaderDecoder;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of one message between event loops: a header, and then a body of the header's
+ * type. The view is valid only while the wrapped bytes are.
+ */
+public final class TransactionMessage {
+  public static final int BODY_OFFSET = CallHeaderDecoder.BLOCK_LENGTH;
+
+  private static final DirectBuffer EMPTY_BUFFER = new UnsafeBuffer(new byte[0]);
+
+  private final CallHeaderDecoder header = new CallHeaderDecoder();
+  private DirectBuffer buffer = EMPTY_BUFFER;
+  private int bodyOffset;
+  private int bodyLength;
+
+  /** The body as an immutable object, if it was passed by reference or has been decoded. */
+  private @Nullable Object body;
+
+  public TransactionMessage wrap(DirectBuffer source) {
+    return wrap(source, 0, source.capacity());
+  }
+
+  public TransactionMessage wrap(DirectBuffer source, int offset, int length) {
+    header.wrap(source, offset, BODY_OFFSET, CallHeaderDecoder.SCHEMA_VERSION);
+    buffer = source;
+    bodyOffset = offset + BODY_OFFSET;
+    bodyLength = length - BODY_OFFSET;
+    body = null;
+    return this;
+  }
+
+  /** Wraps a message whose body was passed by reference. */
+  TransactionMessage wrapLocal(DirectBuffer encodedHeader, Object localBody) {
+    wrap(encodedHeader);
+    body = localBody;
+    return this;
+  }
+
+  public MessageType getType() {
+    return header.messageType();
+  }
+
+  public boolean isReply() {
+    return header.callerLoopIndex() == Messenger.NO_LOOP;
+  }
+
+  public int getGroup() {
+    return header.groupNumber();
+  }
+
+  public long getCallId() {
+    return header.callId();
+  }
+
+  /** Returns the term of the replica that sent a reply. */
+  public long getTerm() {
+    return header.term();
+  }
+
+  int getCallerLoopIndex() {
+    return header.callerLoopIndex();
+  }
+
+  public DirectBuffer getBuffer() {
+    return buffer;
+  }
+
+  public int getBodyOffset() {
+    return bodyOffset;
+  }
+
+  public int getBodyLength() {
+    return bodyLength;
+  }
+
+  /** Returns the body of a CALL message, or the default instance for any other type. */
+  public Call getCall() {
+    return getType() == MessageType.CALL
+        ? (Call) parseBody(Call.parser())
+        : Call.getDefaultInstance();
+  }
+
+  /** Returns the body of a REPLY message, or the default instance for any other type. */
+  public Reply getReply() {
+    return getType() == MessageType.REPLY
+        ? (Reply) parseBody(Reply.parser())
+        : Reply.getDefaultInstance();
+  }
+
+  private Object parseBody(Parser<?> parser) {
+    if (body == null) {
+      body = ProtoBuffers.parseMessage(parser, buffer, bodyOffset, bodyLength);
+    }
+    return body;
+  }
+
+  /** type is a MessageType, a Call.BodyCase or a Reply.BodyCase. */
+  public boolean hasType(Enum<?> type) {
+    return type.equals(
+        switch (getType()) {
+          case CALL -> getCall().getBodyCase();
+          case REPLY -> getReply().getBodyCase();
+          default -> getType();
+        });
+  }
+
+  /** Returns the direction and the innermost type, such as "call SCAN". */
+  public String getTypeName() {
+    Call call = getCall();
+    Reply reply = getReply();
+    Enum<?> type =
+        switch (getType()) {
+          case CALL -> call.hasRequest() ? call.getRequest().getBodyCase() : call.getBodyCase();
+          case REPLY ->
+              reply.hasResponse() ? reply.getResponse().getBodyCase() : reply.getBodyCase();
+          default -> getType();
+        };
+    return (isReply() ? "reply " : "call ") + type;
+  }
+}

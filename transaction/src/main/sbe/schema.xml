@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
     package="io.cedarleaf.tx.transaction.sbe" id="2" version="0" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader" description="Required by SBE. Never written.">
@@ -34,7 +34,7 @@
 
   <!--
     Log entries, which are part of the storage format. An entry is its format version in one byte,
-    and then commands. Each command is its CommandType and the matching message.
+    and then commands. Each command is a CommandHeader and the matching message.
   -->
   <types>
     <enum name="CommandType" encodingType="uint8">
@@ -64,6 +64,10 @@
     <field name="previousKind" id="3" type="int8" description="For VALUE, the number of the cedartx.v1.RecordKind that it replaces."/>
     <data name="key" id="4" type="ShortBytes"/>
     <data name="value" id="5" type="LongBytes"/>
+  </sbe:message>
+
+  <sbe:message name="CommandHeader" id="9">
+    <field name="commandType" id="1" type="CommandType"/>
   </sbe:message>
 
   <sbe:message name="ValidateCommand" id="3" description="Adds a validated intent.">

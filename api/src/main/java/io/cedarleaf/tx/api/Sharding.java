@@ -32,9 +32,12 @@ public final class Sharding {
    * all slots, and a client can still choose the slot by setting the last 16 bits.
    */
   public static int getSlot(TransactionId id) {
-    byte[] bytes =
-        ByteBuffer.allocate(16).putLong(id.getHigh()).putLong(id.getLow() >>> 16).array();
-    return (computeChecksum(bytes) + (int) id.getLow()) & (SLOT_COUNT - 1);
+    return getSlot(id.getHigh(), id.getLow());
+  }
+
+  private static int getSlot(long idHigh, long idLow) {
+    byte[] bytes = ByteBuffer.allocate(16).putLong(idHigh).putLong(idLow >>> 16).array();
+    return (computeChecksum(bytes) + (int) idLow) & (SLOT_COUNT - 1);
   }
 
   public static int getShard(String partition, int shardCount) {
@@ -52,7 +55,11 @@ public final class Sharding {
   }
 
   public static int getHomeShard(TransactionId id, int shardCount) {
-    return getSlot(id) % shardCount;
+    return getHomeShard(id.getHigh(), id.getLow(), shardCount);
+  }
+
+  public static int getHomeShard(long idHigh, long idLow, int shardCount) {
+    return getSlot(idHigh, idLow) % shardCount;
   }
 
   /** Returns the number of the Raft group that holds the timestamp oracle. */

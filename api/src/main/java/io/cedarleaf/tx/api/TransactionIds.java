@@ -50,10 +50,8 @@ public final class TransactionIds {
   }
 
   /** Returns whether id is a version 7 UUID whose creation time is before epochMillis. */
-  public static boolean isCreatedBefore(TransactionId id, long epochMillis) {
-    return id.getHigh() >>> 16 < epochMillis
-        && (id.getHigh() & 0xF000) == 0x7000
-        && id.getLow() >>> 62 == 2;
+  public static boolean isCreatedBefore(long idHigh, long idLow, long epochMillis) {
+    return idHigh >>> 16 < epochMillis && (idHigh & 0xF000) == 0x7000 && idLow >>> 62 == 2;
   }
 
   public static String formatId(TransactionId id) {

@@ -1,21 +1,19 @@
 package io.cedarleaf.tx.transaction;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.CommandBatch;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
-import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.state.ShardState;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.function.LongFunction;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +53,10 @@ final class Shard implements GroupReplica {
   }
 
   @Override
-  public void applyEntry(long index, ByteString data) {
+  public void applyEntry(
+      long index, DirectBuffer buffer, int offset, int length, long logPosition) {
     if (leader != null) {
-      leader.applyEntry(index);
+      leader.applyEntry(index, buffer, offset, length, logPosition);
       context.runDeferredTasks();
       if (leader.isFinished()) {
         long term = leader.getTerm();
@@ -66,9 +65,7 @@ final class Shard implements GroupReplica {
       }
       return;
     }
-    for (Command command : Protos.parse(CommandBatch.parser(), data).getCommandsList()) {
-      state.applyCommand(index, command);
-    }
+    state.applyEntry(index, buffer, offset, length, logPosition, () -> Proposer.NONE);
   }
 
   @Override
@@ -91,7 +88,7 @@ final class Shard implements GroupReplica {
   }
 
   @Override
-  public @Nullable ByteString takeProposal() {
+  public @Nullable DirectBuffer takeProposal() {
     return leader == null ? null : leader.takeProposal();
   }
 
@@ -100,10 +97,10 @@ final class Shard implements GroupReplica {
     status
         .setServing(leader != null && leader.isServing())
         .setRestoring(state.maintenance.isRestoring())
-        .setValidatedIntentCount(state.validatedIntents.getRows().size())
+        .setValidatedIntentCount(state.validatedIntents.size())
         .setOldestIntentAgeMillis(leader == null ? 0 : leader.getOldestIntentAgeMillis())
-        .setStagedIntentCount(state.stagedIntents.getRows().size())
-        .setOpenTransactionCount(state.openRecords.getRows().size());
+        .setStagedIntentCount(state.stagedIntents.size())
+        .setOpenTransactionCount(state.openRecords.size());
   }
 
   @Override

@@ -1,8 +1,6 @@
 package io.cedarleaf.tx.transaction;
 
 import com.google.common.base.VerifyException;
-import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Request;
@@ -15,18 +13,20 @@ import io.cedarleaf.tx.transaction.maintenance.AbortDetailEraser;
 import io.cedarleaf.tx.transaction.maintenance.Maintainer;
 import io.cedarleaf.tx.transaction.maintenance.OutcomePurger;
 import io.cedarleaf.tx.transaction.participant.Participant;
+import io.cedarleaf.tx.transaction.participant.ValidationRequest;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.StoredIntent;
 import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.read.Reader;
 import io.cedarleaf.tx.transaction.read.SnapshotRead;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
-import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
+import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import io.cedarleaf.tx.transaction.state.ProposalQueue;
+import io.cedarleaf.tx.transaction.state.Proposer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard replica during one term of leadership. Dispatches calls to its roles. */
@@ -42,16 +42,15 @@ final class ShardLeader {
   private final Maintainer maintainer;
   private final OutcomePurger purger;
   private final AbortDetailEraser detailEraser;
+  private final Supplier<Proposer> proposers;
   private boolean serving;
 
   /** The last tick did not exceed the read ceiling, and no other is requested yet. */
   private boolean needsFloor;
 
-  /** 0 until this leader has applied one of its own proposals. */
-  private long appliedIndex;
-
   ShardLeader(Leadership leadership) {
     this.leadership = leadership;
+    this.proposers = leadership.proposals::takeProposer;
     this.validator = new Validator(leadership);
     this.records = new StatusTable(leadership);
     this.coordinator = new Coordinator(validator, records);
@@ -89,27 +88,30 @@ final class ShardLeader {
   private void startServing(long tick) {
     leadership.raiseFloor(tick);
     serving = true;
-    for (StoredIntent stored : leadership.state.validatedIntents.getRows().values()) {
-      Intent intent = validator.claims.addIntent(stored.getIntent(), false);
-      intent.markApplied(stored.getLogIndex());
-      validator.settler.settleIntent(intent);
-    }
-    leadership
-        .state
-        .unresolvedCommits
-        .getRows()
-        .forEach(
-            (id, participants) -> {
-              leadership.context.countEvent(Event.RESOLUTION_RESUMED);
-              records.resolveParticipants(Messages.toTransactionId(id), participants, _ -> true);
-            });
+    leadership.state.validatedIntents.forEachIntent(this::inheritIntent);
+    records.resumeResolutions();
+  }
+
+  private void inheritIntent(long logIndex, ValidateCommandDecoder stored, EffectList effects) {
+    Intent intent =
+        validator.claims.addIntent(
+            stored.idHigh(),
+            stored.idLow(),
+            stored.attemptTerm(),
+            stored.attemptSequence(),
+            stored.priority(),
+            stored.minCommitTimestamp(),
+            effects);
+    intent.onApplied(logIndex);
+    validator.settler.settleIntent(intent);
   }
 
   long getOldestIntentAgeMillis() {
-    Intent oldest = Iterables.getFirst(validator.claims.getIntents(), null);
-    return oldest == null
-        ? 0
-        : (leadership.context.getNowNanos() - oldest.createdNanos) / 1_000_000;
+    long nowNanos = leadership.context.getNowNanos();
+    return validator.claims.findOldIntents(0).stream()
+        .mapToLong(intent -> (nowNanos - intent.createdNanos) / 1_000_000)
+        .max()
+        .orElse(0);
   }
 
   void stop() {
@@ -129,19 +131,13 @@ final class ShardLeader {
     return leadership.proposals.isFinished();
   }
 
-  @Nullable ByteString takeProposal() {
+  @Nullable DirectBuffer takeProposal() {
     return leadership.proposals.takeEntry();
   }
 
-  void applyEntry(long index) {
-    appliedIndex = index;
-    for (ProposalQueue.Proposal proposal : leadership.proposals.takeCommittedEntry()) {
-      if (leadership.state.applyCommand(index, proposal.command())) {
-        proposal.onApplied().accept(index);
-      } else {
-        proposal.onExpired().run();
-      }
-    }
+  void applyEntry(long index, DirectBuffer buffer, int offset, int length, long logPosition) {
+    leadership.state.applyEntry(index, buffer, offset, length, logPosition, proposers);
+    leadership.appliedIndex = index;
   }
 
   void handleCall(TransactionMessage message, Responder responder) {
@@ -154,10 +150,11 @@ final class ShardLeader {
         leadership.ticks.learnTick(call.getKnownTick());
         handleRequest(call.getRequest(), responder);
       }
-      case VALIDATE -> participant.validate(call.getValidate(), responder);
+      case VALIDATE ->
+          participant.validate(ValidationRequest.convert(call.getValidate()), responder);
       case RESOLVE -> {
         if (call.getResolve().getCommitTimestamp() != 0) {
-          participant.resolveCommit(call.getResolve(), appliedIndex, responder);
+          participant.resolveCommit(call.getResolve(), responder);
         } else {
           participant.resolveAbort(call.getResolve().getId());
           responder.sendDone();

@@ -53,18 +53,14 @@ final class Sweeper {
     }
     nextSweepNanos = leadership.context.getDeadlineNanos(SWEEP_INTERVAL_MILLIS);
     participant.removeExpiredValidations();
-    for (Intent intent : validator.claims.getIntents()) {
-      if (!leadership.context.hasPassed(intent.createdNanos + INTENT_AGE_NANOS)) {
-        break;
-      }
+    for (Intent intent : validator.claims.findOldIntents(INTENT_AGE_NANOS)) {
       // Inactive waiters are dropped, and a validation learns that the intent is stuck.
       intent.resumeWaiters(leadership.context);
       validator.settler.settleIntent(intent);
     }
     // With nothing to expire, only the horizon needs a tick, and idle shards spare the oracle.
     boolean idle =
-        leadership.state.openRecords.getRows().isEmpty()
-            && leadership.state.stagedIntents.getRows().isEmpty();
+        leadership.state.openRecords.size() == 0 && leadership.state.stagedIntents.size() == 0;
     int intervalSweepCount =
         SWEEPS_PER_EXPIRY * (idle ? leadership.context.getIntervalFactor() : 1);
     if (++sweepCount % intervalSweepCount == 0) {
@@ -101,7 +97,7 @@ final class Sweeper {
   private List<TransactionId> findExpired(CheckpointTable<OpenRecord> table, long tick) {
     List<List<TransactionId>> batches =
         Lists.partition(
-            table.getRows().values().stream()
+            table.copyRows().stream()
                 .filter(open -> open.getDeadline() < tick)
                 .map(OpenRecord::getId)
                 .toList(),

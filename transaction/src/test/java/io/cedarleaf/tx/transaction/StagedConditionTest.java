@@ -17,19 +17,29 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StageRequest;
+import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.CommandBatch;
+import io.cedarleaf.tx.transaction.proto.Format1;
+import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.runtime.Protos;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.sbe.CommandHeaderDecoder;
+import io.cedarleaf.tx.transaction.sbe.ProtobufCommandDecoder;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -217,32 +227,52 @@ class StagedConditionTest extends Scenario {
   private void stageInPreviousFormat() {
     participant.holdCommits();
     startStage(0, note, 0);
-    commitInPreviousFormat();
+    Stage.Builder stage =
+        Stage.newBuilder()
+            .setId(id)
+            .setDeadline(
+                snapshot
+                    + Timestamps.toInterval(Duration.ofSeconds(Limits.DEFAULT_LIFETIME_SECONDS)))
+            .setStep(
+                StagedStep.newBuilder().setDigest(createReference(note).getDigest()).setStep(note));
+    List<ByteString> entries = participant.getLeader().uncommittedEntries;
+    assertThat(entries).hasSize(1);
+    entries.set(0, encodePreviousEntry(Command.newBuilder().setStage(stage)));
+    participant.releaseCommits();
   }
 
   private void expireConditionInPreviousFormat() {
     stageInPreviousFormat();
     participant.holdCommits();
     cluster.advanceMillis(STALL_MILLIS);
-    commitInPreviousFormat();
-  }
-
-  /** The followers apply the held entries as a log of format 1 has them. */
-  private void commitInPreviousFormat() {
-    participant.getLeader().uncommittedEntries.replaceAll(StagedConditionTest::downgradeEntry);
+    participant.getLeader().uncommittedEntries.replaceAll(StagedConditionTest::downgradeHorizon);
     participant.releaseCommits();
   }
 
-  private static ByteString downgradeEntry(ByteString entry) {
-    CommandBatch.Builder batch = Protos.parse(CommandBatch.parser(), entry).toBuilder();
-    for (Command.Builder command : batch.getCommandsBuilderList()) {
-      if (command.hasStage()) {
-        command.getStageBuilder().clearConditionSnapshot();
-      } else if (command.hasAdvanceHorizon()) {
+  /** entry must hold only protobuf commands. */
+  private static ByteString downgradeHorizon(ByteString entry) {
+    var buffer = new UnsafeBuffer(entry.toByteArray());
+    var decoder = new ProtobufCommandDecoder();
+    ByteString downgraded = ByteString.EMPTY;
+    for (int offset = 1; offset < entry.size(); offset = decoder.limit()) {
+      int length =
+          decoder.wrap(buffer, offset + CommandHeaderDecoder.BLOCK_LENGTH, 0, 0).skipCommand();
+      Command.Builder command =
+          Protos.parse(Command.parser(), entry.substring(decoder.limit() - length, decoder.limit()))
+              .toBuilder();
+      if (command.hasAdvanceHorizon()) {
         command.setAdvanceBothHorizons(command.getAdvanceHorizon());
       }
+      downgraded = downgraded.concat(encodePreviousEntry(command));
     }
-    return batch.build().toByteString();
+    return downgraded;
+  }
+
+  private static ByteString encodePreviousEntry(MessageLite.Builder command) {
+    return Format1.Entry.newBuilder()
+        .addCommands(command.build().toByteString())
+        .build()
+        .toByteString();
   }
 
   private Step createCondition(Operation operation) {

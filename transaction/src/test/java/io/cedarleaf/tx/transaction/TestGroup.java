@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A fake replicated log. The leader's entries commit, and its confirmations complete, at once
@@ -129,7 +130,10 @@ final class TestGroup {
       while (replica.appliedIndex < committedEntries.size()) {
         ByteString entry = committedEntries.get(replica.appliedIndex++);
         if (!entry.isEmpty()) {
-          replica.stateMachine.applyEntry(replica.appliedIndex, entry);
+          var buffer = new UnsafeBuffer(entry.toByteArray());
+          replica.stateMachine.applyEntry(replica.appliedIndex, buffer, 0, entry.size(), 0);
+          // A state machine must not refer to the entry after the call.
+          buffer.setMemory(0, entry.size(), (byte) 0x55);
         }
       }
     }

@@ -8,11 +8,13 @@ import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 
 /** A state machine over the real store, with the view of the log that its group gives it. */
 final class TestReplica implements ReplicatedLog {
@@ -70,10 +72,10 @@ final class TestReplica implements ReplicatedLog {
 
   void takeProposals() {
     while (proposalRequested) {
-      ByteString entry = stateMachine.takeProposal();
+      DirectBuffer entry = stateMachine.takeProposal();
       proposalRequested = entry != null;
       if (entry != null) {
-        uncommittedEntries.add(entry);
+        uncommittedEntries.add(Protos.copyBytes(entry));
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.EntryFetch;
 import io.cedarleaf.tx.raft.LogWrite;
@@ -16,10 +15,13 @@ import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -284,9 +286,9 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     confirmations.startRound();
     while (proposalRequested && leadingTerm != NOT_LEADING && raft.canPropose()) {
       proposalRequested = false;
-      ByteString data = stateMachine.takeProposal();
+      DirectBuffer data = stateMachine.takeProposal();
       if (data != null) {
-        raft.propose(data);
+        raft.propose(Protos.copyBytes(data));
         proposalRequested = true;
         context.countEvent(LoopEvent.ENTRY_PROPOSED);
       }
@@ -474,7 +476,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         break;
       }
       if (entry.hasData()) {
-        stateMachine.applyEntry(entry.getIndex(), entry.getData());
+        var data = new UnsafeBuffer(entry.getData().asReadOnlyByteBuffer().slice());
+        stateMachine.applyEntry(entry.getIndex(), data, 0, data.capacity(), 0);
       } else if (entry.hasMembership()) {
         countDemotion(entry.getMembership());
       }

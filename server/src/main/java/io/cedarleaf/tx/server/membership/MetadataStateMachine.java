@@ -12,7 +12,10 @@ import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.server.proto.MetadataEntry;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of the metadata group: the cluster map, beside the timestamp oracle. */
@@ -55,10 +58,13 @@ public final class MetadataStateMachine implements GroupStateMachine {
   }
 
   @Override
-  public void applyEntry(long index, ByteString data) {
-    MetadataEntry entry = parseMessage(MetadataEntry.parser(), data);
+  public void applyEntry(
+      long index, DirectBuffer buffer, int offset, int length, long logPosition) {
+    MetadataEntry entry =
+        parseMessage(MetadataEntry.parser(), Protos.copyBytes(buffer, offset, length));
     if (entry.hasOracleEntry()) {
-      oracle.applyEntry(index, entry.getOracleEntry());
+      var oracleEntry = new UnsafeBuffer(entry.getOracleEntry().toByteArray());
+      oracle.applyEntry(index, oracleEntry, 0, oracleEntry.capacity(), 0);
       return;
     }
     MapChange change = entry.getMapChange();
@@ -100,15 +106,19 @@ public final class MetadataStateMachine implements GroupStateMachine {
   }
 
   @Override
-  public @Nullable ByteString takeProposal() {
-    ByteString oracleEntry = oracle.takeProposal();
+  public @Nullable DirectBuffer takeProposal() {
+    DirectBuffer oracleEntry = oracle.takeProposal();
+    var entry = MetadataEntry.newBuilder();
     if (oracleEntry != null) {
-      return MetadataEntry.newBuilder().setOracleEntry(oracleEntry).build().toByteString();
+      entry.setOracleEntry(Protos.copyBytes(oracleEntry));
+    } else {
+      MapChange change = controller == null ? null : controller.takeChange(map);
+      if (change == null) {
+        return null;
+      }
+      entry.setMapChange(change);
     }
-    MapChange change = controller == null ? null : controller.takeChange(map);
-    return change == null
-        ? null
-        : MetadataEntry.newBuilder().setMapChange(change).build().toByteString();
+    return new UnsafeBuffer(entry.build().toByteArray());
   }
 
   @Override

@@ -17,22 +17,23 @@ import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.participant.Validation;
+import io.cedarleaf.tx.transaction.participant.ValidationRequest;
 import io.cedarleaf.tx.transaction.proto.Attempt;
 import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Effects;
-import io.cedarleaf.tx.transaction.proto.Finish;
 import io.cedarleaf.tx.transaction.proto.IndexedStep;
-import io.cedarleaf.tx.transaction.proto.Participants;
 import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.SettleQuery;
 import io.cedarleaf.tx.transaction.proto.Validate;
 import io.cedarleaf.tx.transaction.proto.Validated;
-import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.ParticipantList;
+import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -191,13 +192,14 @@ final class Commit implements Validation.Listener {
     if (!attemptLive) {
       startAttempt();
     } else if (tick != 0 && homeValidation == null) {
-      homeValidation = new Validation(coordinator.validator, createValidate(homeSteps), this);
-      homeValidation.start();
+      homeValidation =
+          coordinator.validator.validate(
+              ValidationRequest.convert(createValidate(homeSteps)), this);
     }
   }
 
   @Override
-  public void onPassed(Effects effects) {
+  public void onPassed(EffectList effects) {
     homeValidation = null;
     long commitTimestamp = Math.max(tick, leadership.getFloor() + 1);
     for (Validated reply : replies.values()) {
@@ -212,44 +214,41 @@ final class Commit implements Validation.Listener {
     }
   }
 
-  private void proposeFlip(Effects effects, long commitTimestamp) {
+  private void proposeFlip(EffectList effects, long commitTimestamp) {
     finished = true;
-    Finish.Builder finish =
-        Finish.newBuilder()
-            .setFinalRecord(
-                FinalRecord.newBuilder()
-                    .setFingerprint(fingerprint)
-                    .setCommitTimestamp(commitTimestamp))
-            .setEffects(effects);
-    if (!replies.isEmpty()) {
-      var participants =
-          Participants.newBuilder().setAttempt(attempt).setCommitTimestamp(commitTimestamp);
-      replies.forEach(
-          (shard, reply) -> participants.addShards(shard).addLogIndexes(reply.getLogIndex()));
-      finish.setParticipants(participants);
-    }
+    var participants = new ParticipantList().reset(attempt.getTerm(), attempt.getSequenceNumber());
+    replies.forEach((shard, reply) -> participants.addParticipant(shard, reply.getLogIndex()));
     ClaimTable claims = coordinator.validator.claims;
     Intent flip =
-        claims.addIntent(
-            ValidatedIntent.newBuilder()
-                .setId(status.id)
-                .setPriority(priority)
-                .setMinCommitTimestamp(commitTimestamp)
-                .setEffects(effects)
+        claims.addFlip(status.id.getHigh(), status.id.getLow(), priority, commitTimestamp, effects);
+    Proposer proposer =
+        coordinator.records.beginFinish(
+            status,
+            FinalRecord.newBuilder()
+                .setFingerprint(fingerprint)
+                .setCommitTimestamp(commitTimestamp)
                 .build(),
-            true);
-    coordinator.records.proposeFinish(
-        status,
-        finish,
-        () -> {
-          leadership.context.countEvent(Event.COMMITTED);
-          claims.commitIntent(flip, commitTimestamp);
-          coordinator.records.resolveParticipants(
-              status.id,
-              finish.getParticipants(),
-              shard -> requireNonNull(replies.get(shard)).getIsContended());
-        },
-        () -> claims.releaseClaim(flip));
+            participants,
+            () -> {
+              leadership.context.countEvent(Event.COMMITTED);
+              claims.commitIntent(flip, commitTimestamp);
+              coordinator.records.resolveParticipants(
+                  status.id,
+                  Resolution.newBuilder().setAttempt(attempt).setCommitTimestamp(commitTimestamp),
+                  participants,
+                  shard -> requireNonNull(replies.get(shard)).getIsContended());
+            },
+            () -> claims.releaseClaim(flip));
+    leadership
+        .proposals
+        .propose(proposer)
+        .writeCommit(
+            status.id.getHigh(),
+            status.id.getLow(),
+            fingerprint,
+            commitTimestamp,
+            participants,
+            effects);
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Attempt;
@@ -96,7 +97,7 @@ public final class Coordinator {
       if (step.hasKey()
           && step.getOperation() != Operation.CHECK_RANGE
           && leadership.context.getShard(step.getKey().getPartition()) == leadership.shard) {
-        validator.keys.prefetchHead(validator.keys.getKey(step.getKey()));
+        validator.keys.prefetchHead(validator.keys.getKey(EncodedKey.encodeKey(step.getKey())));
       }
     }
     var call = new CommitCall(request, responder);
@@ -144,7 +145,7 @@ public final class Coordinator {
       return false;
     }
     try {
-      OpenRecord open = leadership.state.openRecords.get(status.uuid);
+      OpenRecord open = leadership.state.openRecords.get(status.id);
       var stepsByShard =
           groupSteps(call, requireNonNullElse(open, OpenRecord.getDefaultInstance()));
       call.started = true;

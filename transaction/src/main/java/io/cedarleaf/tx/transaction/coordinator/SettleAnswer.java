@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.transaction.proto.Participants;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Settle;
@@ -11,6 +10,7 @@ import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.ParticipantList;
 import java.util.UUID;
 
 /** A home leader's answer to one settle request. It needs nothing from the store. */
@@ -48,7 +48,7 @@ public final class SettleAnswer {
     StatusRecord status = records.findRecord(id);
     if (status != null
         && status.proposedFinish != null
-        && namesIntent(status.proposedFinish.getParticipants(), query)) {
+        && namesIntent(status.proposedFinish, query)) {
       leadership.context.countEvent(Event.SETTLE_WAITED_FOR_FLIP);
       long deadlineNanos = leadership.context.getDeadlineNanos(Limits.DEFAULT_TIMEOUT_MILLIS);
       records.waitForChange(status, deadlineNanos, _ -> answerQuery(query));
@@ -62,10 +62,15 @@ public final class SettleAnswer {
               .setAttempt(query.getAttempt())
               .setLogIndex(query.getLogIndex());
       // A participant list is dropped only when all its intents are gone, so any other is dead.
-      Participants participants = leadership.state.unresolvedCommits.get(id);
-      if (participants != null && namesIntent(participants, query)) {
-        resolution.setCommitTimestamp(participants.getCommitTimestamp()).setIsFinal(true);
-      }
+      long commitTimestamp =
+          leadership.state.unresolvedCommits.findCommitTimestamp(
+              request.getShard(),
+              query.getId().getHigh(),
+              query.getId().getLow(),
+              query.getAttempt().getTerm(),
+              query.getAttempt().getSequenceNumber(),
+              query.getLogIndex());
+      resolution.setCommitTimestamp(commitTimestamp).setIsFinal(commitTimestamp != 0);
       answer.addResolutions(resolution);
     }
     if (--pendingCount == 0) {
@@ -73,10 +78,11 @@ public final class SettleAnswer {
     }
   }
 
-  private boolean namesIntent(Participants participants, SettleQuery query) {
-    int index = participants.getShardsList().indexOf(request.getShard());
-    return index >= 0
-        && participants.getLogIndexes(index) == query.getLogIndex()
-        && participants.getAttempt().equals(query.getAttempt());
+  private boolean namesIntent(ParticipantList participants, SettleQuery query) {
+    return participants.namesIntent(
+        request.getShard(),
+        query.getAttempt().getTerm(),
+        query.getAttempt().getSequenceNumber(),
+        query.getLogIndex());
   }
 }

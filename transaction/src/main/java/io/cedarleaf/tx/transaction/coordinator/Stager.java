@@ -21,6 +21,7 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.Proposer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -69,7 +70,7 @@ public final class Stager {
         () ->
             records.loadRecord(
                 request.getId(), call.deadlineNanos, status -> addToRecord(status, call));
-    if (leadership.state.openRecords.get(Messages.toUuid(request.getId())) != null
+    if (leadership.state.openRecords.get(request.getId()) != null
         && Steps.getConditionTimestamp(request.getStep()) <= leadership.ticks.getNewestTick()) {
       loadRecord.run();
     } else {
@@ -99,7 +100,7 @@ public final class Stager {
     }
     OpenRecord open =
         requireNonNullElse(
-            leadership.state.openRecords.get(status.uuid), OpenRecord.getDefaultInstance());
+            leadership.state.openRecords.get(status.id), OpenRecord.getDefaultInstance());
     for (StagedStep existing : open.getStepsList()) {
       if (existing.getStepIndex() == stepIndex) {
         repeatStep(existing, open, call);
@@ -120,8 +121,7 @@ public final class Stager {
           RefusalCode.LIMIT_EXCEEDED,
           "the staged steps would total %d bytes; the limit is %d"
               .formatted(totalBytes, Limits.MAX_TRANSACTION_BYTES));
-    } else if (!open.hasId()
-        && leadership.state.openRecords.getRows().size() >= MAX_OPEN_RECORD_COUNT) {
+    } else if (!open.hasId() && leadership.state.openRecords.size() >= MAX_OPEN_RECORD_COUNT) {
       leadership.sendRefusal(
           call.responder,
           RefusalCode.OVERLOADED,
@@ -174,7 +174,7 @@ public final class Stager {
     if (leadership.context.hasPassed(nextMeasurementNanos)) {
       nextMeasurementNanos = leadership.context.getDeadlineNanos(MEASUREMENT_INTERVAL_MILLIS);
       openBytes =
-          leadership.state.openRecords.getRows().values().stream()
+          leadership.state.openRecords.copyRows().stream()
               .mapToLong(OpenRecord::getSerializedSize)
               .sum();
     }
@@ -208,19 +208,24 @@ public final class Stager {
             .build();
     status.proposedSteps.add(addition);
     openBytes += addition.getSerializedSize();
-    leadership.proposals.proposeRecord(
+    leadership.proposals.propose(
         Command.newBuilder().setOpen(addition),
-        _ -> {
-          leadership.context.countEvent(Event.STEP_STAGED);
-          status.proposedSteps.removeFirst();
-          writeIntent(
-              requireNonNull(leadership.state.openRecords.get(status.uuid)).getDeadline(), call);
-          records.resumeRequests(status);
-        },
-        () -> {
-          status.proposedSteps.removeFirst();
-          call.responder.sendResponse(Messages.EXPIRED);
-          records.resumeRequests(status);
+        new Proposer() {
+          @Override
+          public void onApplied(long index) {
+            leadership.context.countEvent(Event.STEP_STAGED);
+            status.proposedSteps.removeFirst();
+            writeIntent(
+                requireNonNull(leadership.state.openRecords.get(status.id)).getDeadline(), call);
+            records.resumeRequests(status);
+          }
+
+          @Override
+          public void onExpired() {
+            status.proposedSteps.removeFirst();
+            call.responder.sendResponse(Messages.EXPIRED);
+            records.resumeRequests(status);
+          }
         });
   }
 
@@ -273,7 +278,7 @@ public final class Stager {
 
   private void describeRecord(
       StatusRecord status, boolean includeSteps, long deadlineNanos, Responder responder) {
-    OpenRecord open = leadership.state.openRecords.get(status.uuid);
+    OpenRecord open = leadership.state.openRecords.get(status.id);
     if (open == null) {
       responder.sendResponse(
           Messages.createResponse(Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND)));

@@ -2,8 +2,8 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
-import io.cedarleaf.tx.transaction.proto.Finish;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.state.ParticipantList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -27,8 +27,8 @@ final class StatusRecord {
   /** The applied final record. */
   @Nullable FinalRecord finalRecord;
 
-  /** The final record that is proposed but not applied. */
-  @Nullable Finish proposedFinish;
+  /** The participants of the final record that is proposed but not applied. */
+  @Nullable ParticipantList proposedFinish;
 
   /** The commit request in progress, until it proposes a final record or is refused. */
   @Nullable Commit commit;

@@ -2,20 +2,23 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import static com.google.common.base.Verify.verify;
 
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.transaction.proto.Attempt;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Finish;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
-import io.cedarleaf.tx.transaction.proto.Participants;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.AbortDetailTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.ParticipantList;
+import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +62,7 @@ public final class StatusTable {
     var created = new StatusRecord(id, uuid);
     records.put(uuid, created);
     waitForChange(created, deadlineNanos, action);
-    if (leadership.state.openRecords.get(uuid) != null) {
+    if (leadership.state.openRecords.get(id) != null) {
       finishLoad(created, Optional.empty());
     } else {
       leadership.store.loadFinalRecord(
@@ -97,28 +100,34 @@ public final class StatusTable {
   }
 
   /** Proposes the final record, and ends the running commit's part in deciding it. */
-  void proposeFinish(
-      StatusRecord status, Finish.Builder builder, Runnable onApplied, Runnable onExpired) {
+  Proposer beginFinish(
+      StatusRecord status,
+      FinalRecord finalRecord,
+      ParticipantList participants,
+      Runnable onApplied,
+      Runnable onExpired) {
     verify(
         status.loaded && status.finalRecord == null && status.proposedFinish == null,
         "transaction %s already has a final record",
         status.uuid);
-    Finish finish = builder.setId(status.id).build();
     status.commit = null;
-    status.proposedFinish = finish;
-    leadership.proposals.proposeRecord(
-        Command.newBuilder().setFinish(finish),
-        _ -> {
-          status.proposedFinish = null;
-          status.finalRecord = finish.getFinalRecord();
-          onApplied.run();
-          resumeRequests(status);
-        },
-        () -> {
-          status.proposedFinish = null;
-          onExpired.run();
-          resumeRequests(status);
-        });
+    status.proposedFinish = participants;
+    return new Proposer() {
+      @Override
+      public void onApplied(long index) {
+        status.proposedFinish = null;
+        status.finalRecord = finalRecord;
+        onApplied.run();
+        resumeRequests(status);
+      }
+
+      @Override
+      public void onExpired() {
+        status.proposedFinish = null;
+        onExpired.run();
+        resumeRequests(status);
+      }
+    };
   }
 
   /** Calls back with the final outcome, which is abort unless another was proposed first. */
@@ -148,7 +157,7 @@ public final class StatusTable {
       shards.addAll(status.commit.getParticipantShards());
       status.commit.cancel();
     }
-    OpenRecord open = leadership.state.openRecords.get(status.uuid);
+    OpenRecord open = leadership.state.openRecords.get(status.id);
     if (open != null) {
       open.getStepsList()
           .forEach(step -> shards.add(leadership.context.getShard(step.getKey().getPartition())));
@@ -156,26 +165,32 @@ public final class StatusTable {
     shards.remove(leadership.shard);
     FinalRecord.Builder finalRecord =
         FinalRecord.newBuilder().setFingerprint(fingerprint).setAbort(abort);
-    proposeFinish(
-        status,
+    Proposer proposer =
+        beginFinish(
+            status,
+            finalRecord.build(),
+            new ParticipantList(),
+            () -> {
+              leadership.context.countEvent(Event.ofAbort(abort.getReason()));
+              Call call =
+                  Call.newBuilder()
+                      .setResolve(Resolution.newBuilder().setId(status.id).setIsFinal(true))
+                      .build();
+              // The sweeper of a shard that misses this call finds the intents by itself.
+              long deadlineNanos = leadership.context.getDeadlineNanos(1_000);
+              for (int shard : shards) {
+                leadership.router.call(
+                    shard, call, () -> leadership.isActiveBefore(deadlineNanos), _ -> {});
+              }
+            },
+            () -> {});
+    Finish.Builder finish =
         Finish.newBuilder()
+            .setId(status.id)
             .setFinalRecord(finalRecord)
             .setDetailsTimestamp(
-                AbortDetailTable.hasDetails(abort) ? leadership.ticks.getNewestTick() : 0),
-        () -> {
-          leadership.context.countEvent(Event.ofAbort(abort.getReason()));
-          Call call =
-              Call.newBuilder()
-                  .setResolve(Resolution.newBuilder().setId(status.id).setIsFinal(true))
-                  .build();
-          // The sweeper of a shard that misses this call finds the intents by itself.
-          long deadlineNanos = leadership.context.getDeadlineNanos(1_000);
-          for (int shard : shards) {
-            leadership.router.call(
-                shard, call, () -> leadership.isActiveBefore(deadlineNanos), _ -> {});
-          }
-        },
-        () -> {});
+                AbortDetailTable.hasDetails(abort) ? leadership.ticks.getNewestTick() : 0);
+    leadership.proposals.propose(Command.newBuilder().setFinish(finish), proposer);
   }
 
   /**
@@ -183,17 +198,14 @@ public final class StatusTable {
    * Only a shard whose intent is contended is told at once.
    */
   public void resolveParticipants(
-      TransactionId id, Participants participants, IntPredicate isContended) {
-    int[] remainingCount = {participants.getShardsCount()};
-    for (int index = 0; index < participants.getShardsCount(); index++) {
-      Resolution.Builder resolution =
-          Resolution.newBuilder()
-              .setId(id)
-              .setAttempt(participants.getAttempt())
-              .setLogIndex(participants.getLogIndexes(index))
-              .setCommitTimestamp(participants.getCommitTimestamp())
-              .setIsFinal(true);
-      int shard = participants.getShards(index);
+      TransactionId id,
+      Resolution.Builder resolution,
+      ParticipantList participants,
+      IntPredicate isContended) {
+    int[] remainingCount = {participants.getCount()};
+    for (int index = 0; index < participants.getCount(); index++) {
+      resolution.setId(id).setLogIndex(participants.getLogIndex(index)).setIsFinal(true);
+      int shard = participants.getShard(index);
       leadership.router.callInBackground(
           shard,
           Call.newBuilder().setResolve(resolution).build(),
@@ -206,6 +218,27 @@ public final class StatusTable {
             }
           });
     }
+  }
+
+  /** Resolves the commits of earlier leaders. */
+  public void resumeResolutions() {
+    Map<Resolution, ParticipantList> commits = new LinkedHashMap<>();
+    leadership.state.unresolvedCommits.forEachIntent(
+        (shard, idHigh, idLow, term, sequence, logIndex, commitTimestamp) ->
+            commits
+                .computeIfAbsent(
+                    Resolution.newBuilder()
+                        .setId(TransactionIds.createId(idHigh, idLow))
+                        .setAttempt(Attempt.newBuilder().setTerm(term).setSequenceNumber(sequence))
+                        .setCommitTimestamp(commitTimestamp)
+                        .build(),
+                    _ -> new ParticipantList())
+                .addParticipant(shard, logIndex));
+    commits.forEach(
+        (resolution, participants) -> {
+          leadership.context.countEvent(Event.RESOLUTION_RESUMED);
+          resolveParticipants(resolution.getId(), resolution.toBuilder(), participants, _ -> true);
+        });
   }
 
   /** Aborts the commits whose deadline has passed, and forgets the requests whose deadline has. */

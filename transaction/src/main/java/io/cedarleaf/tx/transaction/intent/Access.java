@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.intent;
 
 import io.cedarleaf.tx.api.proto.Operation;
-import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.transaction.sbe.EffectType;
 
 /** How a transaction uses a key. */
 public enum Access {
@@ -24,13 +24,11 @@ public enum Access {
     };
   }
 
-  static Access of(Mutation mutation) {
-    if (mutation.getClears()) {
-      return EXCLUSIVE;
-    }
-    return switch (mutation.getKind()) {
-      case COUNTER -> ADD;
-      case LOG -> APPEND;
+  static Access of(EffectType effect) {
+    return switch (effect) {
+      case CHECK -> CHECK;
+      case DELTA -> ADD;
+      case LOG_ENTRY -> APPEND;
       default -> EXCLUSIVE;
     };
   }

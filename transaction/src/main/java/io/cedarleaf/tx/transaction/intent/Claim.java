@@ -1,63 +1,65 @@
 package io.cedarleaf.tx.transaction.intent;
 
-import io.cedarleaf.tx.api.proto.Key;
+import com.google.common.collect.ComparisonChain;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction's use of keys on one shard, in the leader's memory. It is an {@link Intent}, or
  * it only holds back younger transactions: for a validation that is waiting, or for a rerun.
  */
 public class Claim {
-  /** Older transactions come first. */
-  public static final Comparator<Claim> AGE_ORDER =
-      Comparator.<Claim>comparingLong(claim -> claim.priority).thenComparing(claim -> claim.id);
-
   /** The use of one key. index is the position in that key's list of uses. */
   public static final class KeyUse {
     public final Claim claim;
     public final KeyState key;
     public final Access access;
+
+    /** The kind of record that an intent leaves if it commits, or null if it writes nothing. */
+    final @Nullable RecordKind writtenKind;
+
+    /** The amount that an intent adds to a counter. */
     final long delta;
+
     int index;
 
-    KeyUse(Claim claim, KeyState key, Access access, long delta) {
+    /** The claim's next use. */
+    @Nullable KeyUse next;
+
+    KeyUse(Claim claim, KeyState key, Access access, @Nullable RecordKind writtenKind, long delta) {
       this.claim = claim;
       this.key = key;
       this.access = access;
+      this.writtenKind = writtenKind;
       this.delta = delta;
     }
   }
 
-  public final UUID id;
+  public final long idHigh;
+  public final long idLow;
   public final long priority;
-  public final List<KeyUse> keyUses = new ArrayList<>(1);
-  public final List<Key> checkedRanges;
-  private final List<Waiter> waiters = new ArrayList<>();
+  @Nullable KeyUse firstUse;
+  @Nullable KeyUse lastUse;
+  boolean checksRanges;
+  private @Nullable List<Waiter> waiters;
   private boolean released;
 
-  public Claim(UUID id, long priority, List<Key> checkedRanges) {
-    this.id = id;
+  public Claim(long idHigh, long idLow, long priority) {
+    this.idHigh = idHigh;
+    this.idLow = idLow;
     this.priority = priority;
-    this.checkedRanges = checkedRanges;
   }
 
-  public static boolean isInRange(Key key, Key range) {
-    return key.getPartition().equals(range.getPartition())
-        && key.getItem().startsWith(range.getItem());
-  }
-
-  /** delta is the amount that an intent adds to a counter, and otherwise 0. */
-  public void addKeyUse(KeyState key, Access access, long delta) {
-    keyUses.add(new KeyUse(this, key, access, delta));
-  }
-
-  public boolean writesInRange(Key range) {
-    return keyUses.stream()
-        .anyMatch(use -> use.access != Access.CHECK && isInRange(use.key.key, range));
+  /** Returns a negative number if this claim's transaction is older than the given one. */
+  public int compareAge(long otherPriority, long otherIdHigh, long otherIdLow) {
+    return ComparisonChain.start()
+        .compare(priority, otherPriority)
+        .compare(idHigh, otherIdHigh)
+        .compare(idLow, otherIdLow)
+        .result();
   }
 
   boolean isReleased() {
@@ -69,10 +71,16 @@ public class Claim {
   }
 
   public void addWaiter(Waiter waiter) {
+    if (waiters == null) {
+      waiters = new ArrayList<>(2);
+    }
     waiters.add(waiter);
   }
 
   public void resumeWaiters(LoopContext context) {
+    if (waiters == null) {
+      return;
+    }
     for (Waiter waiter : waiters) {
       context.deferTask(
           () -> {

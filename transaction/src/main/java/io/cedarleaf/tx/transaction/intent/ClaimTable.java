@@ -2,21 +2,20 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static com.google.common.base.Verify.verify;
 
-import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
-import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
-import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
+import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.sbe.EffectType;
+import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Indexes a leader's claims by key and range, and keeps the cached keys in step with commits. */
@@ -24,35 +23,57 @@ public final class ClaimTable {
   /** The time between the folds of a counter, and the age of the deltas that one takes. */
   private static final long FOLD_DELAY = Timestamps.toInterval(Duration.ofMillis(100));
 
+  /** A range that a claim checks. */
+  public record RangeUse(Claim claim, EncodedKey range) {}
+
   private final Leadership leadership;
   private final KeyCache keys;
-  private final Set<Claim> claims = new LinkedHashSet<>();
-  private final Set<Claim> rangeClaims = new LinkedHashSet<>();
-
-  /** Validated intents by transaction, oldest first. Flips are not included. */
-  private final Map<UUID, Intent> intents = new LinkedHashMap<>();
-
+  private final List<RangeUse> rangeUses = new ArrayList<>();
   private final Set<RangeCheck> rangeChecks = new LinkedHashSet<>();
+
+  /** Validated intents by transaction. Flips are not included. */
+  private final IdTable<Intent> intents = new IdTable<>();
+
+  // By home shard, the ends of a list of those intents in log order.
+  private final @Nullable Intent[] oldestIntents;
+  private final @Nullable Intent[] newestIntents;
 
   public ClaimTable(Leadership leadership, KeyCache keys) {
     this.leadership = leadership;
     this.keys = keys;
+    this.oldestIntents = new Intent[leadership.context.map.getShardsCount()];
+    this.newestIntents = new Intent[oldestIntents.length];
   }
 
-  public @Nullable Intent findIntent(UUID id) {
-    return intents.get(id);
+  public @Nullable Intent findIntent(long idHigh, long idLow) {
+    return intents.get(idHigh, idLow);
   }
 
-  public Collection<Intent> getIntents() {
-    return intents.values();
+  /** Returns the validated intents that are at least ageNanos old. */
+  public List<Intent> findOldIntents(long ageNanos) {
+    List<Intent> found = new ArrayList<>();
+    for (Intent oldest : oldestIntents) {
+      for (Intent intent = oldest;
+          intent != null && leadership.context.hasPassed(intent.createdNanos + ageNanos);
+          intent = intent.newer) {
+        found.add(intent);
+      }
+    }
+    return found;
   }
 
-  public Set<Claim> getClaims() {
-    return claims;
+  /** Returns a log index up to which every intent of homeShard is resolved in every later term. */
+  public long getWatermark(int homeShard) {
+    Intent oldest = oldestIntents[homeShard];
+    // A deposed leader has not seen the intents above its applied index.
+    long watermark = leadership.appliedIndex;
+    return oldest == null || oldest.logIndex == 0
+        ? watermark
+        : Math.min(watermark, oldest.logIndex - 1);
   }
 
-  public Set<Claim> getRangeClaims() {
-    return rangeClaims;
+  public List<RangeUse> getRangeUses() {
+    return rangeUses;
   }
 
   /** Returns the range checks in progress, which are told of each committed write. */
@@ -60,64 +81,154 @@ public final class ClaimTable {
     return rangeChecks;
   }
 
-  public void addClaim(Claim claim) {
-    claim.keyUses.forEach(use -> use.key.addUse(use));
-    indexClaim(claim);
+  public void addKeyUse(Claim claim, KeyState key, Access access) {
+    addKeyUse(new KeyUse(claim, key, access, null, 0));
   }
 
-  private void indexClaim(Claim claim) {
-    claims.add(claim);
-    if (!claim.checkedRanges.isEmpty()) {
-      rangeClaims.add(claim);
+  private void addKeyUse(KeyUse use) {
+    Claim claim = use.claim;
+    if (claim.lastUse == null) {
+      claim.firstUse = use;
+    } else {
+      claim.lastUse.next = use;
     }
+    claim.lastUse = use;
+    keys.retainKey(use.key);
+    use.key.addUse(use);
   }
 
-  public Intent addIntent(ValidatedIntent content, boolean isFlip) {
-    var intent = new Intent(content, isFlip, leadership.context.getNowNanos());
-    for (Mutation mutation : content.getEffects().getMutationsList()) {
-      Access access = Access.of(mutation);
-      addKeyUse(intent, mutation.getKey(), access, access == Access.ADD ? mutation.getDelta() : 0);
-    }
-    for (Key key : content.getEffects().getCheckedKeysList()) {
-      addKeyUse(intent, key, Access.CHECK, 0);
-    }
-    indexClaim(intent);
-    if (!isFlip) {
-      verify(intents.put(intent.id, intent) == null, "transaction %s has two intents", intent.id);
-    }
+  public void addRangeUse(Claim claim, EncodedKey range) {
+    claim.checksRanges = true;
+    rangeUses.add(new RangeUse(claim, range.copy()));
+  }
+
+  /** Adds a validated intent, and reads effects to their end. Calls must be in log order. */
+  public Intent addIntent(
+      long idHigh,
+      long idLow,
+      long attemptTerm,
+      long attemptSequence,
+      long priority,
+      long minCommitTimestamp,
+      EffectList effects) {
+    int home = leadership.context.getHomeShard(idHigh, idLow);
+    long nowNanos = leadership.context.getNowNanos();
+    var intent =
+        new Intent(
+            idHigh,
+            idLow,
+            attemptTerm,
+            attemptSequence,
+            priority,
+            minCommitTimestamp,
+            home,
+            nowNanos);
+    verify(
+        intents.put(idHigh, idLow, intent) == null,
+        "the transaction with idHigh=%s and idLow=%s has two intents",
+        idHigh,
+        idLow);
+    linkIntents(home, newestIntents[home], intent);
+    newestIntents[home] = intent;
+    addEffects(intent, effects);
     return intent;
   }
 
-  private void addKeyUse(Intent intent, Key key, Access access, long delta) {
-    KeyState state = keys.getKey(key);
-    intent.addKeyUse(state, access, delta);
-    state.addUse(intent.keyUses.getLast());
+  /** Adds the home steps of a proposed commit, and reads effects to their end. */
+  public Intent addFlip(
+      long idHigh, long idLow, long priority, long commitTimestamp, EffectList effects) {
+    long nowNanos = leadership.context.getNowNanos();
+    var flip =
+        new Intent(idHigh, idLow, 0, 0, priority, commitTimestamp, Intent.NO_SHARD, nowNanos);
+    addEffects(flip, effects);
+    return flip;
+  }
+
+  private void addEffects(Intent intent, EffectList effects) {
+    while (effects.next()) {
+      EffectType type = effects.getType();
+      if (type == EffectType.CHECK_RANGE) {
+        addRangeUse(intent, effects.getKey());
+        continue;
+      }
+      KeyState key = keys.getKey(effects.getKey());
+      KeyUse previous = intent.lastUse;
+      // One use covers all appends to a log.
+      if (type != EffectType.LOG_ENTRY
+          || previous == null
+          || !previous.key.equals(key)
+          || previous.access != Access.APPEND) {
+        addKeyUse(
+            new KeyUse(intent, key, Access.of(type), getWrittenKind(type), effects.getDelta()));
+      }
+    }
+  }
+
+  private static @Nullable RecordKind getWrittenKind(EffectType type) {
+    return switch (type) {
+      case VALUE -> RecordKind.VALUE;
+      case TOMBSTONE -> RecordKind.ABSENT;
+      case DELTA -> RecordKind.COUNTER;
+      case LOG_ENTRY -> RecordKind.LOG;
+      default -> null;
+    };
+  }
+
+  /** Makes two intents of home adjacent. null stands for an end of the list. */
+  private void linkIntents(int home, @Nullable Intent older, @Nullable Intent newer) {
+    if (older == null) {
+      oldestIntents[home] = newer;
+    } else {
+      older.newer = newer;
+    }
+    if (newer == null) {
+      newestIntents[home] = older;
+    } else {
+      newer.older = older;
+    }
   }
 
   public void releaseClaim(Claim claim) {
-    if (!claims.remove(claim)) {
+    if (claim.isReleased()) {
       return;
     }
     claim.markReleased();
-    claim.keyUses.forEach(use -> use.key.removeUse(use));
-    rangeClaims.remove(claim);
-    intents.remove(claim.id, claim);
+    for (KeyUse use = claim.firstUse; use != null; use = use.next) {
+      use.key.removeUse(use);
+      keys.releaseKey(use.key);
+    }
+    if (claim.checksRanges) {
+      rangeUses.removeIf(use -> use.claim.equals(claim));
+    }
+    if (claim instanceof Intent intent && !intent.isFlip) {
+      intents.remove(intent.idHigh, intent.idLow);
+      linkIntents(intent.homeShard, intent.older, intent.newer);
+      // A dead intent in the old generation would keep every later one reachable.
+      intent.older = null;
+      intent.newer = null;
+    }
     claim.resumeWaiters(leadership.context);
   }
 
   /** Releases an intent whose effects the replicated state has just applied. */
   public void commitIntent(Intent intent, long commitTimestamp) {
+    verify(!intent.isReleased(), "the intent at logIndex=%s was released", intent.logIndex);
     // A check writes nothing, but a later write of its key must still be ordered after it.
     leadership.raiseFloor(commitTimestamp);
     releaseClaim(intent);
-    List<Mutation> mutations = intent.content.getEffects().getMutationsList();
-    for (int index = 0; index < mutations.size(); index++) {
-      Mutation mutation = mutations.get(index);
-      KeyState key = intent.keyUses.get(index).key;
-      key.applyMutation(mutation, commitTimestamp);
-      rangeChecks.forEach(check -> check.observeWrite(mutation, commitTimestamp));
-      foldCounter(key);
+    for (KeyUse use = intent.firstUse; use != null; use = use.next) {
+      if (use.writtenKind != null) {
+        applyWrite(use.key, use.writtenKind, use.delta, commitTimestamp);
+      }
     }
+  }
+
+  private void applyWrite(KeyState key, RecordKind kind, long delta, long commitTimestamp) {
+    key.applyWrite(kind, delta, commitTimestamp);
+    if (!rangeChecks.isEmpty()) {
+      rangeChecks.forEach(check -> check.observeWrite(key.key, kind, commitTimestamp));
+    }
+    foldCounter(key);
   }
 
   private void foldCounter(KeyState key) {
@@ -125,16 +236,16 @@ public final class ClaimTable {
     int minDeltaCount = leadership.context.options.foldDeltaCount();
     long newestTick = leadership.ticks.getNewestTick();
     if (counter == null
-        || counter.getUnfoldedCount() < minDeltaCount
         || newestTick < counter.nextFoldTick
-        || !key.hasOnlyAdds()) {
+        || counter.getUnfoldedCount() < minDeltaCount
+        || !key.isCompatible(Access.ADD)) {
       return;
     }
     counter.nextFoldTick = newestTick + FOLD_DELAY;
     long closedTimestamp = Math.min(leadership.getFloor(), newestTick - FOLD_DELAY);
     for (KeyUse use : key.getUses()) {
       if (use.claim instanceof Intent pending) {
-        closedTimestamp = Math.min(closedTimestamp, pending.content.getMinCommitTimestamp() - 1);
+        closedTimestamp = Math.min(closedTimestamp, pending.minCommitTimestamp - 1);
       }
     }
     Delta base = counter.foldDeltas(closedTimestamp, minDeltaCount);

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.transaction.runtime.SortedLongs;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Counter {
   static final int MAX_DELTA_COUNT = 1 << 18;
+  private static final int MAX_RETAINED_DELTA_COUNT = 32;
 
   /** Folded deltas stay this long. Delayed reads would otherwise all go to the store. */
   private static final long HISTORY_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(15));
@@ -33,10 +34,20 @@ public final class Counter {
   /** The earliest tick at which to try the next fold. */
   long nextFoldTick;
 
-  Counter(long baseTimestamp, long baseTotal, List<Delta> deltas) {
-    this.baseTimestamp = baseTimestamp;
-    this.baseTotal = baseTotal;
-    deltas.forEach(delta -> insertDelta(deltaCount, delta.timestamp(), delta.amount()));
+  /**
+   * Starts over with total, the sum of the adds committed so far, of which version is the newest.
+   */
+  Counter reset(long version, long total) {
+    if (timestamps.length > MAX_RETAINED_DELTA_COUNT) {
+      timestamps = new long[2];
+      totals = new long[2];
+    }
+    deltaCount = 0;
+    foldTimestamp = 0;
+    nextFoldTick = 0;
+    baseTimestamp = version;
+    baseTotal = total;
+    return this;
   }
 
   /** Returns whether the counter has had enough adds for a fold within the last seconds. */
@@ -91,7 +102,8 @@ public final class Counter {
     Delta base = requireNonNull(getTotalAt(closedTimestamp));
     foldTimestamp = base.timestamp();
     int expiredCount = countDeltasUpTo(foldTimestamp - HISTORY_INTERVAL);
-    if (expiredCount > 0) {
+    // Advancing the base moves every remaining delta.
+    if (expiredCount > deltaCount / 4) {
       advanceBase(expiredCount);
     }
     return base;
@@ -126,18 +138,7 @@ public final class Counter {
     System.arraycopy(totals, count, totals, 0, deltaCount);
   }
 
-  /** Arrays.binarySearch would not find the last of equal timestamps. */
   private int countDeltasUpTo(long timestamp) {
-    int low = 0;
-    int high = deltaCount;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (timestamps[middle] <= timestamp) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return SortedLongs.countUpTo(timestamps, 1, deltaCount, timestamp);
   }
 }

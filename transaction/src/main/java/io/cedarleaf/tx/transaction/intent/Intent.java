@@ -2,18 +2,27 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.proto.Attempt;
 import io.cedarleaf.tx.transaction.proto.Resolution;
-import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
-import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A validated intent, proposed or applied, or the home steps of a proposed flip. */
-public final class Intent extends Claim {
+public final class Intent extends Claim implements Proposer {
   private static final long STUCK_AGE_NANOS = SECONDS.toNanos(1);
 
-  public final ValidatedIntent content;
+  /** The homeShard of a flip. */
+  static final int NO_SHARD = -1;
+
+  public final long attemptTerm;
+  public final long attemptSequence;
+  public final long minCommitTimestamp;
+  public final int homeShard;
 
   /** A flip is never settled: it is released when its entry is applied. */
   public final boolean isFlip;
@@ -38,21 +47,34 @@ public final class Intent extends Claim {
   /** An entry that removes this intent has been proposed. */
   boolean resolving;
 
-  private final List<Runnable> appliedCallbacks = new ArrayList<>(1);
+  // The neighbors in the list of the intents of one home.
+  @Nullable Intent older;
+  @Nullable Intent newer;
 
-  Intent(ValidatedIntent content, boolean isFlip, long createdNanos) {
-    super(
-        Messages.toUuid(content.getId()),
-        content.getPriority(),
-        content.getEffects().getCheckedRangesList());
-    this.content = content;
-    this.isFlip = isFlip;
+  private @Nullable Runnable firstCallback;
+  private @Nullable List<Runnable> laterCallbacks;
+
+  Intent(
+      long idHigh,
+      long idLow,
+      long attemptTerm,
+      long attemptSequence,
+      long priority,
+      long minCommitTimestamp,
+      int homeShard,
+      long createdNanos) {
+    super(idHigh, idLow, priority);
+    this.attemptTerm = attemptTerm;
+    this.attemptSequence = attemptSequence;
+    this.minCommitTimestamp = minCommitTimestamp;
+    this.homeShard = homeShard;
+    this.isFlip = homeShard == NO_SHARD;
     this.createdNanos = createdNanos;
   }
 
   /** Returns the lowest timestamp at which this intent may still become a write. */
   public long getBlockedTimestamp() {
-    return Math.max(content.getMinCommitTimestamp(), pushedTimestamp + 1);
+    return Math.max(minCommitTimestamp, pushedTimestamp + 1);
   }
 
   /** Returns whether this intent has outlasted a failover of its home. */
@@ -62,7 +84,7 @@ public final class Intent extends Claim {
 
   /** Returns whether a key of this intent has another claim, which suggests that it is hot. */
   public boolean isContended() {
-    for (KeyUse use : keyUses) {
+    for (KeyUse use = firstUse; use != null; use = use.next) {
       if (use.key.getUses().size() > 1) {
         return true;
       }
@@ -73,22 +95,32 @@ public final class Intent extends Claim {
   public void runWhenApplied(Runnable callback) {
     if (logIndex != 0) {
       callback.run();
+    } else if (firstCallback == null) {
+      firstCallback = callback;
     } else {
-      appliedCallbacks.add(callback);
+      laterCallbacks = laterCallbacks == null ? new ArrayList<>(1) : laterCallbacks;
+      laterCallbacks.add(callback);
     }
   }
 
-  public void markApplied(long index) {
+  @Override
+  public void onApplied(long index) {
     logIndex = index;
-    appliedCallbacks.forEach(Runnable::run);
-    appliedCallbacks.clear();
+    if (firstCallback != null) {
+      firstCallback.run();
+      firstCallback = null;
+    }
+    if (laterCallbacks != null) {
+      laterCallbacks.forEach(Runnable::run);
+      laterCallbacks = null;
+    }
   }
 
   /** Returns a resolution that drops exactly this intent. */
   public Resolution.Builder createResolution() {
     return Resolution.newBuilder()
-        .setId(content.getId())
-        .setAttempt(content.getAttempt())
+        .setId(TransactionIds.createId(idHigh, idLow))
+        .setAttempt(Attempt.newBuilder().setTerm(attemptTerm).setSequenceNumber(attemptSequence))
         .setLogIndex(logIndex);
   }
 }

@@ -2,103 +2,151 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.ShardStore.Head;
-import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.Fold;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.Proposer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
+import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's {@link KeyState} objects for the keys in use. */
+/**
+ * A leader's {@link KeyState} objects for the keys in use. An evicted object serves another key.
+ */
 public final class KeyCache {
-  /** Key's own hash code is slow. */
-  private record CacheKey(String partition, String item) {
-    CacheKey(Key key) {
-      this(key.getPartition(), key.getItem());
-    }
-  }
+  private static final int MAX_POOLED_KEY_COUNT = 1_024;
+  private static final float LOAD_FACTOR = 0.3f;
 
   private final Leadership leadership;
-  private final Map<CacheKey, KeyState> activeKeys = new LinkedHashMap<>();
+  private final Object2ObjectHashMap<EncodedKey, KeyState> activeKeys =
+      new Object2ObjectHashMap<>(64, LOAD_FACTOR);
+
+  /** The keys that were added or became unused since the last tick, and unused hot counters. */
+  private final ArrayDeque<KeyState> evictionQueue = new ArrayDeque<>();
+
+  private final ArrayDeque<KeyState> freeStates = new ArrayDeque<>();
 
   public KeyCache(Leadership leadership) {
     this.leadership = leadership;
   }
 
   /** Returns the state of a key that is in use or was until the last tick. */
-  public @Nullable KeyState findKey(Key key) {
-    return activeKeys.get(new CacheKey(key));
+  public @Nullable KeyState findKey(EncodedKey key) {
+    return activeKeys.get(key);
   }
 
-  /** The result is valid until the next tick, and for as long as it is in use. */
-  public KeyState getKey(Key key) {
-    return activeKeys.computeIfAbsent(new CacheKey(key), _ -> activateKey(key));
+  /** Returns the keys in range that have a claim. */
+  public List<KeyState> findKeysInRange(EncodedKey range) {
+    List<KeyState> found = new ArrayList<>();
+    for (KeyState state : activeKeys.values()) {
+      if (!state.getUses().isEmpty() && range.isPrefixOf(state.key)) {
+        found.add(state);
+      }
+    }
+    return found;
   }
 
-  private KeyState activateKey(Key key) {
-    var state = new KeyState(key);
-    Head head = leadership.store.findHead(EncodedKey.encodeKey(key));
+  /** The result is valid until the next tick, and for as long as it is retained or has a claim. */
+  public KeyState getKey(EncodedKey key) {
+    KeyState state = activeKeys.get(key);
+    return state != null ? state : activateKey(key);
+  }
+
+  private KeyState activateKey(EncodedKey key) {
+    KeyState state = freeStates.isEmpty() ? new KeyState() : freeStates.removeLast();
+    state.assignKey(key);
+    Head head = leadership.store.findHead(key);
     if (head != null) {
       state.setHead(head);
     }
+    activeKeys.put(state.key, state);
+    queueEviction(state);
     return state;
   }
 
-  public void tick() {
-    activeKeys.values().removeIf(this::deactivateIfIdle);
+  public void retainKey(KeyState state) {
+    state.referenceCount++;
   }
 
-  private boolean deactivateIfIdle(KeyState state) {
-    // An idle key keeps only its newest total.
-    if (!state.isEvictable()
-        || (state.counter != null && state.counter.isHot(leadership.ticks.getNewestTick()))) {
-      return false;
+  public void releaseKey(KeyState state) {
+    if (--state.referenceCount == 0) {
+      queueEviction(state);
     }
-    if (state.loaded && state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
+  }
+
+  private void queueEviction(KeyState state) {
+    if (!state.isQueuedForEviction) {
+      state.isQueuedForEviction = true;
+      evictionQueue.add(state);
+    }
+  }
+
+  public void tick() {
+    for (int count = evictionQueue.size(); count > 0; count--) {
+      KeyState state = evictionQueue.remove();
+      state.isQueuedForEviction = false;
+      if (state.referenceCount == 0) {
+        evictKey(state);
+      }
+    }
+    // A large transaction must not slow down every later search of a range.
+    if (activeKeys.capacity() > 16 * Math.max(activeKeys.size(), MAX_POOLED_KEY_COUNT)) {
+      activeKeys.compact();
+    }
+  }
+
+  private void evictKey(KeyState state) {
+    // The store's index has only the newest total.
+    if (state.counter != null && state.counter.isHot(leadership.ticks.getNewestTick())) {
+      queueEviction(state);
+      return;
+    }
+    if (state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
       proposeFold(state, new Delta(state.version, state.getTotal()), 0);
     }
-    return true;
+    activeKeys.remove(state.key);
+    state.clear();
+    if (freeStates.size() < MAX_POOLED_KEY_COUNT) {
+      freeStates.add(state);
+    }
   }
 
   /** No add may commit at or below base. remainingCount adds are above it. */
   void proposeFold(KeyState state, Delta base, int remainingCount) {
     state.unfoldedCount = remainingCount;
     leadership.context.countEvent(Event.COUNTER_FOLDED);
-    Fold.Builder fold =
-        Fold.newBuilder().setKey(state.key).setTimestamp(base.timestamp()).setTotal(base.amount());
-    leadership.proposals.proposeLazily(Command.newBuilder().setFold(fold), _ -> {});
+    leadership
+        .proposals
+        .proposeLazily(Proposer.NONE)
+        .writeFold(state.key, base.timestamp(), base.amount());
   }
 
   /** Starts to load the key's newest state, unless it is loaded or being loaded. */
   public void prefetchHead(KeyState state) {
-    if (!state.loaded && state.loadCallbacks == null) {
-      state.loadCallbacks = new ArrayList<>(1);
-      startLoad(state);
+    if (state.loaded || state.loadCallbacks != null) {
+      return;
     }
+    state.loadCallbacks = new ArrayList<>(1);
+    retainKey(state);
+    leadership.context.countEvent(Event.HEAD_LOADED);
+    leadership.store.loadHead(
+        state.key,
+        leadership.guardCallback(
+            head -> {
+              state.setHead(head);
+              requireNonNull(state.loadCallbacks).forEach(leadership.context::deferTask);
+              state.loadCallbacks = null;
+              releaseKey(state);
+            }));
   }
 
   /** Calls back, in a later task, once the key is loaded. It must not be loaded now. */
   public void loadHead(KeyState state, Runnable callback) {
     prefetchHead(state);
     requireNonNull(state.loadCallbacks).add(callback);
-  }
-
-  private void startLoad(KeyState state) {
-
-    leadership.context.countEvent(Event.HEAD_LOADED);
-    leadership.store.loadHead(
-        EncodedKey.encodeKey(state.key),
-        leadership.guardCallback(
-            head -> {
-              state.setHead(head);
-              requireNonNull(state.loadCallbacks).forEach(leadership.context::deferTask);
-              state.loadCallbacks = null;
-            }));
   }
 }

@@ -1,17 +1,19 @@
 package io.cedarleaf.tx.transaction.intent;
 
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
-import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one key: its newest committed state, and the claims on it. */
+@SuppressWarnings("EnumOrdinal") // useCounts is never stored or sent.
 public final class KeyState {
-  public final Key key;
+  public final EncodedKey key = new EncodedKey();
+  private final ExpandableArrayBuffer keyBytes = new ExpandableArrayBuffer(48);
 
   /** kind, version and counter are meaningful only if this is set. */
   public boolean loaded;
@@ -26,32 +28,48 @@ public final class KeyState {
   /** Waits for the load in progress, if there is one. */
   @Nullable List<Runnable> loadCallbacks;
 
-  /** Validations in progress that refer to this object. */
-  public int referenceCount;
+  /** The uses, validations, reads and loads that refer to this object. */
+  int referenceCount;
+
+  boolean isQueuedForEviction;
+
+  /** This key's index among the keys of the validation that looked it up last. */
+  public int validationIndex;
+
+  /** The object that counter refers to while the key is a counter. */
+  private final Counter reusedCounter = new Counter();
 
   private final List<KeyUse> uses = new ArrayList<>();
-  private int addCount;
+
+  /** The number of uses by the ordinal of their access. */
+  private final int[] useCounts = new int[Access.values().length];
 
   /** Sums of the intents' deltas. They may wrap; added to the total, they give the exact bound. */
   private long positiveDeltaSum;
 
   private long negativeDeltaSum;
 
-  KeyState(Key key) {
-    this.key = key;
+  void assignKey(EncodedKey source) {
+    keyBytes.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
+    key.wrap(keyBytes, 0, source.getLength());
   }
 
-  boolean isEvictable() {
-    return referenceCount == 0 && loadCallbacks == null && uses.isEmpty();
+  /** Forgets the key, which has no use. */
+  void clear() {
+    key.wrap(keyBytes, 0, 0);
+    setHead(Head.NEVER_WRITTEN);
+    reusedCounter.reset(0, 0);
+    loaded = false;
   }
 
   public List<KeyUse> getUses() {
     return uses;
   }
 
-  /** Lets an add skip the search through the many intents of a hot counter. */
-  public boolean hasOnlyAdds() {
-    return addCount == uses.size();
+  /** Returns whether access is compatible with every use, without a search through them. */
+  public boolean isCompatible(Access access) {
+    return uses.isEmpty()
+        || (access.isCompatible(access) && useCounts[access.ordinal()] == uses.size());
   }
 
   void addUse(KeyUse use) {
@@ -70,7 +88,7 @@ public final class KeyState {
   }
 
   private void countUse(KeyUse use, int sign) {
-    addCount += use.access == Access.ADD ? sign : 0;
+    useCounts[use.access.ordinal()] += sign;
     positiveDeltaSum += sign * Math.max(use.delta, 0);
     negativeDeltaSum += sign * Math.min(use.delta, 0);
   }
@@ -90,28 +108,26 @@ public final class KeyState {
     loaded = true;
     kind = head.kind();
     version = head.version();
-    unfoldedCount = head.unfoldedCount();
-    counter =
-        kind == RecordKind.COUNTER ? new Counter(head.version(), head.total(), List.of()) : null;
+    unfoldedCount = kind == RecordKind.COUNTER ? head.unfoldedCount() : 0;
+    counter = kind == RecordKind.COUNTER ? reusedCounter.reset(version, head.total()) : null;
   }
 
-  void applyMutation(Mutation mutation, long commitTimestamp) {
+  /** A load in progress includes the write. */
+  void applyWrite(RecordKind writtenKind, long delta, long commitTimestamp) {
     if (!loaded) {
-
       return;
     }
-    kind = mutation.getKind();
+    kind = writtenKind;
     version = Math.max(version, commitTimestamp);
     if (kind != RecordKind.COUNTER) {
       counter = null;
       unfoldedCount = 0;
       return;
     }
-    if (counter == null || mutation.getClears()) {
-      counter = new Counter(0, 0, List.of());
-      unfoldedCount = 0;
+    if (counter == null) {
+      counter = reusedCounter.reset(0, 0);
     }
     unfoldedCount++;
-    counter.addDelta(commitTimestamp, mutation.getDelta());
+    counter.addDelta(commitTimestamp, delta);
   }
 }

@@ -1,13 +1,11 @@
 package io.cedarleaf.tx.transaction.intent;
 
 import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Settle;
 import io.cedarleaf.tx.transaction.proto.SettleQuery;
 import io.cedarleaf.tx.transaction.proto.Settled;
 import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,7 +63,7 @@ public final class Settler {
       return;
     }
     intent.settling = true;
-    int home = leadership.context.getHomeShard(intent.content.getId());
+    int home = intent.homeShard;
     intent.runWhenApplied(
         () -> queues.computeIfAbsent(home, _ -> new HomeQueue()).intents.add(intent));
   }
@@ -98,8 +96,8 @@ public final class Settler {
         request.setReadTimestamp(Math.max(request.getReadTimestamp(), intent.readTimestamp));
         request.addQueries(
             SettleQuery.newBuilder()
-                .setId(intent.content.getId())
-                .setAttempt(intent.content.getAttempt())
+                .setId(intent.createResolution().getId())
+                .setAttempt(intent.createResolution().getAttempt())
                 .setLogIndex(intent.logIndex)
                 .setBlocksWriter(intent.blocksWriter)
                 .setBlocksOlderWriter(intent.blocksOlderWriter));
@@ -151,10 +149,10 @@ public final class Settler {
 
   /** Returns the applied intent that resolution names, if it still exists. */
   public @Nullable Intent findIntent(Resolution resolution) {
-    Intent intent = claims.findIntent(Messages.toUuid(resolution.getId()));
+    Intent intent = claims.findIntent(resolution.getId().getHigh(), resolution.getId().getLow());
     return intent != null
             && intent.logIndex == resolution.getLogIndex()
-            && intent.content.getAttempt().equals(resolution.getAttempt())
+            && intent.createResolution().getAttempt().equals(resolution.getAttempt())
         ? intent
         : null;
   }
@@ -162,18 +160,27 @@ public final class Settler {
   /** The entry waits for other traffic unless a read or validation has asked for the intent. */
   public void proposeResolution(Resolution resolution, Runnable onApplied) {
     Intent intent = findIntent(resolution);
-    leadership.proposals.proposeLazily(
-        Command.newBuilder().setResolve(resolution),
-        _ -> {
-          if (intent != null && !intent.isReleased()) {
-            if (resolution.getCommitTimestamp() != 0) {
-              claims.commitIntent(intent, resolution.getCommitTimestamp());
-            } else {
-              claims.releaseClaim(intent);
-            }
-          }
-          onApplied.run();
-        });
+    leadership
+        .proposals
+        .proposeLazily(
+            _ -> {
+              if (intent != null && !intent.isReleased()) {
+                if (resolution.getCommitTimestamp() != 0) {
+                  claims.commitIntent(intent, resolution.getCommitTimestamp());
+                } else {
+                  claims.releaseClaim(intent);
+                }
+              }
+              onApplied.run();
+            })
+        .writeResolution(
+            resolution.getId().getHigh(),
+            resolution.getId().getLow(),
+            resolution.getAttempt().getTerm(),
+            resolution.getAttempt().getSequenceNumber(),
+            resolution.getLogIndex(),
+            resolution.getCommitTimestamp(),
+            resolution.getIsFinal());
     if (intent != null) {
       intent.resolving = true;
       if (intent.blocksWriter || intent.readTimestamp > intent.pushedTimestamp) {

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -20,12 +21,10 @@ import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Pin;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
-import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.MaintenanceTable;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -108,7 +107,7 @@ public final class Maintainer {
   }
 
   private void pinSnapshot(PinRequest request, long tick, Responder responder) {
-    UUID id = Messages.toUuid(request.getPinId());
+    TransactionId id = request.getPinId();
     if (table.isRestoring()) {
       leadership.sendRefusal(responder, RefusalCode.INVALID_ARGUMENT, describeRestore());
     } else if (request.getSnapshot() > tick) {
@@ -116,7 +115,7 @@ public final class Maintainer {
           responder,
           RefusalCode.INVALID_ARGUMENT,
           "snapshot %d is above the newest timestamp, %d".formatted(request.getSnapshot(), tick));
-    } else if (table.pins.get(id) == null && table.pins.getRows().size() >= MAX_PIN_COUNT) {
+    } else if (table.pins.get(id) == null && table.pins.size() >= MAX_PIN_COUNT) {
       leadership.sendRefusal(
           responder,
           RefusalCode.LIMIT_EXCEEDED,
@@ -154,7 +153,7 @@ public final class Maintainer {
    * that will ever commit up to that snapshot. So even a deposed leader's page is correct.
    */
   private void readPage(PageRequest request, Responder responder) {
-    Pin pin = table.pins.get(Messages.toUuid(request.getPinId()));
+    Pin pin = table.pins.get(request.getPinId());
     if (pin == null) {
       refuseExpired(responder);
       return;
@@ -168,8 +167,7 @@ public final class Maintainer {
           "cursor must come from a page with the same shard, snapshot and reads_outcomes");
       return;
     }
-    if (leadership.state.validatedIntents.getRows().values().stream()
-        .anyMatch(stored -> stored.getIntent().getMinCommitTimestamp() <= snapshot)) {
+    if (leadership.state.validatedIntents.findMinCommitTimestamp() <= snapshot) {
       leadership.sendRefusal(
           responder,
           RefusalCode.UNAVAILABLE,

@@ -91,7 +91,8 @@ public final class OutcomePurger {
     var purge = Purge.newBuilder();
     cursor = page.getCursor().isEmpty() ? null : page.getCursor();
     for (StoredOutcome outcome : page.getOutcomesList()) {
-      if (TransactionIds.isCreatedBefore(outcome.getId(), passHorizonMillis)) {
+      if (TransactionIds.isCreatedBefore(
+          outcome.getId().getHigh(), outcome.getId().getLow(), passHorizonMillis)) {
         purge.addIds(outcome.getId());
       } else if (outcome.getId().getHigh() >>> 16 >= passHorizonMillis) {
         // IDs are ordered by the 48 bits that hold a creation time.

@@ -1,40 +1,68 @@
 package io.cedarleaf.tx.transaction.participant;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
-import io.cedarleaf.tx.storage.proto.Append;
-import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.KeyState;
-import io.cedarleaf.tx.transaction.proto.Effects;
-import io.cedarleaf.tx.transaction.proto.IndexedStep;
 import io.cedarleaf.tx.transaction.runtime.Messages;
-import java.util.ArrayList;
-import java.util.List;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
+import io.cedarleaf.tx.transaction.sbe.EffectType;
+import io.cedarleaf.tx.transaction.state.EffectWriter;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one transaction on one key, and their evaluation against its committed state. */
 final class KeySteps {
-  final KeyState key;
-  private final List<IndexedStep> steps = new ArrayList<>(1);
-  private Access access = Access.EXCLUSIVE;
+  private final Validator validator;
+  private final ValidationRequest request;
 
-  KeySteps(KeyState key) {
-    this.key = key;
+  /** The offset of each step from the start of the request's step list. */
+  private int[] stepOffsets = new int[2];
+
+  private int stepCount;
+  KeyState key;
+  private Access access = Access.EXCLUSIVE;
+  private long deltaSum;
+  private boolean hasCondition;
+  private long oldestSnapshot;
+
+  KeySteps(Validator validator, ValidationRequest request, KeyState key) {
+    this.validator = validator;
+    this.request = request;
+    reset(key);
   }
 
-  void addStep(IndexedStep step) {
-    Access stepAccess = Access.of(step.getStep().getOperation());
-    access = steps.isEmpty() || access == stepAccess ? stepAccess : Access.EXCLUSIVE;
-    steps.add(step);
+  /** Starts over, with no step. */
+  void reset(KeyState nextKey) {
+    key = nextKey;
+    stepCount = 0;
+    deltaSum = 0;
+    hasCondition = false;
+    oldestSnapshot = Steps.NO_SNAPSHOT;
+  }
+
+  void addStep(StepReader step) {
+    Access stepAccess = Access.of(step.getOperation());
+    access = stepCount == 0 || access == stepAccess ? stepAccess : Access.EXCLUSIVE;
+    deltaSum += step.getDelta();
+    hasCondition |= step.getConditionKind() != Version.KindCase.KIND_NOT_SET;
+    oldestSnapshot = Math.min(oldestSnapshot, step.getConditionSnapshot());
+    stepOffsets = Ints.ensureCapacity(stepOffsets, stepCount + 1, stepCount);
+    stepOffsets[stepCount++] = step.getOffset() - request.stepsOffset;
+  }
+
+  private StepReader readStep(int index) {
+    int offset = stepOffsets[index];
+    StepReader step = validator.stepReader;
+    step.wrap(request.steps, request.stepsOffset + offset, request.stepsLength - offset).next();
+    return step;
   }
 
   Access getAccess() {
@@ -43,11 +71,7 @@ final class KeySteps {
 
   /** Returns whether the adds, together with some of the pending ones, might overflow. */
   boolean mayOverflow() {
-    long delta = 0;
-    for (IndexedStep step : steps) {
-      delta += step.getStep().getDelta();
-    }
-    return access == Access.ADD && key.mayOverflow(delta);
+    return access == Access.ADD && key.mayOverflow(deltaSum);
   }
 
   /**
@@ -55,20 +79,21 @@ final class KeySteps {
    * will commit, so only a condition that a newer committed version has made false for good counts.
    */
   @Nullable Conflict findConflict(boolean settled) {
-    for (IndexedStep step : steps) {
-      Version expected = step.getStep().getExpectedVersion();
+    for (int index = 0; hasCondition && index < stepCount; index++) {
+      StepReader step = readStep(index);
+      long expected = step.getConditionTimestamp();
       boolean absent = key.kind == RecordKind.ABSENT;
       boolean fails =
-          switch (expected.getKindCase()) {
+          switch (step.getConditionKind()) {
             case TIMESTAMP ->
-                key.version > expected.getTimestamp()
-                    || (settled && (absent || key.version != expected.getTimestamp()));
-            case ABSENT_SINCE -> key.version > expected.getAbsentSince() || (settled && !absent);
+                key.version > expected || (settled && (absent || key.version != expected));
+            case ABSENT_SINCE -> key.version > expected || (settled && !absent);
             case ABSENT -> settled && !absent;
             case ANY, KIND_NOT_SET -> false;
           };
       if (fails) {
-        return Messages.createConflict(key.key, expected, key.kind, key.version);
+        return Messages.createConflict(
+            key.key.decodeKey(), step.decodeExpectedVersion(), key.kind, key.version);
       }
     }
     return null;
@@ -76,77 +101,81 @@ final class KeySteps {
 
   /** Returns the oldest snapshot since which a condition demands that there was no write. */
   long getOldestSnapshot() {
-    long oldest = Long.MAX_VALUE;
-    for (IndexedStep step : steps) {
-      oldest = Math.min(oldest, Steps.getConditionSnapshot(step.getStep()));
-    }
-    return oldest;
+    return oldestSnapshot;
   }
 
   /** Adds the net effect of the steps to effects, or returns the outcome that refuses them. */
-  Outcome.@Nullable Builder addEffects(Effects.Builder effects) {
-    var mutation = Mutation.newBuilder().setKey(key.key).setKind(key.kind);
-    boolean writes = false;
+  Outcome.@Nullable Builder addEffects(EffectWriter effects) {
+    RecordKind kind = key.kind;
+    long delta = 0;
     boolean checks = false;
-    boolean replaces = false;
-    for (IndexedStep indexed : steps) {
-      Step step = indexed.getStep();
+    // The last put or delete, which discards the effects of the steps before it.
+    int replacementIndex = -1;
+    for (int index = 0; index < stepCount; index++) {
+      StepReader step = readStep(index);
       if (step.getOperation() == Operation.CHECK) {
         checks = true;
         continue;
       }
-      RecordKind kind = getKind(step.getOperation());
-      if (kind != RecordKind.ABSENT
-          && mutation.getKind() != RecordKind.ABSENT
-          && mutation.getKind() != kind) {
-        return Messages.createAbort(AbortReason.ABORT_REASON_WRONG_KIND)
-            .setMessage(
-                "step %d needs a %s, but %s holds a %s"
-                    .formatted(
-                        indexed.getStepIndex(),
-                        formatKind(kind),
-                        Messages.formatKey(key.key),
-                        formatKind(mutation.getKind())));
+      RecordKind stepKind = getKind(step.getOperation());
+      if (stepKind != RecordKind.ABSENT && kind != RecordKind.ABSENT && kind != stepKind) {
+        return createWrongKind(step.getStepIndex(), stepKind, kind);
       }
-      writes = true;
-      mutation.setKind(kind);
-      switch (kind) {
-        case COUNTER -> {
-          if (sumOverflows(mutation.getDelta(), step.getDelta())) {
-            return createOverflow();
-          }
-          mutation.setDelta(mutation.getDelta() + step.getDelta());
-        }
-        case LOG ->
-            mutation.addAppends(
-                Append.newBuilder().setStepIndex(indexed.getStepIndex()).setValue(step.getValue()));
-        default -> {
-          replaces = true;
-          mutation.setValue(step.getValue()).clearDelta().clearAppends();
-        }
+      kind = stepKind;
+      if (kind == RecordKind.VALUE || kind == RecordKind.ABSENT) {
+        replacementIndex = index;
+        delta = 0;
+      } else if (sumOverflows(delta, step.getDelta())) {
+        return createOverflow();
       }
+      delta += step.getDelta();
     }
-    if (replaces) {
-      mutation.setPreviousKind(key.kind).setPreviousVersion(key.version);
-      mutation.setClears(
-          mutation.getKind() == RecordKind.COUNTER || mutation.getKind() == RecordKind.LOG);
-    } else if (sumOverflows(key.getTotal(), mutation.getDelta())) {
+    if (replacementIndex < 0 && sumOverflows(key.getTotal(), delta)) {
       return createOverflow();
     }
-    if (writes) {
-      effects.addMutations(mutation);
+    if (access != Access.CHECK) {
+      writeRows(effects, kind, delta, replacementIndex);
     }
-    if (checks && !replaces) {
-      effects.addCheckedKeys(key.key);
+    if (checks && replacementIndex < 0) {
+      effects.writeKey(EffectType.CHECK, key.key);
     }
     return null;
+  }
+
+  /** kind is what the steps leave. */
+  private void writeRows(EffectWriter effects, RecordKind kind, long delta, int replacementIndex) {
+    if (kind == RecordKind.VALUE) {
+      effects.writeValue(key.key, key.kind, key.version, readStep(replacementIndex).getValue());
+    } else if (replacementIndex >= 0) {
+      effects.writeKey(EffectType.TOMBSTONE, key.key);
+    }
+    if (kind == RecordKind.COUNTER) {
+      effects.writeDelta(key.key, delta);
+    }
+    for (int index = replacementIndex + 1; kind == RecordKind.LOG && index < stepCount; index++) {
+      StepReader step = readStep(index);
+      if (step.getOperation() == Operation.APPEND) {
+        effects.writeLogEntry(key.key, step.getStepIndex(), step.getValue());
+      }
+    }
+  }
+
+  private Outcome.Builder createWrongKind(int stepIndex, RecordKind expected, RecordKind actual) {
+    return Messages.createAbort(AbortReason.ABORT_REASON_WRONG_KIND)
+        .setMessage(
+            "step %d needs a %s, but %s holds a %s"
+                .formatted(
+                    stepIndex,
+                    formatKind(expected),
+                    Messages.formatKey(key.key.decodeKey()),
+                    formatKind(actual)));
   }
 
   private Outcome.Builder createOverflow() {
     return Messages.createAbort(AbortReason.ABORT_REASON_COUNTER_OVERFLOW)
         .setMessage(
             "the adds to %s overflow a signed 64-bit integer"
-                .formatted(Messages.formatKey(key.key)));
+                .formatted(Messages.formatKey(key.key.decodeKey())));
   }
 
   private static boolean sumOverflows(long total, long delta) {

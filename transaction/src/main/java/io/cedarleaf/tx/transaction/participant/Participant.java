@@ -4,21 +4,18 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.Effects;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Stage;
-import io.cedarleaf.tx.transaction.proto.Validate;
 import io.cedarleaf.tx.transaction.proto.Validated;
-import io.cedarleaf.tx.transaction.proto.ValidatedIntent;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.UUID;
+import io.cedarleaf.tx.transaction.state.Proposer;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of transactions that a home shard coordinates. */
 public final class Participant {
@@ -26,7 +23,7 @@ public final class Participant {
   private final Leadership leadership;
 
   /** Validations that have neither made an intent nor reported a failure. */
-  private final Map<UUID, RemoteValidation> validations = new LinkedHashMap<>();
+  private final IdTable<RemoteValidation> validations = new IdTable<>();
 
   public Participant(Validator validator) {
     this.validator = validator;
@@ -34,34 +31,50 @@ public final class Participant {
   }
 
   private final class RemoteValidation implements Validation.Listener {
-    final UUID id;
-    final Validate request;
-    final Validation validation;
+    final long idHigh;
+    final long idLow;
+    final long attemptTerm;
+    final long attemptSequence;
+    final long priority;
     Responder responder;
+    @Nullable Validation validation;
+    boolean passed;
 
-    RemoteValidation(UUID id, Validate request, Responder responder) {
-      this.id = id;
-      this.request = request;
+    RemoteValidation(ValidationRequest request, Responder responder) {
+      this.idHigh = request.idHigh;
+      this.idLow = request.idLow;
+      this.attemptTerm = request.attemptTerm;
+      this.attemptSequence = request.attemptSequence;
+      this.priority = request.priority;
       this.responder = responder;
-      this.validation = new Validation(validator, request, this);
     }
 
     @Override
-    public void onPassed(Effects effects) {
-      validations.remove(id, this);
+    public void onPassed(EffectList effects) {
+      passed = true;
+      finish();
       // A recent floor spares older reads from waiting for the intent.
       leadership.raiseFloor(leadership.ticks.getNewestTick());
-      ValidatedIntent content =
-          ValidatedIntent.newBuilder()
-              .setId(request.getId())
-              .setAttempt(request.getAttempt())
-              .setPriority(request.getPriority())
-              .setMinCommitTimestamp(leadership.getFloor() + 1)
-              .setEffects(effects)
-              .build();
-      Intent intent = validator.claims.addIntent(content, false);
-      leadership.proposals.propose(Command.newBuilder().setValidate(content), intent::markApplied);
+      long minTimestamp = leadership.getFloor() + 1;
+      Intent intent =
+          validator.claims.addIntent(
+              idHigh, idLow, attemptTerm, attemptSequence, priority, minTimestamp, effects);
+      leadership
+          .proposals
+          .propose(intent)
+          .writeValidation(
+              idHigh, idLow, attemptTerm, attemptSequence, priority, minTimestamp, effects);
       replyWhenApplied(intent, responder);
+    }
+
+    /** Forgets this object, and cancels its validation if that is still running. */
+    void finish() {
+      if (equals(validations.get(idHigh, idLow))) {
+        validations.remove(idHigh, idLow);
+      }
+      if (validation != null) {
+        validation.finishValidation();
+      }
     }
 
     @Override
@@ -78,42 +91,44 @@ public final class Participant {
     private void sendFailure(Reply.Builder reply) {
       leadership.confirmLeadership(
           () -> {
-            validations.remove(id, this);
+            finish();
             responder.sendReply(reply);
           });
     }
   }
 
-  public void validate(Validate request, Responder responder) {
-    UUID id = Messages.toUuid(request.getId());
-    RemoteValidation running = validations.get(id);
+  /** request need only be valid during the call. */
+  public void validate(ValidationRequest request, Responder responder) {
+    RemoteValidation running = validations.get(request.idHigh, request.idLow);
     if (running != null) {
-      int order =
-          Messages.ATTEMPT_ORDER.compare(request.getAttempt(), running.request.getAttempt());
+      int order = request.compareAttempt(running.attemptTerm, running.attemptSequence);
       if (order <= 0) {
         running.responder = order == 0 ? responder : running.responder;
         return;
       }
-      running.validation.finishValidation();
+      running.finish();
     }
-    Intent existing = validator.claims.findIntent(id);
+    Intent existing = validator.claims.findIntent(request.idHigh, request.idLow);
     if (existing == null) {
-      var started = new RemoteValidation(id, request, responder);
-      validations.put(id, started);
-      started.validation.start();
+      var started = new RemoteValidation(request, responder);
+      started.validation = validator.validate(request, started);
+      if (!started.passed) {
+        validations.put(started.idHigh, started.idLow, started);
+      }
       return;
     }
-    int order = Messages.ATTEMPT_ORDER.compare(request.getAttempt(), existing.content.getAttempt());
+    int order = request.compareAttempt(existing.attemptTerm, existing.attemptSequence);
     if (order == 0) {
       leadership.context.countEvent(Event.VALIDATION_REPEATED);
       replyWhenApplied(existing, responder);
     } else if (order > 0) {
       // The home starts an attempt only when all earlier ones are dead.
       leadership.context.countEvent(Event.INTENT_REPLACED);
+      ValidationRequest copy = new ValidationRequest().assign(request).copySteps();
       existing.runWhenApplied(
           () ->
               validator.settler.proposeResolution(
-                  existing.createResolution().build(), () -> validate(request, responder)));
+                  existing.createResolution().build(), () -> validate(copy, responder)));
       leadership.proposals.flush();
     }
   }
@@ -125,7 +140,7 @@ public final class Participant {
                 Reply.newBuilder()
                     .setValidated(
                         Validated.newBuilder()
-                            .setMinCommitTimestamp(intent.content.getMinCommitTimestamp())
+                            .setMinCommitTimestamp(intent.minCommitTimestamp)
                             .setLogIndex(intent.logIndex)
                             .setIsContended(intent.isContended()))));
   }
@@ -133,9 +148,9 @@ public final class Participant {
   /**
    * Applies the outcome of a committed transaction, and replies once its intent is gone for good.
    */
-  public void resolveCommit(Resolution resolution, long appliedIndex, Responder responder) {
+  public void resolveCommit(Resolution resolution, Responder responder) {
     if (validator.settler.findIntent(resolution) == null
-        && appliedIndex >= resolution.getLogIndex()) {
+        && leadership.appliedIndex >= resolution.getLogIndex()) {
       responder.sendDoneLazily();
     } else {
       // If this leader is deposed and never saw the intent, this entry is never applied.
@@ -145,12 +160,11 @@ public final class Participant {
 
   /** Drops whatever this shard holds of a transaction whose record is ABORTED. */
   public void resolveAbort(TransactionId transactionId) {
-    UUID id = Messages.toUuid(transactionId);
-    RemoteValidation running = validations.remove(id);
+    RemoteValidation running = validations.get(transactionId.getHigh(), transactionId.getLow());
     if (running != null) {
-      running.validation.finishValidation();
+      running.finish();
     }
-    Intent intent = validator.claims.findIntent(id);
+    Intent intent = validator.claims.findIntent(transactionId.getHigh(), transactionId.getLow());
     if (intent != null) {
       intent.runWhenApplied(
           () ->
@@ -163,9 +177,11 @@ public final class Participant {
 
   /** The transaction's record must be final. A validated intent has its own copy of the steps. */
   public void dropStagedIntents(TransactionId id) {
-    if (leadership.state.stagedIntents.get(Messages.toUuid(id)) != null) {
-      Resolution.Builder resolution = Resolution.newBuilder().setId(id).setIsFinal(true);
-      leadership.proposals.proposeLazily(Command.newBuilder().setResolve(resolution), _ -> {});
+    if (leadership.state.stagedIntents.get(id) != null) {
+      leadership
+          .proposals
+          .proposeLazily(Proposer.NONE)
+          .writeResolution(id.getHigh(), id.getLow(), 0, 0, 0, 0, /* isFinal= */ true);
     }
   }
 
@@ -195,12 +211,10 @@ public final class Participant {
 
   /** Cancels the validations whose coordinators have given up. */
   public void removeExpiredValidations() {
-    for (Iterator<RemoteValidation> iterator = validations.values().iterator();
-        iterator.hasNext(); ) {
-      Validation validation = iterator.next().validation;
-      if (leadership.context.hasPassed(validation.getDeadlineNanos())) {
-        iterator.remove();
-        validation.finishValidation();
+    for (RemoteValidation running : validations.copyValues()) {
+      if (running.validation != null
+          && leadership.context.hasPassed(running.validation.getDeadlineNanos())) {
+        running.finish();
       }
     }
   }

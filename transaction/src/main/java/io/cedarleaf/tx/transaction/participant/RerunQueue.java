@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
@@ -9,17 +8,14 @@ import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.Waiter;
-import io.cedarleaf.tx.transaction.proto.Validate;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,20 +30,21 @@ public final class RerunQueue {
   private static final long MAX_WAIT_MILLIS = 2_000;
 
   /** Sorts after every ID, so that a reservation does not hold back its own priority. */
-  private static final UUID RESERVATION_ID = new UUID(Long.MAX_VALUE, Long.MAX_VALUE);
+  private static final long RESERVATION_ID_HALF = Long.MAX_VALUE;
 
   private record Rerun(long priority, long deadlineNanos, Runnable reportConflict) {}
 
   private final class KeyQueue implements Waiter {
-    final Key key;
+    final KeyState key;
     final PriorityQueue<Rerun> reruns =
         new PriorityQueue<>(Comparator.comparingLong(Rerun::priority));
     @Nullable Claim reservation;
     long reservationDeadlineNanos;
     boolean waiting;
 
-    KeyQueue(Key key) {
+    KeyQueue(KeyState key) {
       this.key = key;
+      keys.retainKey(key);
     }
 
     @Override
@@ -66,13 +63,14 @@ public final class RerunQueue {
         return;
       }
       if (reruns.isEmpty()) {
-        queues.remove(key, this);
+        if (queues.remove(key, this)) {
+          keys.releaseKey(key);
+        }
         return;
       }
-      KeyState state = keys.getKey(key);
       // A rerun that read the key before a pending write commits would conflict again. A read waits
       // for a flip, though, so the next rerun can start while that is being replicated.
-      for (KeyUse use : state.getUses()) {
+      for (KeyUse use : key.getUses()) {
         if (use.access == Access.EXCLUSIVE
             && use.claim instanceof Intent intent
             && !intent.isFlip) {
@@ -82,9 +80,8 @@ public final class RerunQueue {
         }
       }
       Rerun rerun = reruns.remove();
-      reservation = new Claim(RESERVATION_ID, rerun.priority(), List.of());
-      reservation.addKeyUse(state, Access.EXCLUSIVE, 0);
-      claims.addClaim(reservation);
+      reservation = new Claim(RESERVATION_ID_HALF, RESERVATION_ID_HALF, rerun.priority());
+      claims.addKeyUse(reservation, key, Access.EXCLUSIVE);
       reservationDeadlineNanos = leadership.context.getDeadlineNanos(RESERVATION_MILLIS);
       leadership.context.countEvent(Event.RERUN_RESERVED);
       rerun.reportConflict().run();
@@ -101,7 +98,7 @@ public final class RerunQueue {
   private final Leadership leadership;
   private final KeyCache keys;
   private final ClaimTable claims;
-  private final Map<Key, KeyQueue> queues = new LinkedHashMap<>();
+  private final Map<KeyState, KeyQueue> queues = new LinkedHashMap<>();
 
   RerunQueue(Leadership leadership, KeyCache keys, ClaimTable claims) {
     this.leadership = leadership;
@@ -112,19 +109,17 @@ public final class RerunQueue {
   /**
    * Runs reportConflict when it is the transaction's turn, or well before its request times out.
    */
-  void enqueueRerun(Key key, Validate request, Runnable reportConflict) {
-    long waitMillis = Math.min(MAX_WAIT_MILLIS, request.getTimeoutMillis() / 2);
+  void enqueueRerun(KeyState key, ValidationRequest request, Runnable reportConflict) {
+    long waitMillis = Math.min(MAX_WAIT_MILLIS, request.timeoutMillis / 2);
     KeyQueue queue = queues.computeIfAbsent(key, KeyQueue::new);
     queue.reruns.add(
         new Rerun(
-            request.getPriority(),
-            leadership.context.getDeadlineNanos(waitMillis),
-            reportConflict));
+            request.priority, leadership.context.getDeadlineNanos(waitMillis), reportConflict));
     leadership.context.deferTask(queue::reserveNext);
   }
 
   /** Ends the reservation of key if the transaction with this priority holds it. */
-  void endReservation(Key key, long priority) {
+  void endReservation(KeyState key, long priority) {
     KeyQueue queue = queues.get(key);
     if (queue != null && queue.reservation != null && queue.reservation.priority == priority) {
       queue.endReservation(queue.reservation);

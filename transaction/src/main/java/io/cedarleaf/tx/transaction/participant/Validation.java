@@ -1,7 +1,10 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Operation;
@@ -11,23 +14,24 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.intent.ClaimTable.RangeUse;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.RangeCheck;
 import io.cedarleaf.tx.transaction.intent.Waiter;
-import io.cedarleaf.tx.transaction.proto.Effects;
-import io.cedarleaf.tx.transaction.proto.IndexedStep;
-import io.cedarleaf.tx.transaction.proto.Validate;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
+import io.cedarleaf.tx.transaction.runtime.StepWriter;
+import io.cedarleaf.tx.transaction.sbe.EffectType;
+import io.cedarleaf.tx.transaction.state.EffectList;
+import io.cedarleaf.tx.transaction.state.EffectWriter;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +45,7 @@ public final class Validation implements Waiter {
   /** Receives one call, unless the validation is cancelled first. */
   public interface Listener {
     /** Must turn effects into an intent before it returns, or discard them. */
-    void onPassed(Effects effects);
+    void onPassed(EffectList effects);
 
     void onFailed(Outcome abort);
 
@@ -50,25 +54,28 @@ public final class Validation implements Waiter {
 
   private final Validator validator;
   private final Leadership leadership;
-  private final Validate request;
-  private final Listener listener;
-  private final UUID id;
-  private final long deadlineNanos;
+  private final ValidationRequest request = new ValidationRequest();
+
+  /** The first keyCount elements are in use. */
   private final List<KeySteps> keys = new ArrayList<>(1);
+
+  private int keyCount;
   private final List<RangeCheck> rangeChecks = new ArrayList<>();
+  private final List<Claim> blockers;
+  private long deadlineNanos;
   private int pendingLoadCount;
   private boolean finished;
+
+  /** null once it has been called. */
+  private @Nullable Listener listener;
 
   /** Holds back younger transactions from the time of the first wait for another claim. */
   private @Nullable Claim claim;
 
-  public Validation(Validator validator, Validate request, Listener listener) {
+  Validation(Validator validator) {
     this.validator = validator;
     this.leadership = validator.leadership;
-    this.request = request;
-    this.listener = listener;
-    this.id = Messages.toUuid(request.getId());
-    this.deadlineNanos = leadership.context.getDeadlineNanos(request.getTimeoutMillis());
+    this.blockers = validator.blockers;
   }
 
   long getDeadlineNanos() {
@@ -80,14 +87,42 @@ public final class Validation implements Waiter {
     return !finished && leadership.isActive();
   }
 
-  public void start() {
-    for (IndexedStep step : request.getStepsList()) {
-      if (step.getStep().getOperation() == Operation.STAGED) {
-        leadership.loadStagedSteps(request.getId(), this::substituteStagedSteps);
-        return;
+  /** Returns whether the listener has been called, after which this object may start again. */
+  boolean start(ValidationRequest nextRequest, Listener nextListener) {
+    request.assign(nextRequest);
+    listener = nextListener;
+    deadlineNanos = leadership.context.getDeadlineNanos(request.timeoutMillis);
+    finished = false;
+    keyCount = 0;
+    if (hasStagedStep()) {
+      leadership.loadStagedSteps(
+          TransactionIds.createId(request.idHigh, request.idLow), this::substituteStagedSteps);
+    } else {
+      loadKeys();
+    }
+    if (!finished) {
+      request.copySteps();
+    }
+    return listener == null;
+  }
+
+  private StepReader readSteps() {
+    return validator.stepReader.wrap(request.steps, request.stepsOffset, request.stepsLength);
+  }
+
+  private Listener takeListener() {
+    Listener taken = requireNonNull(listener);
+    listener = null;
+    return taken;
+  }
+
+  private boolean hasStagedStep() {
+    for (StepReader step = readSteps(); step.next(); ) {
+      if (step.getOperation() == Operation.STAGED) {
+        return true;
       }
     }
-    loadKeys(request.getStepsList());
+    return false;
   }
 
   private void substituteStagedSteps(List<StagedStep> stagedSteps) {
@@ -96,30 +131,32 @@ public final class Validation implements Waiter {
     }
     Map<ByteString, Step> stepsByDigest = new HashMap<>();
     stagedSteps.forEach(staged -> stepsByDigest.put(staged.getDigest(), staged.getStep()));
-    List<IndexedStep> steps = new ArrayList<>();
-    for (IndexedStep indexed : request.getStepsList()) {
-      Step step = indexed.getStep();
-      if (step.getOperation() == Operation.STAGED) {
-        step = stepsByDigest.get(step.getDigest());
+    var steps = new ExpandableArrayBuffer();
+    int length = 0;
+    for (StepReader step = readSteps(); step.next(); ) {
+      if (step.getOperation() != Operation.STAGED) {
+        steps.putBytes(length, step.getBuffer(), step.getOffset(), step.getLength());
+        length += step.getLength();
+        continue;
       }
-      if (step == null) {
+      Step staged = stepsByDigest.get(step.getValue().toByteString());
+      if (staged == null) {
         finishValidation();
-        listener.onStepMissing(indexed.getStepIndex());
+        takeListener().onStepMissing(step.getStepIndex());
         return;
       }
-      steps.add(indexed.toBuilder().setStep(step).build());
+      length = new StepWriter().writeStep(staged, step.getStepIndex(), steps, length);
     }
-    loadKeys(steps);
+    request.setSteps(steps, 0, length);
+    loadKeys();
   }
 
-  private void loadKeys(List<IndexedStep> steps) {
-    var stepsByKey = new IdentityHashMap<KeyState, KeySteps>(steps.size());
-    for (IndexedStep step : steps) {
-      if (step.getStep().getOperation() == Operation.CHECK_RANGE) {
-        loadRange(new RangeCheck(step.getStep()));
+  private void loadKeys() {
+    for (StepReader step = readSteps(); step.next(); ) {
+      if (step.getOperation() == Operation.CHECK_RANGE) {
+        loadRange(new RangeCheck(step.getKey(), step.getConditionSnapshot()));
       } else {
-        KeyState key = validator.keys.getKey(step.getStep().getKey());
-        stepsByKey.computeIfAbsent(key, this::loadKey).addStep(step);
+        loadKey(validator.keys.getKey(step.getKey())).addStep(step);
       }
     }
     if (pendingLoadCount == 0) {
@@ -127,14 +164,23 @@ public final class Validation implements Waiter {
     }
   }
 
+  /** Returns the steps on key so far. */
   private KeySteps loadKey(KeyState key) {
-    key.referenceCount++;
+    if (key.validationIndex < keyCount && keys.get(key.validationIndex).key.equals(key)) {
+      return keys.get(key.validationIndex);
+    }
+    validator.keys.retainKey(key);
     if (!key.loaded) {
       pendingLoadCount++;
       validator.keys.loadHead(key, this::finishLoad);
     }
-    keys.add(new KeySteps(key));
-    return keys.getLast();
+    if (keyCount == keys.size()) {
+      keys.add(new KeySteps(validator, request, key));
+    } else {
+      keys.get(keyCount).reset(key);
+    }
+    key.validationIndex = keyCount;
+    return keys.get(keyCount++);
   }
 
   private void loadRange(RangeCheck check) {
@@ -142,7 +188,7 @@ public final class Validation implements Waiter {
     validator.claims.getRangeChecks().add(check);
     pendingLoadCount++;
     leadership.store.findWriteSince(
-        check.range,
+        check.range.decodeKey(),
         check.snapshot,
         leadership.guardCallback(
             write -> {
@@ -165,77 +211,83 @@ public final class Validation implements Waiter {
     if (failOnConflicts(false)) {
       return;
     }
-    List<Claim> blockers = findBlockers();
+    findBlockers();
     if (!blockers.isEmpty()) {
-      waitFor(blockers);
+      waitForBlockers();
+      blockers.clear();
       return;
     }
     if (failOnConflicts(true) || failOnExpiredSnapshot()) {
       return;
     }
-    var effects = Effects.newBuilder();
-    for (KeySteps steps : keys) {
+    EffectWriter effects = validator.effects;
+    for (int index = 0; index < keyCount; index++) {
+      KeySteps steps = keys.get(index);
       Outcome.Builder abort = steps.addEffects(effects);
       if (abort != null) {
+        effects.clear();
         finishValidation();
-        listener.onFailed(abort.build());
+        takeListener().onFailed(abort.build());
         return;
       }
     }
-    rangeChecks.forEach(check -> effects.addCheckedRanges(check.range));
+    for (int index = 0; index < rangeChecks.size(); index++) {
+      effects.writeKey(EffectType.CHECK_RANGE, rangeChecks.get(index).range);
+    }
     finishValidation();
-    listener.onPassed(effects.build());
+    takeListener().onPassed(effects.takeEffects());
   }
 
-  /** Returns the incompatible intents, and the incompatible claims of older transactions. */
-  private List<Claim> findBlockers() {
-    List<Claim> blockers = new ArrayList<>();
-    for (KeySteps steps : keys) {
-      Access access = steps.getAccess();
-      boolean mayOverflow = steps.mayOverflow();
-      if (mayOverflow || access != Access.ADD || !steps.key.hasOnlyAdds()) {
-        for (KeyUse use : steps.key.getUses()) {
-          if (mayOverflow || !access.isCompatible(use.access)) {
-            addBlocker(blockers, use.claim);
-          }
-        }
-      }
-      for (Claim other : validator.claims.getRangeClaims()) {
-        if (access != Access.CHECK
-            && other.checkedRanges.stream()
-                .anyMatch(range -> Claim.isInRange(steps.key.key, range))) {
-          addBlocker(blockers, other);
-        }
+  /** Collects the incompatible intents, and the incompatible claims of older transactions. */
+  private void findBlockers() {
+    for (int index = 0; index < keyCount; index++) {
+      findKeyBlockers(keys.get(index));
+    }
+    for (int index = 0; index < rangeChecks.size(); index++) {
+      for (KeyState key : validator.keys.findKeysInRange(rangeChecks.get(index).range)) {
+        addIncompatibleUses(key, Access.CHECK);
       }
     }
-    for (RangeCheck check : rangeChecks) {
-      for (Claim other : validator.claims.getClaims()) {
-        if (other.writesInRange(check.range)) {
-          addBlocker(blockers, other);
-        }
-      }
-    }
-    return blockers;
   }
 
-  private void addBlocker(List<Claim> blockers, Claim other) {
-    boolean isOwnWait = !(other instanceof Intent) && other.id.equals(id);
-    if (other instanceof Intent || (!isOwnWait && !isOlderThan(other))) {
+  private void findKeyBlockers(KeySteps steps) {
+    Access access = steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess();
+    addIncompatibleUses(steps.key, access);
+    List<RangeUse> rangeUses = validator.claims.getRangeUses();
+    for (int index = 0; access != Access.CHECK && index < rangeUses.size(); index++) {
+      if (rangeUses.get(index).range().isPrefixOf(steps.key.key)) {
+        addBlocker(rangeUses.get(index).claim());
+      }
+    }
+  }
+
+  private void addIncompatibleUses(KeyState key, Access access) {
+    if (key.isCompatible(access)) {
+      return;
+    }
+    for (KeyUse use : key.getUses()) {
+      if (!access.isCompatible(use.access)) {
+        addBlocker(use.claim);
+      }
+    }
+  }
+
+  private void addBlocker(Claim other) {
+    boolean isOwnClaim = other.idHigh == request.idHigh && other.idLow == request.idLow;
+    if (other instanceof Intent || (!isOwnClaim && !isOlderThan(other))) {
       blockers.add(other);
     }
   }
 
   private boolean isOlderThan(Claim other) {
-    return request.getPriority() != other.priority
-        ? request.getPriority() < other.priority
-        : id.compareTo(other.id) < 0;
+    return other.compareAge(request.priority, request.idHigh, request.idLow) > 0;
   }
 
   /**
    * Younger transactions wait for older ones and older ones end younger ones, so no wait is
    * circular.
    */
-  private void waitFor(List<Claim> blockers) {
+  private void waitForBlockers() {
     leadership.context.countEvent(Event.VALIDATION_BLOCKED);
     for (Claim blocker : blockers) {
       if (blocker instanceof Intent intent && intent.isStuck(leadership.context)) {
@@ -247,26 +299,31 @@ public final class Validation implements Waiter {
       }
     }
     if (claim == null) {
-      var created =
-          new Claim(
-              id, request.getPriority(), rangeChecks.stream().map(check -> check.range).toList());
-      keys.forEach(steps -> created.addKeyUse(steps.key, steps.getAccess(), 0));
-      validator.claims.addClaim(created);
+      var created = new Claim(request.idHigh, request.idLow, request.priority);
+      for (KeySteps steps : keys.subList(0, keyCount)) {
+        validator.claims.addKeyUse(created, steps.key, steps.getAccess());
+      }
+      rangeChecks.forEach(check -> validator.claims.addRangeUse(created, check.range));
       claim = created;
     }
+    Claim youngest = blockers.getFirst();
     for (Claim blocker : blockers) {
       if (blocker instanceof Intent intent) {
         validator.settler.settleForWriter(intent, isOlderThan(intent));
       }
+      if (blocker.compareAge(youngest.priority, youngest.idHigh, youngest.idLow) > 0) {
+        youngest = blocker;
+      }
     }
     // The youngest is likely to be released last, so a queue of writers wakes one at a time.
-    Collections.max(blockers, Claim.AGE_ORDER).addWaiter(this);
+    youngest.addWaiter(this);
   }
 
   private boolean failOnConflicts(boolean settled) {
-    List<Conflict> conflicts = new ArrayList<>();
+    List<Conflict> conflicts = validator.conflicts;
     KeyState contendedKey = null;
-    for (KeySteps steps : keys) {
+    for (int index = 0; index < keyCount; index++) {
+      KeySteps steps = keys.get(index);
       Conflict conflict = steps.findConflict(settled);
       if (conflict != null) {
         conflicts.add(conflict);
@@ -284,15 +341,16 @@ public final class Validation implements Waiter {
     Outcome abort =
         Messages.createAbort(AbortReason.ABORT_REASON_CONFLICT)
             .addAllConflicts(Iterables.limit(conflicts, MAX_REPORTED_CONFLICTS))
-            .setPriority(request.getPriority())
+            .setPriority(request.priority)
             // Reruns that conflict on a key are queued here, so they need no backoff.
             .setRetryAfterMicros(contendedKey == null ? 0 : 1)
             .build();
+    conflicts.clear();
     finishValidation();
-    if (contendedKey != null && request.getIsRerun()) {
-      validator.reruns.enqueueRerun(contendedKey.key, request, () -> listener.onFailed(abort));
+    if (contendedKey != null && request.isRerun) {
+      validator.reruns.enqueueRerun(contendedKey, request, () -> takeListener().onFailed(abort));
     } else {
-      listener.onFailed(abort);
+      takeListener().onFailed(abort);
     }
     return true;
   }
@@ -300,7 +358,8 @@ public final class Validation implements Waiter {
   /** Below the tombstone horizon, a deletion that refutes "no write since" may be gone. */
   private boolean failOnExpiredSnapshot() {
     long oldest = Long.MAX_VALUE;
-    for (KeySteps steps : keys) {
+    for (int index = 0; index < keyCount; index++) {
+      KeySteps steps = keys.get(index);
       oldest = Math.min(oldest, steps.getOldestSnapshot());
     }
     for (RangeCheck check : rangeChecks) {
@@ -314,7 +373,7 @@ public final class Validation implements Waiter {
     }
     leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
     finishValidation();
-    listener.onFailed(leadership.createExpiryAbort(oldest));
+    takeListener().onFailed(leadership.createExpiryAbort(oldest));
     return true;
   }
 
@@ -332,11 +391,14 @@ public final class Validation implements Waiter {
     }
     finished = true;
     releaseClaim();
-    rangeChecks.forEach(validator.claims.getRangeChecks()::remove);
-    for (KeySteps steps : keys) {
-      steps.key.referenceCount--;
-      if (request.getIsRerun()) {
-        validator.reruns.endReservation(steps.key.key, request.getPriority());
+    for (RangeCheck check : rangeChecks) {
+      validator.claims.getRangeChecks().remove(check);
+    }
+    for (int index = 0; index < keyCount; index++) {
+      KeySteps steps = keys.get(index);
+      validator.keys.releaseKey(steps.key);
+      if (request.isRerun) {
+        validator.reruns.endReservation(steps.key, request.priority);
       }
     }
   }

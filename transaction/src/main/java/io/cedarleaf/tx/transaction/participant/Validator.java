@@ -1,9 +1,16 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.intent.Settler;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
+import io.cedarleaf.tx.transaction.state.EffectWriter;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a leader that validations work on. */
 public final class Validator {
@@ -13,11 +20,34 @@ public final class Validator {
   public final Settler settler;
   public final RerunQueue reruns;
 
+  // Shared by all validations. None keeps their content during a wait.
+  final StepReader stepReader = new StepReader();
+  final EffectWriter effects = new EffectWriter();
+  final List<Claim> blockers = new ArrayList<>();
+  final List<Conflict> conflicts = new ArrayList<>();
+
+  /** A validation that ended within its call, so that nothing else refers to it. */
+  private @Nullable Validation freeValidation;
+
   public Validator(Leadership leadership) {
     this.leadership = leadership;
     this.keys = new KeyCache(leadership);
     this.claims = new ClaimTable(leadership, keys);
     this.settler = new Settler(leadership, claims);
     this.reruns = new RerunQueue(leadership, keys, claims);
+  }
+
+  /**
+   * Starts to validate request, which need only be valid during this call. Returns null if listener
+   * has been called already.
+   */
+  public @Nullable Validation validate(ValidationRequest request, Validation.Listener listener) {
+    Validation validation = freeValidation == null ? new Validation(this) : freeValidation;
+    freeValidation = null;
+    if (validation.start(request, listener)) {
+      freeValidation = validation;
+      return null;
+    }
+    return validation;
   }
 }

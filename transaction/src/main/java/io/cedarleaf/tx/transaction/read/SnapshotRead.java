@@ -16,7 +16,6 @@ import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.index.CachedRow;
-import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -143,18 +142,17 @@ public final class SnapshotRead {
 
   private void findBlockers() {
     for (Key key : request.getRead().getKeysList()) {
-      KeyState state = reader.validator.keys.findKey(key);
+      KeyState state = reader.validator.keys.findKey(EncodedKey.encodeKey(key));
       if (state != null) {
         waitIfBlocked(state);
       }
     }
     if (request.hasScan()) {
       Key range = Steps.key(request.getScan().getPartition(), request.getScan().getPrefix());
-      reader.validator.claims.getClaims().stream()
-          .flatMap(claim -> claim.keyUses.stream())
-          .map(use -> use.key)
-          .filter(state -> Claim.isInRange(state.key, range))
-          .distinct()
+      reader
+          .validator
+          .keys
+          .findKeysInRange(EncodedKey.encodeKey(range))
           .forEach(this::waitIfBlocked);
     }
   }
@@ -250,7 +248,7 @@ public final class SnapshotRead {
   }
 
   private @Nullable KeyRecord findCachedCounter(Key key) {
-    KeyState state = reader.validator.keys.findKey(key);
+    KeyState state = reader.validator.keys.findKey(EncodedKey.encodeKey(key));
     Delta total =
         state == null || state.counter == null ? null : state.counter.getTotalAt(snapshot);
     return total == null

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of one replica, as its event loop drives it. */
@@ -12,8 +12,11 @@ public interface GroupStateMachine {
    */
   void restore(Runnable callback);
 
-  /** Applies a committed entry that takeProposal returned on some replica. */
-  void applyEntry(long index, ByteString data);
+  /**
+   * Applies a committed entry that takeProposal returned on some replica. Its bytes need only be
+   * valid during the call. logPosition is where this node's log holds the first of them, or 0.
+   */
+  void applyEntry(long index, DirectBuffer buffer, int offset, int length, long logPosition);
 
   /** Writes the changed state rows. The caller writes the applied index in the same batch. */
   void writeCheckpoint();
@@ -24,8 +27,8 @@ public interface GroupStateMachine {
   /** Called when leadership ends, before any further entry is applied. */
   void stopLeading();
 
-  /** Returns the next entry, which the caller must append to the log at once, or null. */
-  @Nullable ByteString takeProposal();
+  /** Returns the next entry, which the caller must copy to the log at once, or null. */
+  @Nullable DirectBuffer takeProposal();
 
   /** Sets serving, restoring, and the intent and transaction counts. */
   void fillStatus(ReplicaStatus.Builder status);

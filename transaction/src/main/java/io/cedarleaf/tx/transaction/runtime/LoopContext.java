@@ -72,6 +72,10 @@ final class LoopContext {
     return Sharding.getShard(partition, map.getShardsCount());
   }
 
+  public int getHomeShard(long idHigh, long idLow) {
+    return Sharding.getHomeShard(idHigh, idLow, map.getShardsCount());
+  }
+
   public int getHomeShard(TransactionId id) {
     return Sharding.getHomeShard(id, map.getShardsCount());
   }

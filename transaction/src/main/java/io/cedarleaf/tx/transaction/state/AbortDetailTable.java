@@ -45,7 +45,7 @@ public final class AbortDetailTable {
 
   void applyErasure(IndexedAbort erased) {
     store.unindexAbort(erased.getTimestamp(), erased.getId());
-    if (maintenance.isBelowOutcomeHorizon(erased.getId())) {
+    if (maintenance.isBelowOutcomeHorizon(erased.getId().getHigh(), erased.getId().getLow())) {
       // A purge may have deleted the record since the leader read it.
       store.deleteFinalRecord(erased.getId());
     } else if (erased.hasFinalRecord()) {

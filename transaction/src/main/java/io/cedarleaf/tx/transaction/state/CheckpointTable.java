@@ -3,66 +3,83 @@ package io.cedarleaf.tx.transaction.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
-import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Protos;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replicated state by transaction ID, held in memory. A row reaches the store only if it exists at
  * a checkpoint, which few validated intents do.
  */
-public final class CheckpointTable<V extends MessageLite> {
+public final class CheckpointTable<V> {
   private final int table;
-  private final Parser<V> parser;
-  private final Map<UUID, V> rows = new LinkedHashMap<>();
+  private final Function<V, ByteString> encoder;
+  private final Function<ByteString, V> decoder;
+  private final IdTable<V> rows = new IdTable<>();
 
   /** For each row changed since the last checkpoint, whether the store has a version of it. */
-  private final Map<UUID, Boolean> changedRows = new LinkedHashMap<>();
+  private final IdTable<Boolean> changedRows = new IdTable<>();
 
-  CheckpointTable(int table, Parser<V> parser) {
+  CheckpointTable(int table, Function<V, ByteString> encoder, Function<ByteString, V> decoder) {
     this.table = table;
-    this.parser = parser;
+    this.encoder = encoder;
+    this.decoder = decoder;
   }
 
-  public @Nullable V get(UUID id) {
-    return rows.get(id);
+  static <V extends MessageLite> CheckpointTable<V> ofMessages(int table, Parser<V> parser) {
+    return new CheckpointTable<>(
+        table, MessageLite::toByteString, bytes -> Protos.parse(parser, bytes));
   }
 
-  /** Returns a live view, oldest row first. */
-  public Map<UUID, V> getRows() {
-    return Collections.unmodifiableMap(rows);
+  public @Nullable V get(long idHigh, long idLow) {
+    return rows.get(idHigh, idLow);
   }
 
-  void put(UUID id, V value) {
-    changedRows.putIfAbsent(id, rows.put(id, value) != null);
+  public @Nullable V get(TransactionId id) {
+    return get(id.getHigh(), id.getLow());
   }
 
-  @Nullable V remove(UUID id) {
-    V value = rows.remove(id);
-    if (value != null && !changedRows.remove(id, false)) {
-      changedRows.put(id, true);
+  public int size() {
+    return rows.size();
+  }
+
+  /** The order may differ between replicas. */
+  public List<V> copyRows() {
+    return rows.copyValues();
+  }
+
+  void put(long idHigh, long idLow, V value) {
+    boolean existed = rows.put(idHigh, idLow, value) != null;
+    if (changedRows.get(idHigh, idLow) == null) {
+      changedRows.put(idHigh, idLow, existed);
+    }
+  }
+
+  @Nullable V remove(long idHigh, long idLow) {
+    V value = rows.remove(idHigh, idLow);
+    if (value != null && !Boolean.FALSE.equals(changedRows.remove(idHigh, idLow))) {
+      changedRows.put(idHigh, idLow, true);
     }
     return value;
   }
 
   void writeCheckpoint(ShardStore store) {
-    for (UUID id : changedRows.keySet()) {
-      ByteString key = Messages.toTransactionId(id).toByteString();
-      V value = rows.get(id);
-      if (value == null) {
-        store.deleteStateRow(table, key);
-      } else {
-        store.putStateRow(new StateRow(table, key, value.toByteString()));
-      }
-    }
+    changedRows.forEach(
+        (idHigh, idLow, _) -> {
+          ByteString key = TransactionIds.createId(idHigh, idLow).toByteString();
+          V value = rows.get(idHigh, idLow);
+          if (value == null) {
+            store.deleteStateRow(table, key);
+          } else {
+            store.putStateRow(new StateRow(table, key, encoder.apply(value)));
+          }
+        });
     changedRows.clear();
   }
 
@@ -71,8 +88,8 @@ public final class CheckpointTable<V extends MessageLite> {
     changedRows.clear();
     for (StateRow row : storedRows) {
       if (row.table() == table) {
-        UUID id = Messages.toUuid(Protos.parse(TransactionId.parser(), row.key()));
-        rows.put(id, Protos.parse(parser, row.value()));
+        TransactionId id = Protos.parse(TransactionId.parser(), row.key());
+        rows.put(id.getHigh(), id.getLow(), decoder.apply(row.value()));
       }
     }
   }

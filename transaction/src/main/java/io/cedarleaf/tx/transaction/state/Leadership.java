@@ -33,6 +33,9 @@ public final class Leadership {
   public final ShardState state;
   public final ProposalQueue proposals;
 
+  /** The newest entry that this object has applied whole, or 0. */
+  public long appliedIndex;
+
   private boolean active = true;
   private long floor;
 
@@ -107,7 +110,7 @@ public final class Leadership {
    */
   public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
     UUID uuid = Messages.toUuid(id);
-    OpenRecord staged = state.stagedIntents.get(uuid);
+    OpenRecord staged = state.stagedIntents.get(id);
     List<StagedStep> buffered = state.stagedSteps.getBufferedSteps(uuid);
     if (staged == null || buffered.size() == staged.getStepsCount()) {
       callback.accept(buffered);

@@ -9,13 +9,12 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
-import io.cedarleaf.tx.storage.proto.Append;
+import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
-import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.proto.Pin;
-import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.List;
 
@@ -23,7 +22,7 @@ import java.util.List;
 public final class MaintenanceTable {
   private static final int STATE_TABLE = 6;
 
-  public final CheckpointTable<Pin> pins = new CheckpointTable<>(5, Pin.parser());
+  public final CheckpointTable<Pin> pins = CheckpointTable.ofMessages(5, Pin.parser());
 
   private final ShardStore store;
   private final MaintenanceState.Builder state = MaintenanceState.newBuilder();
@@ -44,8 +43,8 @@ public final class MaintenanceTable {
     return !state.getWritten() && state.getBackupId().isEmpty();
   }
 
-  boolean isBelowOutcomeHorizon(TransactionId id) {
-    return TransactionIds.isCreatedBefore(id, state.getOutcomeHorizonMillis());
+  boolean isBelowOutcomeHorizon(long idHigh, long idLow) {
+    return TransactionIds.isCreatedBefore(idHigh, idLow, state.getOutcomeHorizonMillis());
   }
 
   void markWritten() {
@@ -62,18 +61,18 @@ public final class MaintenanceTable {
 
   void applyPin(Pin pin, long horizon) {
     if (pin.getExpiryHorizon() == 0 || pin.getSnapshot() < horizon) {
-      pins.remove(Messages.toUuid(pin.getId()));
+      pins.remove(pin.getId().getHigh(), pin.getId().getLow());
     } else {
-      pins.put(Messages.toUuid(pin.getId()), pin);
+      pins.put(pin.getId().getHigh(), pin.getId().getLow(), pin);
     }
   }
 
   /** Removes the pins that have expired, and returns as much of horizon as the others permit. */
   long limitHorizon(long horizon) {
     long limit = horizon;
-    for (Pin pin : List.copyOf(pins.getRows().values())) {
+    for (Pin pin : pins.copyRows()) {
       if (pin.getExpiryHorizon() < horizon) {
-        pins.remove(Messages.toUuid(pin.getId()));
+        pins.remove(pin.getId().getHigh(), pin.getId().getLow());
       } else {
         limit = Math.min(limit, pin.getSnapshot());
       }
@@ -113,21 +112,26 @@ public final class MaintenanceTable {
 
   /** Writes the same rows each time, so a page may be loaded repeatedly and in any order. */
   private void writeRecord(KeyRecord keyRecord) {
-    var mutation = Mutation.newBuilder().setKey(keyRecord.getKey()).setKind(keyRecord.getKind());
-    if (keyRecord.getKind() != RecordKind.LOG) {
-      store.applyMutation(
-          mutation.setValue(keyRecord.getValue()).setDelta(keyRecord.getCounter()).build(),
-          keyRecord.getVersion().getTimestamp(),
-          TransactionId.getDefaultInstance());
-      return;
-    }
-    for (LogEntry entry : keyRecord.getEntriesList()) {
-      var append =
-          Append.newBuilder().setStepIndex(entry.getStepIndex()).setValue(entry.getValue());
-      store.applyMutation(
-          mutation.clearAppends().addAppends(append).build(),
-          entry.getCommitTimestamp(),
-          entry.getTransactionId());
+    var key = EncodedKey.encodeKey(keyRecord.getKey());
+    long version = keyRecord.getVersion().getTimestamp();
+    switch (keyRecord.getKind()) {
+      case VALUE ->
+          store.putValue(
+              key, version, ValueSlice.copyOf(keyRecord.getValue()), RecordKind.ABSENT, 0);
+      case COUNTER -> store.putDelta(key, version, 0, 0, keyRecord.getCounter());
+      case LOG -> {
+        for (LogEntry entry : keyRecord.getEntriesList()) {
+          TransactionId id = entry.getTransactionId();
+          store.putLogEntry(
+              key,
+              entry.getCommitTimestamp(),
+              id.getHigh(),
+              id.getLow(),
+              entry.getStepIndex(),
+              ValueSlice.copyOf(entry.getValue()));
+        }
+      }
+      case ABSENT, UNRECOGNIZED -> {}
     }
   }
 

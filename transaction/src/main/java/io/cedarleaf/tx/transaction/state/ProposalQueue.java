@@ -1,13 +1,9 @@
 package io.cedarleaf.tx.transaction.state;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.CommandBatch;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The commands of one leader, from proposal to application. Packs them into log entries. */
@@ -15,38 +11,44 @@ public final class ProposalQueue {
   /** An entry takes commands until it has reached this size. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
-  /** onApplied receives the log index. onExpired runs instead if the command's ID has expired. */
-  public record Proposal(Command command, LongConsumer onApplied, Runnable onExpired) {}
-
   private final ReplicatedLog log;
-  private final ArrayDeque<Proposal> waiting = new ArrayDeque<>();
-  private final ArrayDeque<List<Proposal>> appended = new ArrayDeque<>();
+  private final ArrayDeque<EntryWriter> fullEntries = new ArrayDeque<>();
+  private EntryWriter openEntry = new EntryWriter();
+
+  /** One for each command that is not applied yet. A leader's entries commit in order. */
+  private final ArrayDeque<Proposer> proposers = new ArrayDeque<>();
+
   private boolean sealed;
 
   ProposalQueue(ReplicatedLog log) {
     this.log = log;
   }
 
-  public void propose(Command.Builder command, LongConsumer onApplied) {
-    proposeLazily(command, onApplied);
-    flush();
+  /** Returns the entry to which the caller must write exactly one command, at once. */
+  public EntryWriter propose(Proposer proposer) {
+    log.requestProposal();
+    return proposeLazily(proposer);
   }
 
-  /** The command goes with the next entry, or at the next {@link #flush}. */
-  public void proposeLazily(Command.Builder command, LongConsumer onApplied) {
-    addProposal(new Proposal(command.build(), onApplied, () -> {}));
+  public void propose(Command.Builder command, Proposer proposer) {
+    propose(proposer).writeCommand(command.build());
   }
 
-  /** Proposes a command that may create a status record. */
-  public void proposeRecord(Command.Builder command, LongConsumer onApplied, Runnable onExpired) {
-    addProposal(new Proposal(command.build(), onApplied, onExpired));
-    flush();
-  }
-
-  private void addProposal(Proposal proposal) {
-    if (!sealed) {
-      waiting.add(proposal);
+  /** Like propose, but the command goes with the next entry, or at the next {@link #flush}. */
+  public EntryWriter proposeLazily(Proposer proposer) {
+    if (sealed) {
+      return new EntryWriter();
     }
+    if (openEntry.length >= TARGET_ENTRY_BYTES) {
+      fullEntries.add(openEntry);
+      openEntry = new EntryWriter();
+    }
+    proposers.add(proposer);
+    return openEntry;
+  }
+
+  public void proposeLazily(Command.Builder command, Proposer proposer) {
+    proposeLazily(proposer).writeCommand(command.build());
   }
 
   /** Drops all later proposals, as the log does with those of a deposed leader. */
@@ -54,36 +56,28 @@ public final class ProposalQueue {
     sealed = true;
   }
 
-  /** Returns whether the queue is sealed and its last entry has been taken for application. */
+  /** Returns whether the queue is sealed and its last command has been applied. */
   public boolean isFinished() {
-    return sealed && waiting.isEmpty() && appended.isEmpty();
+    return sealed && proposers.isEmpty();
   }
 
   public void flush() {
-    if (!waiting.isEmpty()) {
+    if (openEntry.length > 0) {
       log.requestProposal();
     }
   }
 
-  public @Nullable ByteString takeEntry() {
-    if (waiting.isEmpty()) {
-      return null;
+  /** Returns the next entry, which is valid until the next proposal, or null. */
+  public @Nullable DirectBuffer takeEntry() {
+    if (fullEntries.isEmpty()) {
+      return openEntry.length == 0 ? null : openEntry.takeEntry();
     }
-    var batch = CommandBatch.newBuilder();
-    List<Proposal> proposals = new ArrayList<>();
-    for (int sizeBytes = 0; sizeBytes < TARGET_ENTRY_BYTES && !waiting.isEmpty(); ) {
-      Proposal proposal = waiting.remove();
-      proposals.add(proposal);
-      batch.addCommands(proposal.command());
-      sizeBytes += proposal.command().getSerializedSize();
-    }
-    appended.add(proposals);
     flush();
-    return batch.build().toByteString();
+    return fullEntries.remove().takeEntry();
   }
 
-  /** Returns the content of the next committed entry: a leader's entries commit in order. */
-  public List<Proposal> takeCommittedEntry() {
-    return appended.remove();
+  /** Returns the proposer of the next committed command. */
+  public Proposer takeProposer() {
+    return proposers.remove();
   }
 }

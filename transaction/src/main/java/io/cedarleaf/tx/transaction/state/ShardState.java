@@ -1,30 +1,26 @@
 package io.cedarleaf.tx.transaction.state;
 
-import static com.google.common.base.Verify.verify;
-
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
-import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.Effects;
 import io.cedarleaf.tx.transaction.proto.Finish;
-import io.cedarleaf.tx.transaction.proto.Fold;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
-import io.cedarleaf.tx.transaction.proto.Participants;
-import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Stage;
-import io.cedarleaf.tx.transaction.proto.StoredIntent;
-import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Protos;
+import io.cedarleaf.tx.transaction.sbe.CommitCommandDecoder;
+import io.cedarleaf.tx.transaction.sbe.ResolveCommandDecoder;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 
 /** The replicated state of a shard. Applies commands without reading the store. */
 public final class ShardState {
@@ -34,23 +30,23 @@ public final class ShardState {
   private static final ByteString NEWEST_COMMIT_KEY = ByteString.copyFromUtf8("commit");
   private static final ByteString READ_CEILING_KEY = ByteString.copyFromUtf8("read");
 
-  public final CheckpointTable<StoredIntent> validatedIntents =
-      new CheckpointTable<>(1, StoredIntent.parser());
+  public final IntentTable validatedIntents;
   public final CheckpointTable<OpenRecord> stagedIntents =
-      new CheckpointTable<>(2, OpenRecord.parser());
+      CheckpointTable.ofMessages(2, OpenRecord.parser());
   public final CheckpointTable<OpenRecord> openRecords =
-      new CheckpointTable<>(3, OpenRecord.parser());
-
-  /** Committed transactions that some participant may not have resolved. */
-  public final CheckpointTable<Participants> unresolvedCommits =
-      new CheckpointTable<>(4, Participants.parser());
-
+      CheckpointTable.ofMessages(3, OpenRecord.parser());
+  public final UnresolvedCommits unresolvedCommits = new UnresolvedCommits();
   public final MaintenanceTable maintenance;
   public final AbortDetailTable abortDetails;
   final StagedStepBuffer stagedSteps;
 
-  private final List<CheckpointTable<?>> tables =
-      List.of(validatedIntents, stagedIntents, openRecords, unresolvedCommits);
+  private final List<CheckpointTable<?>> tables = List.of(stagedIntents, openRecords);
+  private final EntryApplier applier;
+  private final Format1Migration migration = new Format1Migration();
+
+  /** Rows of format 1, which the next checkpoint replaces. */
+  private final List<StateRow> convertedRows = new ArrayList<>();
+
   private final ShardStore store;
   private long horizon;
   private long tombstoneHorizon;
@@ -60,6 +56,8 @@ public final class ShardState {
 
   public ShardState(ShardStore store) {
     this.store = store;
+    this.applier = new EntryApplier(this, store);
+    this.validatedIntents = new IntentTable(store);
     this.maintenance = new MaintenanceTable(store);
     this.abortDetails = new AbortDetailTable(store, maintenance);
     this.stagedSteps = new StagedStepBuffer(store);
@@ -81,7 +79,7 @@ public final class ShardState {
   }
 
   private long getConditionSnapshot(TransactionId id) {
-    OpenRecord staged = stagedIntents.get(Messages.toUuid(id));
+    OpenRecord staged = stagedIntents.get(id);
     return staged == null ? Steps.NO_SNAPSHOT : staged.getConditionSnapshot();
   }
 
@@ -99,42 +97,67 @@ public final class ShardState {
     return finishCount;
   }
 
-  /** Returns whether id can never get a final record. It may have one already. */
+  /** Returns whether the transaction can never get a final record. It may have one already. */
+  public boolean isExpired(long idHigh, long idLow) {
+    return maintenance.isBelowOutcomeHorizon(idHigh, idLow)
+        && openRecords.get(idHigh, idLow) == null;
+  }
+
   public boolean isExpired(TransactionId id) {
-    return maintenance.isBelowOutcomeHorizon(id) && openRecords.get(Messages.toUuid(id)) == null;
+    return isExpired(id.getHigh(), id.getLow());
+  }
+
+  /**
+   * Applies the commands of a committed entry.
+   *
+   * @param logPosition where this node's log holds the entry's first byte, or 0
+   * @param proposers returns the proposer of each command in turn
+   */
+  public void applyEntry(
+      long index,
+      DirectBuffer buffer,
+      int offset,
+      int length,
+      long logPosition,
+      Supplier<Proposer> proposers) {
+    if (buffer.getByte(offset) == Format1Migration.FIRST_ENTRY_BYTE) {
+      applyConvertedEntry(index, migration.convertEntry(buffer, offset, length));
+    } else {
+      applier.applyEntry(index, buffer, offset, length, logPosition, proposers);
+    }
+  }
+
+  void applyConvertedEntry(long index, DirectBuffer entry) {
+    applier.applyEntry(
+        index, entry, 0, entry.capacity(), ValueSlice.NO_LOG_POSITION, () -> Proposer.NONE);
+  }
+
+  /** Returns whether a command may write the status record, which an expired ID must not get. */
+  private boolean admitRecord(long idHigh, long idLow) {
+    // The horizon may have risen since the leader checked it, and a client may have seen EXPIRED.
+    if (isExpired(idHigh, idLow)) {
+      return false;
+    }
+    maintenance.markWritten();
+    return true;
   }
 
   /** Returns false, and changes nothing, if command would create the record of an expired ID. */
-  public boolean applyCommand(long index, Command command) {
-    // The horizon may have risen since the leader checked it, and a client may have seen EXPIRED.
-    if ((command.hasFinish() && isExpired(command.getFinish().getId()))
-        || (command.hasOpen() && isExpired(command.getOpen().getId()))) {
-      return false;
-    }
-    if (command.hasValidate() || command.hasFinish() || command.hasOpen() || command.hasStage()) {
-      maintenance.markWritten();
+  boolean applyCommand(Command command) {
+    if (command.hasFinish() || command.hasOpen()) {
+      TransactionId id =
+          command.hasOpen() ? command.getOpen().getId() : command.getFinish().getId();
+      if (!admitRecord(id.getHigh(), id.getLow())) {
+        return false;
+      }
     } else if (command.hasRestore() && maintenance.isRestoring()) {
       abortDetails.restartScan();
     }
     switch (command.getBodyCase()) {
-      case VALIDATE ->
-          validatedIntents.put(
-              Messages.toUuid(command.getValidate().getId()),
-              StoredIntent.newBuilder()
-                  .setIntent(command.getValidate())
-                  .setLogIndex(index)
-                  .build());
-      case RESOLVE -> applyResolution(command.getResolve());
-      case FINISH -> applyFinish(command.getFinish());
-      case DROP_PARTICIPANTS ->
-          unresolvedCommits.remove(Messages.toUuid(command.getDropParticipants()));
+      case FINISH -> applyAbort(command.getFinish());
+      case DROP_PARTICIPANTS -> unresolvedCommits.removeTransaction(command.getDropParticipants());
       case OPEN -> addSteps(openRecords, command.getOpen());
       case STAGE -> applyStage(command.getStage());
-      case FOLD -> {
-        Fold fold = command.getFold();
-        store.foldCounter(
-            EncodedKey.encodeKey(fold.getKey()), fold.getTimestamp(), fold.getTotal());
-      }
       case ADVANCE_HORIZON ->
           advanceHorizons(command.getAdvanceHorizon(), findOldestConditionSnapshot());
       case ADVANCE_BOTH_HORIZONS ->
@@ -149,12 +172,11 @@ public final class ShardState {
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
           maintenance.advanceOutcomeHorizon(command.getAdvanceOutcomeHorizonMillis());
-      case PURGE -> command.getPurge().getIdsList().forEach(this::purgeFinalRecord);
+      case PURGE -> purgeFinalRecords(command.getPurge().getIdsList());
       case SCAN_ABORTS -> abortDetails.applyScan(command.getScanAborts());
       case ERASE_DETAILS ->
           command.getEraseDetails().getAbortsList().forEach(abortDetails::applyErasure);
-      case BODY_NOT_SET ->
-          throw new VerifyException("unknown command in the entry at index=" + index);
+      case BODY_NOT_SET -> throw new VerifyException("unknown command: " + command);
     }
     return true;
   }
@@ -166,64 +188,63 @@ public final class ShardState {
   }
 
   private long findOldestConditionSnapshot() {
-    return stagedIntents.getRows().values().stream()
+    return stagedIntents.copyRows().stream()
         .mapToLong(OpenRecord::getConditionSnapshot)
         .min()
         .orElse(Steps.NO_SNAPSHOT);
   }
 
-  private void purgeFinalRecord(TransactionId id) {
-    if (unresolvedCommits.get(Messages.toUuid(id)) == null) {
-      store.deleteFinalRecord(id);
-    }
-  }
-
-  private void applyResolution(Resolution resolution) {
-    UUID id = Messages.toUuid(resolution.getId());
-    StoredIntent stored = validatedIntents.get(id);
-    // A duplicate validation can recreate a resolved intent, with the same attempt at a new index.
-    if (stored != null
-        && stored.getLogIndex() == resolution.getLogIndex()
-        && stored.getIntent().getAttempt().equals(resolution.getAttempt())) {
-      validatedIntents.remove(id);
-      if (resolution.getCommitTimestamp() != 0) {
-        verify(
-            resolution.getCommitTimestamp() >= stored.getIntent().getMinCommitTimestamp(),
-            "commit timestamp of transaction %s is below its intent's minimum",
-            id);
-        applyEffects(
-            stored.getIntent().getEffects(), resolution.getCommitTimestamp(), resolution.getId());
+  private void purgeFinalRecords(List<TransactionId> ids) {
+    Set<TransactionId> unresolvedIds = unresolvedCommits.copyIds();
+    for (TransactionId id : ids) {
+      if (!unresolvedIds.contains(id)) {
+        store.deleteFinalRecord(id);
       }
     }
-    if (resolution.getIsFinal()) {
-      dropStagedIntents(id);
+  }
+
+  void applyResolution(ResolveCommandDecoder resolution) {
+    if (validatedIntents.resolveIntent(resolution)) {
+      newestCommitTimestamp = Math.max(newestCommitTimestamp, resolution.commitTimestamp());
+    }
+    if (resolution.flags().isFinal()) {
+      dropStagedIntents(resolution.idHigh(), resolution.idLow());
     }
   }
 
-  private void applyFinish(Finish finish) {
-    UUID id = Messages.toUuid(finish.getId());
-    verify(unresolvedCommits.get(id) == null, "transaction %s already has a final record", id);
+  /**
+   * Writes the record but not the effects. Returns false, and changes nothing, for an expired ID.
+   */
+  boolean applyCommit(CommitCommandDecoder commit, ParticipantList participants) {
+    long idHigh = commit.idHigh();
+    long idLow = commit.idLow();
+    if (!admitRecord(idHigh, idLow)) {
+      return false;
+    }
+    long timestamp = commit.commitTimestamp();
+    newestCommitTimestamp = Math.max(newestCommitTimestamp, timestamp);
+    store.putCommitRecord(idHigh, idLow, commit.fingerprint(), timestamp);
+    unresolvedCommits.addCommit(idHigh, idLow, timestamp, participants);
+    finishTransaction(idHigh, idLow);
+    return true;
+  }
+
+  private void applyAbort(Finish abort) {
+    store.putFinalRecord(abort.getId(), abort.getFinalRecord());
+    if (abort.getDetailsTimestamp() != 0) {
+      store.indexAbort(abort.getDetailsTimestamp(), abort.getId());
+    }
+    finishTransaction(abort.getId().getHigh(), abort.getId().getLow());
+  }
+
+  private void finishTransaction(long idHigh, long idLow) {
     finishCount++;
-    store.putFinalRecord(finish.getId(), finish.getFinalRecord());
-    if (finish.getDetailsTimestamp() != 0) {
-      store.indexAbort(finish.getDetailsTimestamp(), finish.getId());
-    }
-    applyEffects(finish.getEffects(), finish.getFinalRecord().getCommitTimestamp(), finish.getId());
-    if (finish.hasParticipants()) {
-      unresolvedCommits.put(id, finish.getParticipants());
-    }
-    openRecords.remove(id);
-    dropStagedIntents(id);
-  }
-
-  private void applyEffects(Effects effects, long commitTimestamp, TransactionId id) {
-    newestCommitTimestamp = Math.max(newestCommitTimestamp, commitTimestamp);
-    for (Mutation mutation : effects.getMutationsList()) {
-      store.applyMutation(mutation, commitTimestamp, id);
-    }
+    openRecords.remove(idHigh, idLow);
+    dropStagedIntents(idHigh, idLow);
   }
 
   private void applyStage(Stage stage) {
+    maintenance.markWritten();
     StagedStep step = stage.getStep();
     long snapshot = stage.getConditionSnapshot();
     // If expired snapshots registered, a chain of transactions could retain tombstones forever.
@@ -244,15 +265,16 @@ public final class ShardState {
   private static boolean addSteps(CheckpointTable<OpenRecord> table, OpenRecord command) {
     // A digest shares the memory of the frame in which it arrived, and may be kept for hours.
     OpenRecord addition = Protos.parse(OpenRecord.parser(), command.toByteString());
-    UUID id = Messages.toUuid(addition.getId());
+    TransactionId id = addition.getId();
     OpenRecord existing = table.get(id);
     if (existing == null) {
-      table.put(id, addition);
+      table.put(id.getHigh(), id.getLow(), addition);
     } else if (existing.getStepsList().containsAll(addition.getStepsList())) {
       return false;
     } else {
       table.put(
-          id,
+          id.getHigh(),
+          id.getLow(),
           existing.toBuilder()
               .addAllSteps(addition.getStepsList())
               .setSizeBytes(existing.getSizeBytes() + addition.getSizeBytes())
@@ -263,14 +285,18 @@ public final class ShardState {
     return true;
   }
 
-  private void dropStagedIntents(UUID id) {
-    OpenRecord staged = stagedIntents.remove(id);
+  private void dropStagedIntents(long idHigh, long idLow) {
+    OpenRecord staged = stagedIntents.remove(idHigh, idLow);
     if (staged != null) {
       stagedSteps.deleteSteps(staged);
     }
   }
 
   public void writeCheckpoint() {
+    convertedRows.forEach(row -> store.deleteStateRow(row.table(), row.key()));
+    convertedRows.clear();
+    validatedIntents.writeCheckpoint();
+    unresolvedCommits.writeCheckpoint(store);
     tables.forEach(table -> table.writeCheckpoint(store));
     stagedSteps.writeCheckpoint();
     maintenance.writeCheckpoint();
@@ -286,6 +312,8 @@ public final class ShardState {
   }
 
   public void restore(List<StateRow> rows) {
+    validatedIntents.restore(rows);
+    unresolvedCommits.restore(rows);
     tables.forEach(table -> table.restore(rows));
     stagedSteps.clear();
     maintenance.restore(rows);
@@ -295,6 +323,12 @@ public final class ShardState {
     tombstoneHorizon = findTimestamp(rows, TOMBSTONE_HORIZON_KEY, horizon);
     newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY, 0);
     readCeiling = findTimestamp(rows, READ_CEILING_KEY, 0);
+    convertedRows.clear();
+    for (StateRow row : rows) {
+      if (migration.convertRow(row, this)) {
+        convertedRows.add(row);
+      }
+    }
   }
 
   private static long findTimestamp(List<StateRow> rows, ByteString key, long defaultTimestamp) {

@@ -18,6 +18,8 @@ import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The oracle's part of the metadata group. Its leader issues ticks below a replicated ceiling. */
@@ -57,13 +59,18 @@ public final class Oracle implements GroupReplica {
     store.loadStateRows(
         rows -> {
           ceiling = 0;
-          rows.stream().filter(row -> row.table() == TABLE).forEach(r -> applyEntry(0, r.value()));
+          rows.stream().filter(row -> row.table() == TABLE).forEach(r -> applyState(r.value()));
           callback.run();
         });
   }
 
   @Override
-  public void applyEntry(long index, ByteString data) {
+  public void applyEntry(
+      long index, DirectBuffer buffer, int offset, int length, long logPosition) {
+    applyState(Protos.copyBytes(buffer, offset, length));
+  }
+
+  private void applyState(ByteString data) {
     ceiling = Math.max(ceiling, Protos.parse(MetadataState.parser(), data).getTickCeiling());
     ceilingProposed = false;
   }
@@ -89,12 +96,12 @@ public final class Oracle implements GroupReplica {
   }
 
   @Override
-  public @Nullable ByteString takeProposal() {
+  public @Nullable DirectBuffer takeProposal() {
     if (!needsCeiling()) {
       return null;
     }
     ceilingProposed = true;
-    return encodeState(getNextTick() + CEILING_INTERVAL);
+    return new UnsafeBuffer(encodeState(getNextTick() + CEILING_INTERVAL).toByteArray());
   }
 
   @Override

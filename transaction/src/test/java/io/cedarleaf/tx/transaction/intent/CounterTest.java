@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CounterTest {
   @Test
   void boundsDeltasWhileAnOldAddIsUnsettled() {
-    var counter = new Counter(0, 0, List.of());
+    var counter = new Counter();
     int addCount = 3 * Counter.MAX_DELTA_COUNT;
     for (int index = 0; index < addCount; index++) {
       counter.addDelta(10 + index, 1);
@@ -27,7 +26,7 @@ class CounterTest {
   @Test
   void answersReadsBelowRecentFold() {
     long second = Timestamps.toInterval(Duration.ofSeconds(1));
-    var counter = new Counter(0, 0, List.of());
+    var counter = new Counter();
     for (int index : new int[] {30, 1, 20, 21}) {
       counter.addDelta(index * second, index);
     }

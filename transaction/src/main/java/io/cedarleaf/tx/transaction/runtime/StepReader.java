@@ -1,0 +1,130 @@
+package io.cedarleaf.tx.transaction.runtime;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.transaction.sbe.StepRecordDecoder;
+import org.agrona.DirectBuffer;
+
+/** A reusable cursor over a step list, which is a concatenation of encoded steps. */
+public final class StepReader {
+  private final StepRecordDecoder decoder = new StepRecordDecoder();
+  private final EncodedKey key = new EncodedKey();
+  private final ValueSlice value = new ValueSlice();
+  private int nextOffset;
+  private int endOffset;
+  private int valueLength;
+
+  /** Positions this cursor before the first step. */
+  public StepReader wrap(DirectBuffer buffer, int offset, int length) {
+    decoder.wrap(buffer, offset, StepRecordDecoder.BLOCK_LENGTH, 0);
+    nextOffset = offset;
+    endOffset = offset + length;
+    return this;
+  }
+
+  /** Moves to the next step. Returns false if there is none. */
+  public boolean next() {
+    if (nextOffset >= endOffset) {
+      return false;
+    }
+    decoder.wrap(getBuffer(), nextOffset, StepRecordDecoder.BLOCK_LENGTH, 0);
+    int keyLength = decoder.skipKey();
+    key.wrap(getBuffer(), decoder.limit() - keyLength, keyLength);
+    valueLength = decoder.skipValue();
+    nextOffset = decoder.limit();
+    return true;
+  }
+
+  public DirectBuffer getBuffer() {
+    return decoder.buffer();
+  }
+
+  /** Returns the offset of the encoded step in the buffer. */
+  public int getOffset() {
+    return decoder.offset();
+  }
+
+  /** Returns the length of the encoded step. */
+  public int getLength() {
+    return nextOffset - decoder.offset();
+  }
+
+  public int getStepIndex() {
+    return decoder.stepIndex();
+  }
+
+  public Operation getOperation() {
+    return Operation.forNumber(decoder.operation());
+  }
+
+  /** The result is valid until this cursor moves. For check_range, its item is the prefix. */
+  public EncodedKey getKey() {
+    return key;
+  }
+
+  /** Returns the offset in the buffer of the value, or of the digest of a STAGED step. */
+  public int getValueOffset() {
+    return nextOffset - valueLength;
+  }
+
+  public int getValueLength() {
+    return valueLength;
+  }
+
+  /** The result is valid until this cursor moves. */
+  public ValueSlice getValue() {
+    return value.wrap(getBuffer(), getValueOffset(), valueLength, ValueSlice.NO_LOG_POSITION);
+  }
+
+  public long getDelta() {
+    return decoder.delta();
+  }
+
+  public Version.KindCase getConditionKind() {
+    return Version.KindCase.forNumber(decoder.conditionKind());
+  }
+
+  /** Returns the snapshot or version that the step's condition names, or 0. */
+  public long getConditionTimestamp() {
+    return decoder.conditionTimestamp();
+  }
+
+  /** Returns the snapshot of the "no write since" condition, or {@link Steps#NO_SNAPSHOT}. */
+  public long getConditionSnapshot() {
+    return decoder.operation() == Operation.CHECK_RANGE_VALUE
+            || decoder.conditionKind() == Version.ABSENT_SINCE_FIELD_NUMBER
+        ? getConditionTimestamp()
+        : Steps.NO_SNAPSHOT;
+  }
+
+  public Version decodeExpectedVersion() {
+    return switch (getConditionKind()) {
+      case TIMESTAMP -> Versions.ofTimestamp(getConditionTimestamp());
+      case ABSENT_SINCE -> Versions.ofAbsentSince(getConditionTimestamp());
+      case ABSENT -> Versions.ABSENT;
+      case ANY -> Versions.ANY;
+      case KIND_NOT_SET -> Version.getDefaultInstance();
+    };
+  }
+
+  public Step decodeStep() {
+    Step.Builder step = Step.newBuilder().setOperation(getOperation());
+    if (getOperation() == Operation.STAGED) {
+      return step.setDigest(getValue().toByteString()).build();
+    }
+    if (getOperation() == Operation.CHECK_RANGE) {
+      step.setSnapshot(getConditionTimestamp());
+    } else if (getConditionKind() != Version.KindCase.KIND_NOT_SET) {
+      step.setExpectedVersion(decodeExpectedVersion());
+    }
+    return step.setKey(key.decodeKey())
+        .setValue(getValue().toByteString())
+        .setDelta(getDelta())
+        .build();
+  }
+}

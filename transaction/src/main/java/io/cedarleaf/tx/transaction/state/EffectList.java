@@ -1,0 +1,108 @@
+package io.cedarleaf.tx.transaction.state;
+
+import com.google.common.base.VerifyException;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.transaction.sbe.EffectRecordDecoder;
+import io.cedarleaf.tx.transaction.sbe.EffectType;
+import org.agrona.DirectBuffer;
+
+/**
+ * A reusable cursor over what a transaction does on one shard: rows that lack only their timestamp,
+ * and checked keys and ranges.
+ */
+public final class EffectList {
+  private final EffectRecordDecoder decoder = new EffectRecordDecoder();
+  private final EncodedKey key = new EncodedKey();
+  private final ValueSlice value = new ValueSlice();
+  private int startOffset;
+  private int nextOffset;
+  private int endOffset;
+  private int valueLength;
+
+  /** Positions this cursor before the first effect. */
+  EffectList wrap(DirectBuffer buffer, int offset, int length) {
+    decoder.wrap(buffer, offset, EffectRecordDecoder.BLOCK_LENGTH, 0);
+    startOffset = offset;
+    nextOffset = offset;
+    endOffset = offset + length;
+    return this;
+  }
+
+  DirectBuffer getBuffer() {
+    return decoder.buffer();
+  }
+
+  /** Returns the offset of the whole list. */
+  int getOffset() {
+    return startOffset;
+  }
+
+  /** Returns the length of the whole list. */
+  int getLength() {
+    return endOffset - startOffset;
+  }
+
+  /** Moves to the next effect. Returns false if there is none. */
+  public boolean next() {
+    if (nextOffset >= endOffset) {
+      return false;
+    }
+    decoder.wrap(getBuffer(), nextOffset, EffectRecordDecoder.BLOCK_LENGTH, 0);
+    int keyLength = decoder.skipKey();
+    key.wrap(getBuffer(), decoder.limit() - keyLength, keyLength);
+    valueLength = decoder.skipValue();
+    nextOffset = decoder.limit();
+    return true;
+  }
+
+  public EffectType getType() {
+    return decoder.effectType();
+  }
+
+  /** The result is valid until this cursor moves. */
+  public EncodedKey getKey() {
+    return key;
+  }
+
+  /** Returns the amount of a DELTA, and otherwise 0. */
+  public long getDelta() {
+    return getType() == EffectType.DELTA ? decoder.operand() : 0;
+  }
+
+  /** Writes the remaining rows. logPosition is that of the list's first byte, or 0. */
+  void writeRows(ShardStore store, long timestamp, long idHigh, long idLow, long logPosition) {
+    while (next()) {
+      long operand = decoder.operand();
+      switch (getType()) {
+        case VALUE ->
+            store.putValue(
+                key,
+                timestamp,
+                wrapValue(logPosition),
+                RecordKind.forNumber(decoder.previousKind()),
+                operand);
+        case TOMBSTONE -> store.putTombstone(key, timestamp);
+        case DELTA -> store.putDelta(key, timestamp, idHigh, idLow, operand);
+        case LOG_ENTRY ->
+            store.putLogEntry(key, timestamp, idHigh, idLow, (int) operand, wrapValue(logPosition));
+        case CHECK, CHECK_RANGE -> {}
+        case NULL_VAL -> throw new VerifyException("an effect has no type");
+      }
+    }
+  }
+
+  private ValueSlice wrapValue(long logPosition) {
+    int offset = nextOffset - valueLength;
+    value.wrap(
+        getBuffer(), offset, valueLength, advancePosition(logPosition, offset - startOffset));
+    return value;
+  }
+
+  /** Returns the log position that is byteCount after logPosition, or 0 if that is unknown. */
+  static long advancePosition(long logPosition, int byteCount) {
+    return logPosition == 0 ? 0 : logPosition + byteCount;
+  }
+}

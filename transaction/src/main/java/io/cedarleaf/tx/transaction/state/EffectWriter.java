@@ -1,0 +1,54 @@
+package io.cedarleaf.tx.transaction.state;
+
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.transaction.sbe.EffectRecordEncoder;
+import io.cedarleaf.tx.transaction.sbe.EffectType;
+import org.agrona.DirectBuffer;
+
+/** Builds an {@link EffectList}. */
+public final class EffectWriter extends AppendBuffer {
+  private final EffectRecordEncoder encoder = new EffectRecordEncoder();
+  private final EffectList effects = new EffectList();
+
+  /** previousKind and previousVersion describe the record that the value makes garbage. */
+  public void writeValue(
+      EncodedKey key, RecordKind previousKind, long previousVersion, ValueSlice value) {
+    beginEffect(EffectType.VALUE, key, previousVersion);
+    encoder.previousKind((byte) previousKind.getNumber());
+    finishEffect(value.getBuffer(), value.getOffset(), value.getLength());
+  }
+
+  public void writeLogEntry(EncodedKey key, int stepIndex, ValueSlice value) {
+    beginEffect(EffectType.LOG_ENTRY, key, stepIndex);
+    finishEffect(value.getBuffer(), value.getOffset(), value.getLength());
+  }
+
+  public void writeDelta(EncodedKey key, long amount) {
+    beginEffect(EffectType.DELTA, key, amount);
+    finishEffect(buffer, 0, 0);
+  }
+
+  /** Writes a TOMBSTONE, CHECK or CHECK_RANGE. */
+  public void writeKey(EffectType type, EncodedKey key) {
+    beginEffect(type, key, 0);
+    finishEffect(buffer, 0, 0);
+  }
+
+  private void beginEffect(EffectType type, EncodedKey key, long operand) {
+    encoder.wrap(buffer, length).operand(operand).effectType(type).previousKind((byte) 0);
+    encoder.putKey(key.getBuffer(), key.getOffset(), key.getLength());
+  }
+
+  private void finishEffect(DirectBuffer value, int valueOffset, int valueLength) {
+    length = encoder.putValue(value, valueOffset, valueLength).limit();
+  }
+
+  /** Returns the effects written since the last call. They are valid until the next write. */
+  public EffectList takeEffects() {
+    effects.wrap(buffer, 0, length);
+    clear();
+    return effects;
+  }
+}

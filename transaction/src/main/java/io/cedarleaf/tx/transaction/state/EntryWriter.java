@@ -1,0 +1,128 @@
+package io.cedarleaf.tx.transaction.state;
+
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.sbe.CommandHeaderEncoder;
+import io.cedarleaf.tx.transaction.sbe.CommandType;
+import io.cedarleaf.tx.transaction.sbe.CommitCommandEncoder;
+import io.cedarleaf.tx.transaction.sbe.FoldCommandEncoder;
+import io.cedarleaf.tx.transaction.sbe.ProtobufCommandEncoder;
+import io.cedarleaf.tx.transaction.sbe.ResolveCommandEncoder;
+import io.cedarleaf.tx.transaction.sbe.ValidateCommandEncoder;
+import io.cedarleaf.tx.transaction.sbe.WatermarkCommandEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes the commands of one log entry. schema.xml describes them. */
+public final class EntryWriter extends AppendBuffer {
+  /** The first byte of an entry. */
+  static final byte FORMAT_VERSION = 2;
+
+  private final CommandHeaderEncoder header = new CommandHeaderEncoder();
+  private final ValidateCommandEncoder validation = new ValidateCommandEncoder();
+  private final ResolveCommandEncoder resolution = new ResolveCommandEncoder();
+  private final CommitCommandEncoder commit = new CommitCommandEncoder();
+  private final WatermarkCommandEncoder watermark = new WatermarkCommandEncoder();
+  private final FoldCommandEncoder fold = new FoldCommandEncoder();
+  private final ProtobufCommandEncoder protobuf = new ProtobufCommandEncoder();
+  private final UnsafeBuffer entry = new UnsafeBuffer();
+
+  public void writeValidation(
+      long idHigh,
+      long idLow,
+      long attemptTerm,
+      long attemptSequence,
+      long priority,
+      long minCommitTimestamp,
+      EffectList effects) {
+    length =
+        validation
+            .wrap(buffer, beginCommand(CommandType.VALIDATE))
+            .idHigh(idHigh)
+            .idLow(idLow)
+            .attemptTerm(attemptTerm)
+            .attemptSequence(attemptSequence)
+            .priority(priority)
+            .minCommitTimestamp(minCommitTimestamp)
+            .putEffects(effects.getBuffer(), effects.getOffset(), effects.getLength())
+            .limit();
+  }
+
+  /** A commitTimestamp of 0 drops the intent. isFinal drops the staged intents too. */
+  public void writeResolution(
+      long idHigh,
+      long idLow,
+      long attemptTerm,
+      long attemptSequence,
+      long logIndex,
+      long commitTimestamp,
+      boolean isFinal) {
+    resolution
+        .wrap(buffer, beginCommand(CommandType.RESOLVE))
+        .idHigh(idHigh)
+        .idLow(idLow)
+        .attemptTerm(attemptTerm)
+        .attemptSequence(attemptSequence)
+        .logIndex(logIndex)
+        .commitTimestamp(commitTimestamp);
+    resolution.flags().clear().isFinal(isFinal);
+    length = resolution.limit();
+  }
+
+  /** effects are those on the home shard. */
+  public void writeCommit(
+      long idHigh,
+      long idLow,
+      long fingerprint,
+      long commitTimestamp,
+      ParticipantList participants,
+      EffectList effects) {
+    CommitCommandEncoder.ParticipantsEncoder group =
+        commit
+            .wrap(buffer, beginCommand(CommandType.COMMIT))
+            .idHigh(idHigh)
+            .idLow(idLow)
+            .fingerprint(fingerprint)
+            .commitTimestamp(commitTimestamp)
+            .attemptTerm(participants.attemptTerm)
+            .attemptSequence(participants.attemptSequence)
+            .participantsCount(participants.getCount());
+    for (int index = 0; index < participants.getCount(); index++) {
+      group.next().logIndex(participants.getLogIndex(index)).shard(participants.getShard(index));
+    }
+    length =
+        commit.putEffects(effects.getBuffer(), effects.getOffset(), effects.getLength()).limit();
+  }
+
+  /** shard has resolved every intent of this home whose log index is at most logIndex. */
+  public void writeWatermark(int shard, long logIndex) {
+    watermark.wrap(buffer, beginCommand(CommandType.WATERMARK)).logIndex(logIndex).shard(shard);
+    length = watermark.limit();
+  }
+
+  public void writeFold(EncodedKey key, long timestamp, long total) {
+    fold.wrap(buffer, beginCommand(CommandType.FOLD)).timestamp(timestamp).total(total);
+    length = fold.putKey(key.getBuffer(), key.getOffset(), key.getLength()).limit();
+  }
+
+  void writeCommand(Command command) {
+    byte[] bytes = command.toByteArray();
+    protobuf.wrap(buffer, beginCommand(CommandType.PROTOBUF));
+    length = protobuf.putCommand(bytes, 0, bytes.length).limit();
+  }
+
+  /** Returns the offset of the command's message. */
+  private int beginCommand(CommandType type) {
+    if (length == 0) {
+      buffer.putByte(length++, FORMAT_VERSION);
+    }
+    return header.wrap(buffer, length).commandType(type).limit();
+  }
+
+  /** Returns the commands written since the last call. They are valid until the next write. */
+  DirectBuffer takeEntry() {
+    entry.wrap(buffer, 0, length);
+    clear();
+    return entry;
+  }
+}

@@ -6,17 +6,21 @@ import static java.lang.Integer.toUnsignedLong;
 
 import com.google.common.base.Utf8;
 import com.google.protobuf.Message;
-import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
-import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.api.wire.CommitView;
+import io.cedarleaf.tx.api.wire.IdView;
+import io.cedarleaf.tx.api.wire.KeyView;
+import io.cedarleaf.tx.api.wire.MessageView;
+import io.cedarleaf.tx.api.wire.ReadView;
+import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.api.wire.StageView;
+import io.cedarleaf.tx.api.wire.StepView;
+import io.cedarleaf.tx.api.wire.VersionView;
 import java.util.Locale;
 
 /**
@@ -28,46 +32,78 @@ import java.util.Locale;
 public final class RequestValidator {
   private RequestValidator() {}
 
-  /** Throws {@link InvalidRequestException}, naming the field and the limit. */
   public static void validateRequest(Request request) {
+    validateRequest(serializeRequest(request));
+  }
+
+  /** Throws {@link InvalidRequestException}, naming the field and the limit. */
+  public static void validateRequest(RequestView request) {
+    request.checkFormat();
     checkKnownFields("request", request);
     checkLimit(
         "timeout_millis", toUnsignedLong(request.getTimeoutMillis()), Limits.MAX_TIMEOUT_MILLIS);
     switch (request.getBodyCase()) {
       case COMMIT -> validateCommit(request.getCommit());
       case STAGE -> validateStage(request.getStage());
-      case GET_STATUS -> checkKnownFields("id", request.getGetStatus());
-      case ABORT -> checkKnownFields("id", request.getAbort());
-      case INSPECT -> validateInspect(request.getInspect());
+      case GET_STATUS -> checkKnownFields("id", request.decodeRequest().getGetStatus());
+      case ABORT -> checkKnownFields("id", request.decodeRequest().getAbort());
+      case INSPECT -> validateInspect(request.decodeRequest().getInspect());
       case READ -> validateRead(request.getRead());
-      case SCAN -> validateScan(request.getScan());
-      case GET_CLUSTER_MAP -> checkKnownFields("get_cluster_map", request.getGetClusterMap());
-      case MAINTENANCE -> MaintenanceValidator.validateRequest(request.getMaintenance());
+      case SCAN -> validateScan(request.decodeRequest().getScan());
+      case GET_CLUSTER_MAP ->
+          checkKnownFields("get_cluster_map", request.decodeRequest().getGetClusterMap());
+      case MAINTENANCE ->
+          MaintenanceValidator.validateRequest(request.decodeRequest().getMaintenance());
       case BODY_NOT_SET -> throw createInvalid("request has no body");
     }
   }
 
-  private static void validateCommit(CommitRequest commit) {
-    checkKnownFields("commit", commit);
-    validateId(commit.hasId(), commit.getId());
-    checkNotNegative("priority", commit.getPriority());
-    checkElementCount("steps", commit.getStepsCount(), Limits.MAX_STEP_COUNT);
-    long sizeBytes = 0;
-    for (int index = 0; index < commit.getStepsCount(); index++) {
-      sizeBytes += validateStep(index, commit.getSteps(index));
+  /**
+   * Returns a view of the serialized request, which is not yet validated. Throws {@link
+   * InvalidRequestException} if serialization would change a key, or the steps are too large.
+   */
+  public static RequestView serializeRequest(Request request) {
+    if (request.hasStage()) {
+      getEncodedLength(
+          "steps", request.getStage().getStepIndex(), request.getStage().getStep().getKey());
     }
+    for (int index = 0; index < request.getRead().getKeysCount(); index++) {
+      getEncodedLength("keys", index, request.getRead().getKeys(index));
+    }
+    long sizeBytes = 0;
+    for (int index = 0; index < request.getCommit().getStepsCount(); index++) {
+      Step step = request.getCommit().getSteps(index);
+      sizeBytes += getEncodedLength("steps", index, step.getKey()) + step.getValue().size();
+    }
+    checkTransactionSize(sizeBytes);
+    return new RequestView().wrap(request);
+  }
+
+  private static void checkTransactionSize(long sizeBytes) {
     checkLimit("steps: size of keys and values in bytes", sizeBytes, Limits.MAX_TRANSACTION_BYTES);
   }
 
-  private static void validateStage(StageRequest stage) {
+  private static void validateCommit(CommitView commit) {
+    checkKnownFields("commit", commit);
+    validateId(commit.getId());
+    checkNotNegative("priority", commit.getPriority());
+    checkElementCount("steps", commit.getSteps().size(), Limits.MAX_STEP_COUNT);
+    long sizeBytes = 0;
+    for (int index = 0; index < commit.getSteps().size(); index++) {
+      sizeBytes += validateStep(index, commit.getSteps().get(index));
+    }
+    checkTransactionSize(sizeBytes);
+  }
+
+  private static void validateStage(StageView stage) {
     checkKnownFields("stage", stage);
-    validateId(stage.hasId(), stage.getId());
+    validateId(stage.getId());
     checkLimit("step_index", toUnsignedLong(stage.getStepIndex()), Limits.MAX_STEP_COUNT - 1);
     checkLimit(
         "lifetime_seconds",
         toUnsignedLong(stage.getLifetimeSeconds()),
         Limits.MAX_LIFETIME_SECONDS);
-    checkPresent("step", stage.hasStep());
+    checkPresent("step", stage.getStep().isPresent());
     if (stage.getStep().getOperation() == Operation.STAGED) {
       throw createInvalid("step refers to a staged step, which only a commit may do");
     }
@@ -76,23 +112,24 @@ public final class RequestValidator {
 
   private static void validateInspect(InspectRequest inspect) {
     checkKnownFields("inspect", inspect);
-    validateId(inspect.hasId(), inspect.getId());
+    checkPresent("id", inspect.hasId());
+    checkKnownFields("id", inspect.getId());
   }
 
-  private static void validateRead(ReadRequest read) {
+  private static void validateRead(ReadView read) {
     checkKnownFields("read", read);
-    checkElementCount("keys", read.getKeysCount(), Limits.MAX_READ_KEY_COUNT);
+    checkElementCount("keys", read.getKeys().size(), Limits.MAX_READ_KEY_COUNT);
     checkNotNegative("snapshot", read.getSnapshot());
     checkLimit("entry_limit", toUnsignedLong(read.getEntryLimit()), Limits.MAX_PAGE_SIZE);
-    checkLimit("cursor size in bytes", read.getCursor().size(), Limits.MAX_CURSOR_BYTES);
-    if (!read.getCursor().isEmpty() && read.getKeysCount() > 1) {
+    checkLimit("cursor size in bytes", read.getCursor().getLength(), Limits.MAX_CURSOR_BYTES);
+    if (!read.getCursor().isEmpty() && read.getKeys().size() > 1) {
       throw createInvalid(
-          "cursor needs exactly one key, but keys has %d".formatted(read.getKeysCount()));
+          "cursor needs exactly one key, but keys has %d".formatted(read.getKeys().size()));
     }
     long sizeBytes = 0;
-    for (int index = 0; index < read.getKeysCount(); index++) {
+    for (int index = 0; index < read.getKeys().size(); index++) {
       try {
-        sizeBytes += validateKey(read.getKeys(index), "item");
+        sizeBytes += validateKey(read.getKeys().get(index), "item");
       } catch (InvalidRequestException exception) {
         throw exception.prependPath("keys", index);
       }
@@ -108,40 +145,40 @@ public final class RequestValidator {
     checkLimit("cursor size in bytes", scan.getCursor().size(), Limits.MAX_CURSOR_BYTES);
   }
 
-  private static void validateId(boolean present, TransactionId id) {
-    checkPresent("id", present);
+  private static void validateId(IdView id) {
+    checkPresent("id", id.isPresent());
     checkKnownFields("id", id);
   }
 
   /** Returns the size in bytes of the step's key and value. */
-  private static int validateStep(int index, Step step) {
+  private static int validateStep(int index, StepView step) {
     try {
       checkKnownFields("step", step);
       checkFieldsOfOperation(step);
       if (step.getOperation() == Operation.STAGED) {
-        if (step.getDigest().size() != Limits.DIGEST_BYTES) {
+        if (step.getDigest().getLength() != Limits.DIGEST_BYTES) {
           throw createInvalid(
               "digest has %d bytes; expected %d"
-                  .formatted(step.getDigest().size(), Limits.DIGEST_BYTES));
+                  .formatted(step.getDigest().getLength(), Limits.DIGEST_BYTES));
         }
         return 0;
       }
       boolean isRange = step.getOperation() == Operation.CHECK_RANGE;
       int keyBytes = validateKey(step.getKey(), isRange ? "prefix" : "item");
-      checkLimit("value size in bytes", step.getValue().size(), Limits.MAX_VALUE_BYTES);
+      checkLimit("value size in bytes", step.getValue().getLength(), Limits.MAX_VALUE_BYTES);
       if (isRange) {
         checkPositive("snapshot", step.getSnapshot());
       } else if (hasCondition(step.getOperation())) {
         validateCondition(step.getExpectedVersion());
       }
-      return keyBytes + step.getValue().size();
+      return keyBytes + step.getValue().getLength();
     } catch (InvalidRequestException exception) {
       throw exception.prependPath("steps", index);
     }
   }
 
   /** Refuses a field that the operation would ignore, such as a condition on an add. */
-  private static void checkFieldsOfOperation(Step step) {
+  private static void checkFieldsOfOperation(StepView step) {
     Operation operation = step.getOperation();
     if (operation == Operation.OPERATION_UNSPECIFIED || operation == Operation.UNRECOGNIZED) {
       throw createInvalid(
@@ -149,10 +186,14 @@ public final class RequestValidator {
               .formatted(step.getOperationValue()));
     }
     boolean hasValue = operation == Operation.PUT || operation == Operation.APPEND;
-    checkAllowed(operation, "key", step.hasKey(), operation != Operation.STAGED);
+    checkAllowed(operation, "key", step.getKey().isPresent(), operation != Operation.STAGED);
     checkAllowed(operation, "value", !step.getValue().isEmpty(), hasValue);
     checkAllowed(operation, "delta", step.getDelta() != 0, operation == Operation.ADD);
-    checkAllowed(operation, "expected_version", step.hasExpectedVersion(), hasCondition(operation));
+    checkAllowed(
+        operation,
+        "expected_version",
+        step.getExpectedVersion().isPresent(),
+        hasCondition(operation));
     checkAllowed(
         operation, "snapshot", step.getSnapshot() != 0, operation == Operation.CHECK_RANGE);
     checkAllowed(operation, "digest", !step.getDigest().isEmpty(), operation == Operation.STAGED);
@@ -164,13 +205,13 @@ public final class RequestValidator {
         || operation == Operation.CHECK;
   }
 
-  private static void validateCondition(Version version) {
+  private static void validateCondition(VersionView version) {
     checkKnownFields("expected_version", version);
     switch (version.getKindCase()) {
-      case TIMESTAMP -> checkPositive("expected_version.timestamp", version.getTimestamp());
-      case ABSENT_SINCE -> checkPositive("expected_version.absent_since", version.getAbsentSince());
-      case ABSENT -> checkTrue("expected_version.absent", version.getAbsent());
-      case ANY -> checkTrue("expected_version.any", version.getAny());
+      case TIMESTAMP -> checkPositive("expected_version.timestamp", version.getValue());
+      case ABSENT_SINCE -> checkPositive("expected_version.absent_since", version.getValue());
+      case ABSENT -> checkTrue("expected_version.absent", version.getValue() != 0);
+      case ANY -> checkTrue("expected_version.any", version.getValue() != 0);
       case KIND_NOT_SET ->
           throw createInvalid(
               "expected_version is required: a version returned by a read, \"absent\" or \"any\"");
@@ -183,17 +224,35 @@ public final class RequestValidator {
     return validateKeyText(key.getPartition(), itemName, key.getItem());
   }
 
+  private static int validateKey(KeyView key, String itemName) {
+    checkKnownFields("key", key);
+    return validateKeySize(key.getPartition().getLength(), itemName, key.getItem().getLength());
+  }
+
   private static int validateKeyText(String partition, String itemName, String item) {
-    if (partition.isEmpty()) {
+    return validateKeySize(
+        getEncodedLength("partition", partition), itemName, getEncodedLength(itemName, item));
+  }
+
+  private static int validateKeySize(int partitionBytes, String itemName, int itemBytes) {
+    if (partitionBytes == 0) {
       throw createInvalid("partition is required and must not be empty");
     }
-    long sizeBytes =
-        (long) getEncodedLength("partition", partition) + getEncodedLength(itemName, item);
+    long sizeBytes = (long) partitionBytes + itemBytes;
     if (sizeBytes > Limits.MAX_KEY_BYTES) {
       checkLimit(
           "partition and " + itemName + ": key size in bytes", sizeBytes, Limits.MAX_KEY_BYTES);
     }
     return (int) sizeBytes;
+  }
+
+  private static long getEncodedLength(String listName, int index, Key key) {
+    try {
+      return (long) getEncodedLength("partition", key.getPartition())
+          + getEncodedLength("item", key.getItem());
+    } catch (InvalidRequestException exception) {
+      throw exception.prependPath(listName, index);
+    }
   }
 
   /** Protobuf encodes an unpaired surrogate as "?", which would make distinct keys collide. */
@@ -208,10 +267,20 @@ public final class RequestValidator {
   /** A field from a newer schema may be a condition, which must never be ignored. */
   static void checkKnownFields(String name, Message message) {
     if (!message.getUnknownFields().isEmpty()) {
-      throw createInvalid(
-          "%s has the unknown field number %d; the client may be newer than the server"
-              .formatted(name, message.getUnknownFields().asMap().keySet().iterator().next()));
+      throw createUnknownField(name, message.getUnknownFields().asMap().keySet().iterator().next());
     }
+  }
+
+  private static void checkKnownFields(String name, MessageView message) {
+    if (message.getUnknownFieldNumber() != 0) {
+      throw createUnknownField(name, message.getUnknownFieldNumber());
+    }
+  }
+
+  private static InvalidRequestException createUnknownField(String name, int fieldNumber) {
+    return createInvalid(
+        "%s has the unknown field number %d; the client may be newer than the server"
+            .formatted(name, fieldNumber));
   }
 
   private static void checkAllowed(

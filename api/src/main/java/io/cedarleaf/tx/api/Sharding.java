@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
-import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -42,6 +41,11 @@ public final class Sharding {
 
   public static int getShard(String partition, int shardCount) {
     return getSlot(partition) % shardCount;
+  }
+
+  /** Returns the shard of the partition whose UTF-8 encoding is a range of bytes. */
+  public static int getShard(byte[] bytes, int offset, int length, int shardCount) {
+    return (computeChecksum(bytes, offset, length) & (SLOT_COUNT - 1)) % shardCount;
   }
 
   /** Returns the first partition, of prefix and a decimal number, that lies on shard. */
@@ -98,26 +102,12 @@ public final class Sharding {
   }
 
   private static int computeChecksum(byte[] bytes) {
-    var checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
+    return computeChecksum(bytes, 0, bytes.length);
   }
 
-  /** Returns the group to whose loop a request is best submitted. Any loop can serve it. */
-  public static int getPreferredGroup(Request request, int shardCount) {
-    return switch (request.getBodyCase()) {
-      case COMMIT -> getHomeShard(request.getCommit().getId(), shardCount);
-      case STAGE -> getHomeShard(request.getStage().getId(), shardCount);
-      case GET_STATUS -> getHomeShard(request.getGetStatus(), shardCount);
-      case ABORT -> getHomeShard(request.getAbort(), shardCount);
-      case INSPECT -> getHomeShard(request.getInspect().getId(), shardCount);
-      case READ ->
-          request.getRead().getKeysCount() == 0
-              ? 0
-              : getShard(request.getRead().getKeys(0).getPartition(), shardCount);
-      case SCAN -> getShard(request.getScan().getPartition(), shardCount);
-      case MAINTENANCE -> Math.floorMod(request.getMaintenance().getShard(), shardCount);
-      case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
-    };
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
   }
 }

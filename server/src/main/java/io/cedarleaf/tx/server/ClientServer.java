@@ -5,28 +5,29 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
+import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class ClientServer implements AutoCloseable {
   private static final int STREAM_WINDOW_BYTES = 8 << 20;
   private static final int MAX_STREAMS_PER_CONNECTION = 4_096;
+  private static final String STREAM_PATH =
+      "/" + CedartxGrpc.getExecuteStreamMethod().getFullMethodName();
 
   private final Server server;
 
@@ -68,6 +71,14 @@ final class ClientServer implements AutoCloseable {
                     HttpResponse.of(
                         admin.checkReadiness().thenApply(ClientServer::formatReadiness)));
     monitor.registerRoutes(builder);
+    HttpService streams =
+        (context, request) -> {
+          Grant grant = Grant.findGrant(context);
+          return RequestStream.serveCall(
+              context,
+              request,
+              (batch, receiver) -> dispatcher.executeBatch(batch, grant, receiver));
+        };
     // A stream has no limit on its bytes or duration; each of its messages and requests has one.
     grpc.routes()
         .forEach(
@@ -77,7 +88,7 @@ final class ClientServer implements AutoCloseable {
                     .addRoute(route)
                     .maxRequestLength(0)
                     .requestTimeoutMillis(0)
-                    .build(grpc));
+                    .build(route.patternString().equals(STREAM_PATH) ? streams : grpc));
     if (security == null) {
       builder.http(address);
     } else {
@@ -112,6 +123,7 @@ final class ClientServer implements AutoCloseable {
             "not ready; run 'cedartx status' for the cause\n");
   }
 
+  /** The unary method. {@link RequestStream} serves the streaming one. */
   private static final class DataService extends CedartxGrpc.CedartxImplBase {
     private final RequestDispatcher dispatcher;
 
@@ -123,28 +135,24 @@ final class ClientServer implements AutoCloseable {
     public void execute(Request request, StreamObserver<Response> observer) {
       // With a cancel handler, answering a cancelled call does not throw.
       ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> {});
-      Executor callThread = getCallThread();
-      AuthorizingDispatcher.createForCall(dispatcher)
-          .accept(
-              List.of(request),
-              (_, response, _) ->
-                  callThread.execute(
-                      () -> {
-                        observer.onNext(response);
-                        observer.onCompleted();
-                      }));
-    }
-
-    @Override
-    public StreamObserver<RequestBatch> executeStream(StreamObserver<ResponseBatch> observer) {
-      return new RequestStream(
-          AuthorizingDispatcher.createForCall(dispatcher),
-          (ServerCallStreamObserver<ResponseBatch>) observer,
-          getCallThread());
-    }
-
-    private static Executor getCallThread() {
-      return ServiceRequestContext.current().eventLoop().withoutContext();
+      ServiceRequestContext context = ServiceRequestContext.current();
+      Executor callThread = context.eventLoop().withoutContext();
+      Consumer<Response> callback =
+          response ->
+              callThread.execute(
+                  () -> {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                  });
+      try {
+        dispatcher.execute(request, Grant.findGrant(context), callback);
+      } catch (InvalidRequestException exception) {
+        callback.accept(
+            Response.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setRefusal(exception.toRefusal())
+                .build());
+      }
     }
   }
 }

@@ -1,147 +1,237 @@
 package io.cedarleaf.tx.server;
 
-import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.RequestBatch;
-import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.ResponseBatch;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaders;
+import com.linecorp.armeria.common.HttpHeadersBuilder;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpResponseWriter;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.common.grpc.protocol.ArmeriaMessageDeframer;
+import com.linecorp.armeria.common.grpc.protocol.ArmeriaStatusException;
+import com.linecorp.armeria.common.grpc.protocol.Decompressor;
+import com.linecorp.armeria.common.grpc.protocol.DeframedMessage;
+import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
+import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
+import com.linecorp.armeria.common.stream.SubscriptionOption;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.server.RequestDispatcher.ResponseReceiver;
+import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+import org.reactivestreams.Subscriber;
+import org.reactivestreams.Subscription;
 
 /**
- * One ExecuteStream call. Everything but acceptResponse runs on the call's thread.
+ * One ExecuteStream call, served on gRPC's framing without its marshalling. Everything but
+ * acceptResponse runs on the call's thread.
  *
  * <p>A client that does not read cannot exhaust memory: once responses pile up, the stream stops
- * reading requests, and then replaces the results of reads in progress with OVERLOADED.
+ * reading requests.
  */
-final class RequestStream implements StreamObserver<RequestBatch>, RequestDispatcher.ResponseSink {
-  private static final int MAX_BATCH_REQUEST_COUNT = 65_536;
-  private static final long TARGET_BATCH_BYTES = 1 << 20;
+final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiver {
   private static final long PAUSE_BACKLOG_BYTES = 4 << 20;
-  private static final long MAX_BACKLOG_BYTES = 128 << 20;
 
-  /** The heap that a response occupies beyond its encoded size. */
-  private static final int RESPONSE_OVERHEAD_BYTES = 128;
+  /**
+   * With this many unanswered requests, sends are paced, so that more responses share a wake-up and
+   * a write. Like the requests' latency, the interval grows with their number.
+   */
+  private static final int MIN_PACED_REQUEST_COUNT = 32;
 
-  private final BiConsumer<List<Request>, RequestDispatcher.ResponseSink> dispatcher;
-  private final ServerCallStreamObserver<ResponseBatch> call;
-  private final Executor callThread;
-  private final Queue<Response> backlog = new ConcurrentLinkedQueue<>();
-  private final AtomicLong backlogBytes = new AtomicLong();
+  private static final long SEND_INTERVAL_NANOS_PER_REQUEST = 8_000;
+  private static final long MAX_SEND_INTERVAL_NANOS = 1_000_000;
+  private static final String GZIP = "gzip";
+  private static final ResponseHeaders HEADERS =
+      ResponseHeaders.builder(HttpStatus.OK)
+          .contentType(GrpcSerializationFormats.PROTO.mediaType())
+          .add(GrpcHeaderNames.GRPC_ACCEPT_ENCODING, GZIP)
+          .build();
+
+  /** See {@link RequestDispatcher#executeBatch}. */
+  interface BatchExecutor {
+    int executeBatch(ByteBuf batch, ResponseReceiver receiver) throws IOException;
+  }
+
+  private final BatchExecutor executor;
+  private final EventLoop callThread;
+  private final ByteBufAllocator allocator;
+  private final ResponseBacklog backlog;
+  private final HttpResponseWriter output = HttpResponse.streaming();
   private final AtomicBoolean sendScheduled = new AtomicBoolean();
-  private volatile boolean closed;
-  private long unansweredCount;
+  private @Nullable Subscription input;
+  private long requestCount;
   private boolean batchRequested;
   private boolean inputEnded;
+  private boolean outputBlocked;
 
-  RequestStream(
-      BiConsumer<List<Request>, RequestDispatcher.ResponseSink> dispatcher,
-      ServerCallStreamObserver<ResponseBatch> call,
-      Executor callThread) {
-    this.dispatcher = dispatcher;
-    this.call = call;
-    this.callThread = callThread;
-    call.disableAutoRequest();
-    call.setOnReadyHandler(this::scheduleSend);
-    call.setOnCancelHandler(this::discardResponses);
+  private RequestStream(ServiceRequestContext context, BatchExecutor executor) {
+    this.executor = executor;
+    callThread = context.eventLoop().withoutContext();
+    allocator = context.alloc();
+    backlog = new ResponseBacklog(allocator);
+  }
+
+  static HttpResponse serveCall(
+      ServiceRequestContext context, HttpRequest request, BatchExecutor executor) {
+    var stream = new RequestStream(context, executor);
+    stream.output.write(HEADERS);
+    var _ =
+        stream
+            .output
+            .whenComplete()
+            .whenCompleteAsync((_, _) -> stream.releaseResources(), stream.callThread);
+    var deframer = new ArmeriaMessageDeframer(Limits.MAX_MESSAGE_BYTES);
+    if (GZIP.equals(request.headers().get(GrpcHeaderNames.GRPC_ENCODING))) {
+      deframer.decompressor(new GzipDecompressor());
+    }
+    request
+        .decode(deframer, stream.allocator)
+        .subscribe(stream, stream.callThread, SubscriptionOption.WITH_POOLED_OBJECTS);
+    return stream.output;
+  }
+
+  @Override
+  public void onSubscribe(Subscription subscription) {
+    input = subscription;
     requestBatch();
   }
 
   @Override
-  public void onNext(RequestBatch batch) {
+  public void onNext(DeframedMessage message) {
     batchRequested = false;
-    if (batch.getRequestsCount() > MAX_BATCH_REQUEST_COUNT) {
-      discardResponses();
-      call.onError(
-          Status.INVALID_ARGUMENT
-              .withDescription(
-                  "the batch has %d requests; the limit is %d"
-                      .formatted(batch.getRequestsCount(), MAX_BATCH_REQUEST_COUNT))
-              .asException());
-      return;
+    ByteBuf batch = Unpooled.EMPTY_BUFFER;
+    try (message) {
+      batch = copyToHeap(message);
+      requestCount += executor.executeBatch(batch, this);
+    } catch (IOException | ArmeriaStatusException exception) {
+      onError(exception);
+    } finally {
+      batch.release();
     }
-    unansweredCount += batch.getRequestsCount();
-    dispatcher.accept(batch.getRequestsList(), this);
     requestBatch();
   }
 
   @Override
   public void onError(Throwable error) {
-    discardResponses();
+    Status status =
+        switch (error) {
+          case ArmeriaStatusException framing -> Status.fromCodeValue(framing.getCode());
+          case IOException _ -> Status.INVALID_ARGUMENT;
+          default -> Status.CANCELLED;
+        };
+    finishCall(status.withDescription(error.getMessage()));
   }
 
   @Override
-  public void onCompleted() {
+  public void onComplete() {
     inputEnded = true;
-    sendResponses();
+    writeMessages();
   }
 
   @Override
-  public void acceptResponse(Request request, Response response, Executor afterTurn) {
-    if (closed) {
-      return;
-    }
-    boolean readOnly = request.hasRead() || request.hasScan() || request.hasInspect();
-    Response retained =
-        readOnly && backlogBytes.get() > MAX_BACKLOG_BYTES
-            ? RequestDispatcher.createRefusal(
-                request, RefusalCode.OVERLOADED, "the client has not read earlier responses")
-            : response;
-    backlogBytes.addAndGet(retained.getSerializedSize() + RESPONSE_OVERHEAD_BYTES);
-    backlog.add(retained);
-    if (sendScheduled.compareAndSet(false, true)) {
-      afterTurn.execute(this::scheduleSend);
+  public void acceptResponse(ClientResponse response, Executor afterTurn) {
+    backlog.addResponse(response);
+    if (!sendScheduled.get() && sendScheduled.compareAndSet(false, true)) {
+      afterTurn.execute(() -> callThread.execute(this::sendResponses));
     }
   }
 
-  private void scheduleSend() {
-    callThread.execute(this::sendResponses);
+  /** CodedInputStream decodes in place only over an array. */
+  private ByteBuf copyToHeap(DeframedMessage message) throws IOException {
+    ByteBuf content = message.buf();
+    return content == null
+        ? Unpooled.buffer().writeBytes(requireNonNull(message.stream()).readAllBytes())
+        : allocator.heapBuffer(content.readableBytes()).writeBytes(content);
   }
 
   private void sendResponses() {
-    sendScheduled.set(false);
-    while (!closed && !backlog.isEmpty() && call.isReady()) {
-      call.onNext(takeBatch());
+    long unansweredCount = requestCount - backlog.getAddedCount();
+    if (unansweredCount >= MIN_PACED_REQUEST_COUNT
+        && !outputBlocked
+        && backlog.getSizeBytes() > 0) {
+      long intervalNanos =
+          Math.min(MAX_SEND_INTERVAL_NANOS, unansweredCount * SEND_INTERVAL_NANOS_PER_REQUEST);
+      var _ = callThread.schedule(this::sendResponses, intervalNanos, NANOSECONDS);
+    } else {
+      sendScheduled.set(false);
     }
-    if (inputEnded && unansweredCount == 0 && !closed) {
-      closed = true;
-      call.onCompleted();
+    writeMessages();
+  }
+
+  private void writeMessages() {
+    ByteBuf message;
+    while (!outputBlocked && (message = backlog.takeMessage()) != null) {
+      // A closed output releases the message.
+      var _ = output.tryWrite(HttpData.wrap(message));
+      CompletableFuture<Void> consumed = output.whenConsumed();
+      if (!consumed.isDone()) {
+        outputBlocked = true;
+        var _ = consumed.thenRunAsync(this::resumeWriting, callThread);
+      }
+    }
+    if (inputEnded && backlog.getAddedCount() == requestCount && backlog.getSizeBytes() == 0) {
+      finishCall(Status.OK);
     }
     requestBatch();
   }
 
-  private ResponseBatch takeBatch() {
-    var batch = ResponseBatch.newBuilder();
-    long batchBytes = 0;
-    for (Response next = backlog.poll(); next != null; next = backlog.poll()) {
-      batch.addResponses(next);
-      batchBytes += next.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
-      if (batchBytes >= TARGET_BATCH_BYTES) {
-        break;
-      }
-    }
-    backlogBytes.addAndGet(-batchBytes);
-    unansweredCount -= batch.getResponsesCount();
-    return batch.build();
+  private void resumeWriting() {
+    outputBlocked = false;
+    writeMessages();
   }
 
   private void requestBatch() {
-    if (!batchRequested && !closed && backlogBytes.get() < PAUSE_BACKLOG_BYTES) {
+    if (!batchRequested && output.isOpen() && backlog.getSizeBytes() < PAUSE_BACKLOG_BYTES) {
       batchRequested = true;
-      call.request(1);
+      requireNonNull(input).request(1);
     }
   }
 
-  private void discardResponses() {
-    closed = true;
-    backlog.clear();
+  private void finishCall(Status status) {
+    HttpHeadersBuilder trailers =
+        HttpHeaders.builder().addInt(GrpcHeaderNames.GRPC_STATUS, status.getCode().value());
+    if (status.getDescription() != null) {
+      trailers.add(
+          GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(status.getDescription()));
+    }
+    if (output.tryWrite(trailers.endOfStream(true).build())) {
+      output.close();
+    }
+    releaseResources();
+  }
+
+  private void releaseResources() {
+    backlog.close();
+    if (input != null) {
+      input.cancel();
+    }
+  }
+
+  private static final class GzipDecompressor implements Decompressor {
+    @Override
+    public String getMessageEncoding() {
+      return GZIP;
+    }
+
+    @Override
+    public InputStream decompress(InputStream compressed) throws IOException {
+      return new GZIPInputStream(compressed);
+    }
   }
 }

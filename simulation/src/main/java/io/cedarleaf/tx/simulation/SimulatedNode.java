@@ -3,13 +3,13 @@ package io.cedarleaf.tx.simulation;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.ReplicaMarks;
 import io.cedarleaf.tx.server.loop.SupersededException;
@@ -19,6 +19,7 @@ import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -353,13 +354,15 @@ public final class SimulatedNode {
   void submitRequest(Request request, Consumer<Response> callback) {
     runOnProcess(
         current -> {
+          RequestView view = new RequestView().wrap(request);
           // Any loop must be able to serve any request.
           NodeLoop loop =
               random.nextInt(4) == 0
                   ? chooseLoop(current)
-                  : current.getLoopOf(
-                      Sharding.getPreferredGroup(request, cluster.getConfig().shardCount()));
-          loop.submit(request, callback);
+                  : current.getLoopOf(view.getPreferredGroup(cluster.getConfig().shardCount()));
+          loop.submit(view, response -> callback.accept(response.decode()));
+          // Exposes a later use of the bytes, which a server reuses.
+          Arrays.fill(view.getBytes().getArray(), (byte) 0xDB);
         });
   }
 

@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.wire.ByteRange;
+import io.cedarleaf.tx.api.wire.KeyView;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -46,19 +48,19 @@ public final class EncodedKey {
     return encodeInPlace(output, outputOffset, partition.length, item.length);
   }
 
-  /** Writes the key of two valid UTF-8 strings at outputOffset and returns the encoded length. */
-  public static int encodeKey(
-      DirectBuffer utf8,
-      int partitionOffset,
-      int partitionLength,
-      int itemOffset,
-      int itemLength,
-      MutableDirectBuffer output,
-      int outputOffset) {
+  /** Writes key at outputOffset and returns the encoded length. */
+  public static int encodeKey(KeyView key, MutableDirectBuffer output, int outputOffset) {
+    ByteRange partition = key.getPartition();
+    ByteRange item = key.getItem();
     int start = outputOffset + Integer.BYTES;
-    output.putBytes(start, utf8, partitionOffset, partitionLength);
-    output.putBytes(start + partitionLength + 1, utf8, itemOffset, itemLength);
-    return encodeInPlace(output, outputOffset, partitionLength, itemLength);
+    output.putBytes(start, partition.getArray(), partition.getOffset(), partition.getLength());
+    output.putBytes(
+        start + partition.getLength() + 1, item.getArray(), item.getOffset(), item.getLength());
+    return encodeInPlace(output, outputOffset, partition.getLength(), item.getLength());
+  }
+
+  public static int computeLength(KeyView key) {
+    return OVERHEAD_BYTES + key.getPartition().getLength() + key.getItem().getLength();
   }
 
   public EncodedKey wrap(DirectBuffer buffer, int offset, int length) {

@@ -2,10 +2,10 @@ package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
+import io.cedarleaf.tx.transaction.gateway.ResponseSink;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -23,7 +23,6 @@ import io.cedarleaf.tx.transaction.timestamp.Oracle;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -80,9 +79,12 @@ public final class TransactionService {
     router.reportNodeDown(nodeId);
   }
 
-  /** Validates and runs a client request. Calls callback exactly once, by the request's timeout. */
-  public void submit(Request request, Consumer<Response> callback) {
-    gateway.submit(request, callback);
+  /**
+   * Validates and runs a client request. Calls sink exactly once, by the request's timeout. The
+   * bytes of request need to be valid during this call only.
+   */
+  public void submit(RequestView request, ResponseSink sink) {
+    gateway.submit(request, sink);
   }
 
   /** Handles a {@link TransactionMessage}, whose bytes need to be valid during this call only. */

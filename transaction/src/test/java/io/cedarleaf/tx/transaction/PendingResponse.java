@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestView;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,7 +24,8 @@ final class PendingResponse {
 
   PendingResponse(TestCluster cluster, TestNode gateway, Request request) {
     this.cluster = cluster;
-    gateway.service.submit(request, responses::add);
+    gateway.service.submit(
+        new RequestView().wrap(request), response -> responses.add(response.decode()));
   }
 
   boolean isDone() {

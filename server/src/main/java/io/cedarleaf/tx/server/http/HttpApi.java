@@ -122,9 +122,9 @@ public final class HttpApi implements HttpService {
     Runnable submission =
         () -> {
           Request request = target.parseRequest(body);
-          Grant.checkRequest(context, request);
           executor.execute(
               request,
+              Grant.findGrant(context),
               response ->
                   context.eventLoop().withoutContext().execute(() -> result.complete(response)));
         };

@@ -6,11 +6,9 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
-import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.raft.proto.RaftMessage;
@@ -24,6 +22,8 @@ import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.scrub.FileScrubber;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.transaction.TransactionService;
+import io.cedarleaf.tx.transaction.gateway.ClientResponse;
+import io.cedarleaf.tx.transaction.gateway.ResponseSink;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.netty.buffer.ByteBuf;
@@ -181,20 +181,15 @@ public final class NodeLoop implements AutoCloseable {
         });
   }
 
-  /** Runs a client request. Calls callback exactly once, by the request's timeout. */
-  public void submit(Request request, Consumer<Response> callback) {
+  /** Runs a client request. Calls sink exactly once, by the request's timeout. */
+  public void submit(RequestView request, ResponseSink sink) {
     if (started) {
-      context.runTask(() -> transactions.submit(request, callback));
+      context.runTask(() -> transactions.submit(request, sink));
       return;
     }
-    callback.accept(
-        Response.newBuilder()
-            .setRequestId(request.getRequestId())
-            .setRefusal(
-                Refusal.newBuilder()
-                    .setCode(RefusalCode.UNAVAILABLE)
-                    .setMessage("node %d is starting".formatted(identity.nodeId())))
-            .build());
+    sink.acceptResponse(
+        ClientResponse.createRefusal(
+            request, RefusalCode.UNAVAILABLE, "node %d is starting".formatted(identity.nodeId())));
   }
 
   public List<ReplicaStatus> getReplicaStatuses() {

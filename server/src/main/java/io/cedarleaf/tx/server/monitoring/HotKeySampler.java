@@ -3,17 +3,21 @@ package io.cedarleaf.tx.server.monitoring;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.Lists;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.wire.MessageView;
+import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.api.wire.StepView;
+import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.server.proto.HotKey;
 import io.cedarleaf.tx.server.proto.HotKey.Access;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Finds the most frequent keys of the last 10 to 20 s in a sample of the requests. Each window is a
@@ -46,24 +50,33 @@ final class HotKeySampler {
     previousStartNanos = currentStartNanos;
   }
 
-  /** request must have passed validation, which bounds the size of its keys. */
-  synchronized void addRequest(Request request, Response response) {
+  /** Ignores an invalid request, whose keys may have any size. */
+  synchronized void addRequest(RequestView request) {
+    try {
+      RequestValidator.validateRequest(request);
+    } catch (InvalidRequestException exception) {
+      return;
+    }
     rotateWindows();
     switch (request.getBodyCase()) {
-      case COMMIT -> limitKeys(request.getCommit().getStepsList()).forEach(this::addStep);
+      case COMMIT -> visitFirstElements(request.getCommit().getSteps(), this::addStep);
       case STAGE -> addStep(request.getStage().getStep());
-      case READ -> addKeys(request.getRead().getKeysList(), Access.READ);
-      case SCAN ->
-          addSample(
-              new Sample(
-                  request.getScan().getPartition(), request.getScan().getPrefix(), Access.READ));
+      case READ ->
+          visitFirstElements(
+              request.getRead().getKeys(), key -> addKey(key.decodeKey(), Access.READ));
+      case SCAN -> {
+        ScanRequest scan = request.decodeRequest().getScan();
+        addSample(new Sample(scan.getPartition(), scan.getPrefix(), Access.READ));
+      }
       default -> {}
     }
-    if (request.hasCommit()) {
-      addKeys(
-          Lists.transform(response.getOutcome().getConflictsList(), Conflict::getKey),
-          Access.CONFLICT);
-    }
+  }
+
+  synchronized void addConflicts(List<Conflict> conflicts) {
+    rotateWindows();
+    conflicts.stream()
+        .limit(MAX_KEYS_PER_REQUEST)
+        .forEach(conflict -> addKey(conflict.getKey(), Access.CONFLICT));
   }
 
   /** Returns the most frequent keys, hottest first. */
@@ -80,16 +93,15 @@ final class HotKeySampler {
         .toList();
   }
 
-  private void addStep(Step step) {
+  private void addStep(StepView step) {
     switch (step.getOperation()) {
-      case PUT, DELETE, ADD, APPEND -> addKeys(List.of(step.getKey()), Access.WRITE);
+      case PUT, DELETE, ADD, APPEND -> addKey(step.getKey().decodeKey(), Access.WRITE);
       default -> {} // A check repeats a read, and a staged step was counted when it was staged.
     }
   }
 
-  private void addKeys(List<Key> keys, Access access) {
-    limitKeys(keys)
-        .forEach(key -> addSample(new Sample(key.getPartition(), key.getItem(), access)));
+  private void addKey(Key key, Access access) {
+    addSample(new Sample(key.getPartition(), key.getItem(), access));
   }
 
   private void addSample(Sample sample) {
@@ -109,8 +121,11 @@ final class HotKeySampler {
     }
   }
 
-  private static <T> List<T> limitKeys(List<T> keys) {
-    return keys.subList(0, Math.min(keys.size(), MAX_KEYS_PER_REQUEST));
+  private static <T extends MessageView> void visitFirstElements(
+      ViewList<T> elements, Consumer<T> visitor) {
+    for (int index = 0; index < Math.min(elements.size(), MAX_KEYS_PER_REQUEST); index++) {
+      visitor.accept(elements.get(index));
+    }
   }
 
   private static HotKey createHotKey(Sample sample, double rate) {

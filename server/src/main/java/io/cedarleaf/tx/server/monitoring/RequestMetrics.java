@@ -8,7 +8,9 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.proto.NodeReport;
+import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -66,18 +68,32 @@ public final class RequestMetrics {
   }
 
   /** Refusals have no latency: an overloaded node refuses quickly, and would appear fast. */
-  public void recordRequest(Request request, Response response, long latencyNanos) {
+  public void recordResponse(ClientResponse clientResponse, long latencyNanos) {
+    Response response = clientResponse.getMessage();
+    Request.BodyCase type = clientResponse.getRequestType();
     if (response.hasRefusal()) {
       refusals.labelValues(formatLabel(response.getRefusal().getCode())).inc();
       return;
     }
-    requireNonNull(latenciesByType.get(request.getBodyCase())).observe(latencyNanos / 1e9);
+    requireNonNull(latenciesByType.get(type)).observe(Math.max(0, latencyNanos) / 1e9);
     if (response.hasOutcome() && response.getOutcome().getStatus() == TransactionStatus.UNKNOWN) {
       unknownOutcomes.inc();
     }
-    if (ThreadLocalRandom.current().nextInt(HotKeySampler.SAMPLE_PERIOD) == 0) {
-      hotKeys.addRequest(request, response);
+    if (type == Request.BodyCase.COMMIT
+        && response.getOutcome().getConflictsCount() > 0
+        && shouldSample()) {
+      hotKeys.addConflicts(response.getOutcome().getConflictsList());
     }
+  }
+
+  public void sampleKeys(RequestView request) {
+    if (shouldSample()) {
+      hotKeys.addRequest(request);
+    }
+  }
+
+  private static boolean shouldSample() {
+    return ThreadLocalRandom.current().nextInt(HotKeySampler.SAMPLE_PERIOD) == 0;
   }
 
   void registerMetrics(PrometheusRegistry registry) {

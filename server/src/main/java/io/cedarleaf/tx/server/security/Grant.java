@@ -1,8 +1,6 @@
 package io.cedarleaf.tx.server.security;
 
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.cedarleaf.tx.api.InvalidRequestException;
-import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.netty.util.AttributeKey;
 import java.util.Set;
@@ -26,21 +24,12 @@ public final class Grant {
     return context.attr(ATTRIBUTE);
   }
 
-  /** Throws PERMISSION_DENIED unless the call of context may execute request. */
-  public static void checkRequest(ServiceRequestContext context, Request request) {
-    Grant grant = findGrant(context);
-    if (grant != null && !grant.permitsRequest(request)) {
-      throw new InvalidRequestException(
-          RefusalCode.PERMISSION_DENIED, grant.describeDenial(request));
-    }
+  public boolean permitsRequest(Request.BodyCase requestType) {
+    return hasRight(Right.getRequiredRight(requestType));
   }
 
-  public boolean permitsRequest(Request request) {
-    return hasRight(Right.getRequiredRight(request));
-  }
-
-  public String describeDenial(Request request) {
-    return describeDenial(Right.getRequiredRight(request));
+  public String describeDenial(Request.BodyCase requestType) {
+    return describeDenial(Right.getRequiredRight(requestType));
   }
 
   String describeDenial(Right required) {

@@ -12,8 +12,8 @@ public enum Right {
   ADMIN;
 
   /** A request type that is not listed needs ADMIN, so that a new one is never open by mistake. */
-  static Right getRequiredRight(Request request) {
-    return switch (request.getBodyCase()) {
+  static Right getRequiredRight(Request.BodyCase requestType) {
+    return switch (requestType) {
       case READ, SCAN, INSPECT, GET_CLUSTER_MAP -> READ;
       // A status query aborts a transaction that has no outcome yet.
       case COMMIT, STAGE, GET_STATUS, ABORT -> WRITE;

@@ -47,7 +47,8 @@ final class HttpFixture implements AutoCloseable {
         Server.builder()
             .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .service("/other", (_, _) -> HttpResponse.of("other"));
-    new HttpApi(this::executeRequest, MAX_BUFFERED_BYTES).registerRoutes(builder);
+    new HttpApi((request, _, callback) -> executeRequest(request, callback), MAX_BUFFERED_BYTES)
+        .registerRoutes(builder);
     server = builder.build();
     server.start().join();
   }

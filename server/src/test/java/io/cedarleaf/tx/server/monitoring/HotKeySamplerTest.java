@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.proto.HotKey;
 import org.junit.jupiter.api.Test;
 
@@ -58,10 +59,11 @@ class HotKeySamplerTest {
   }
 
   private void addCommit(String partition, Outcome outcome) {
-    sampler.addRequest(
-        Request.newBuilder()
-            .setCommit(CommitRequest.newBuilder().addSteps(Steps.add(Steps.key(partition, ""), 1)))
-            .build(),
-        Response.newBuilder().setOutcome(outcome).build());
+    var commit =
+        CommitRequest.newBuilder()
+            .setId(TransactionIds.createId(1, 2))
+            .addSteps(Steps.add(Steps.key(partition, ""), 1));
+    sampler.addRequest(new RequestView().wrap(Request.newBuilder().setCommit(commit).build()));
+    sampler.addConflicts(outcome.getConflictsList());
   }
 }

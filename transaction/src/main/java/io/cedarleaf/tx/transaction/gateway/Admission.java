@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -105,7 +106,7 @@ final class Admission {
             && client.startNanos - lastStallNanos < 0
             && !context.hasPassed(lastStallNanos + FAILOVER_SUSPICION_NANOS);
     if (answered && outcome.getStatus() != TransactionStatus.ABORTED && !waitedForElection) {
-      limit.recordLatency(nowNanos - client.startNanos, client.request.hasCommit());
+      limit.recordLatency(nowNanos - client.startNanos, client.type == Request.BodyCase.COMMIT);
     }
     startRequests();
   }
@@ -169,7 +170,7 @@ final class Admission {
 
   private void refuseOverloaded(ClientRequest client, String message) {
     context.countEvent(Event.OVERLOADED);
-    client.sendResponse(Messages.createRefusal(RefusalCode.OVERLOADED, message).toBuilder());
+    client.refuse(Messages.createRefusal(RefusalCode.OVERLOADED, message));
   }
 
   /** Requests for shards that are down may fill at most half of the capacity. */
@@ -180,11 +181,10 @@ final class Admission {
     for (int shard : client.shards) {
       if (hasNoProgress(shard, STALL_NANOS)) {
         removeRequest(client);
-        client.sendResponse(
+        client.refuse(
             Messages.createRefusal(
                 RefusalCode.UNAVAILABLE,
-                "shard %d is not answering%s".formatted(shard, context.describeDataLoss()))
-                .toBuilder());
+                "shard %d is not answering%s".formatted(shard, context.describeDataLoss())));
         return true;
       }
     }

@@ -1,19 +1,21 @@
 package io.cedarleaf.tx.transaction.gateway;
 
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Sharding;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.wire.KeyView;
+import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.api.wire.StepView;
+import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 
 /** A client's request on the node that received it, from admission to its one response. */
 final class ClientRequest {
+  static final int NOT_ACTIVE = -1;
+
   /** A leader's timeout ends earlier by this much, or by a fifth, so that its answer arrives. */
   private static final int REPLY_MARGIN_MILLIS = 250;
 
@@ -22,7 +24,9 @@ final class ClientRequest {
 
   private static final int KEYS_PER_COST_UNIT = 5;
 
-  final Request request;
+  final long requestId;
+  final Request.BodyCase type;
+  final ResponseSink sink;
 
   /** The shards that the request names. The first is the one that a forwarded request goes to. */
   final int[] shards;
@@ -38,16 +42,27 @@ final class ClientRequest {
   /** When the request left the admission queue. */
   long startNanos;
 
-  private final LoopContext context;
-  private final Consumer<Response> callback;
-  private boolean finished;
+  /** The position among the gateway's started requests, or NOT_ACTIVE. */
+  int activeIndex = NOT_ACTIVE;
 
-  ClientRequest(LoopContext context, Request request, Consumer<Response> callback) {
+  private final LoopContext context;
+  private final Gateway gateway;
+
+  /** A copy of the content, in the form that a call sends. */
+  private final Object body;
+
+  ClientRequest(LoopContext context, Gateway gateway, RequestView request, ResponseSink sink) {
     this.context = context;
-    this.request = request;
-    this.callback = callback;
-    this.shards = findShards(context, request);
-    this.sizeBytes = request.getSerializedSize();
+    this.gateway = gateway;
+    this.sink = sink;
+    this.requestId = request.getRequestId();
+    this.type = request.getBodyCase();
+    this.body =
+        type == Request.BodyCase.READ
+            ? new EncodedRead(request.getRead())
+            : request.decodeRequest();
+    this.shards = findShards(request, context.map.getShardsCount());
+    this.sizeBytes = request.getBytes().getLength();
     this.cost = 1 + sizeBytes / BYTES_PER_COST_UNIT + shards.length / KEYS_PER_COST_UNIT;
     this.arrivalNanos = context.getNowNanos();
     this.deadlineNanos =
@@ -57,37 +72,65 @@ final class ClientRequest {
                 : request.getTimeoutMillis());
   }
 
-  private static int[] findShards(LoopContext context, Request request) {
-    if (request.hasRead()) {
-      List<Key> keys = request.getRead().getKeysList();
+  private static int[] findShards(RequestView request, int shardCount) {
+    if (request.getBodyCase() == Request.BodyCase.READ) {
+      ViewList<KeyView> keys = request.getRead().getKeys();
       int[] shards = new int[keys.size()];
-      Arrays.setAll(shards, index -> context.getShard(keys.get(index).getPartition()));
+      for (int index = 0; index < shards.length; index++) {
+        shards[index] = keys.get(index).getShard(shardCount);
+      }
       return shards;
     }
-    List<Step> steps = request.getCommit().getStepsList();
+    if (request.getBodyCase() != Request.BodyCase.COMMIT) {
+      return new int[] {request.getPreferredGroup(shardCount)};
+    }
+    ViewList<StepView> steps = request.getCommit().getSteps();
     int[] shards = new int[1 + steps.size()];
-    shards[0] = Sharding.getPreferredGroup(request, context.map.getShardsCount());
+    shards[0] = request.getPreferredGroup(shardCount);
     for (int index = 0; index < steps.size(); index++) {
-      Step step = steps.get(index);
-      shards[1 + index] =
-          step.hasKey() ? context.getShard(step.getKey().getPartition()) : shards[0];
+      KeyView key = steps.get(index).getKey();
+      shards[1 + index] = key.isPresent() ? key.getShard(shardCount) : shards[0];
     }
     return shards;
   }
 
+  /** Requires the type READ. */
+  EncodedRead getRead() {
+    return (EncodedRead) body;
+  }
+
+  /** Requires a type that has no encoded form. */
+  Request getMessage() {
+    return (Request) body;
+  }
+
   boolean isActive() {
-    return !finished;
+    return activeIndex != NOT_ACTIVE;
   }
 
-  /** Returns the call that forwards body, with the time that is left as its timeout. */
-  Call.Builder createCall(Request body) {
+  /** Returns the timeout of a call that is sent now for this request. */
+  int getCallTimeoutMillis() {
     int remainingMillis = context.getRemainingMillis(deadlineNanos);
-    int timeoutMillis = remainingMillis - Math.min(REPLY_MARGIN_MILLIS, remainingMillis / 5);
-    return Call.newBuilder().setRequest(body.toBuilder().setTimeoutMillis(timeoutMillis));
+    return remainingMillis - Math.min(REPLY_MARGIN_MILLIS, remainingMillis / 5);
   }
 
-  void sendResponse(Response.Builder response) {
-    finished = true;
-    callback.accept(response.setRequestId(request.getRequestId()).build());
+  Call.Builder createCall(Request message) {
+    return Call.newBuilder()
+        .setRequest(message.toBuilder().setTimeoutMillis(getCallTimeoutMillis()));
+  }
+
+  void finish(Response response) {
+    gateway.finishRequest(this, gateway.prepareResponse(this).setMessage(response));
+  }
+
+  /** Answers with a serialized ReadResult, which is copied during the call. */
+  void finishRead(DirectBuffer buffer, int offset, int length) {
+    gateway.finishRequest(
+        this, gateway.prepareResponse(this).setReadResult(buffer, offset, length));
+  }
+
+  /** Answers a request that was not started. */
+  void refuse(Response refusal) {
+    sink.acceptResponse(gateway.prepareResponse(this).setMessage(refusal));
   }
 }

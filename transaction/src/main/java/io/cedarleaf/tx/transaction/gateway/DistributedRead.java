@@ -40,7 +40,7 @@ final class DistributedRead {
     this.ticks = ticks;
     this.client = client;
     this.callback = callback;
-    this.read = client.request.getRead();
+    this.read = client.getRead().decode();
     this.records = new KeyRecord[client.shards.length];
     for (int index = 0; index < client.shards.length; index++) {
       indexesByShard.computeIfAbsent(client.shards[index], _ -> new ArrayList<>(1)).add(index);

@@ -4,22 +4,19 @@ import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
 
 /** Accepts client requests, forwards them to shard leaders, and answers each by its deadline. */
 public final class Gateway {
@@ -28,7 +25,8 @@ public final class Gateway {
   private final TickClient ticks;
   private final ReadSender readSender;
   private final Admission admission;
-  private final Set<ClientRequest> requests = new LinkedHashSet<>();
+  private final List<ClientRequest> requests = new ArrayList<>();
+  private final ClientResponse reusedResponse = new ClientResponse();
 
   /** No started request times out before this. */
   private long earliestDeadlineNanos;
@@ -42,44 +40,54 @@ public final class Gateway {
     this.earliestDeadlineNanos = context.getNowNanos();
   }
 
-  public void submit(Request request, Consumer<Response> callback) {
-    var immediate = Response.newBuilder().setRequestId(request.getRequestId());
+  /** The bytes of request need to be valid during this call only. */
+  public void submit(RequestView request, ResponseSink sink) {
     try {
       RequestValidator.validateRequest(request);
-      Limits.checkLimit(
-          "shard", request.getMaintenance().getShard(), context.map.getShardsCount() - 1);
+      if (request.getBodyCase() == Request.BodyCase.MAINTENANCE) {
+        Limits.checkLimit(
+            "shard",
+            request.decodeRequest().getMaintenance().getShard(),
+            context.map.getShardsCount() - 1);
+      }
     } catch (InvalidRequestException exception) {
-      callback.accept(immediate.setRefusal(exception.toRefusal()).build());
+      answerAtOnce(request, sink, Response.newBuilder().setRefusal(exception.toRefusal()));
       return;
     }
-    if (request.hasGetClusterMap()) {
+    if (request.getBodyCase() == Request.BodyCase.GET_CLUSTER_MAP) {
       ClusterMap map = context.map;
-      if (map.getVersion() <= request.getGetClusterMap().getKnownVersion()) {
+      if (map.getVersion() <= request.decodeRequest().getGetClusterMap().getKnownVersion()) {
         map =
             ClusterMap.newBuilder()
                 .setClusterId(map.getClusterId())
                 .setVersion(map.getVersion())
                 .build();
       }
-      callback.accept(immediate.setClusterMap(map).build());
+      answerAtOnce(request, sink, Response.newBuilder().setClusterMap(map));
       return;
     }
-    admission.addRequest(new ClientRequest(context, request, callback));
+    admission.addRequest(new ClientRequest(context, this, request, sink));
+  }
+
+  private void answerAtOnce(RequestView request, ResponseSink sink, Response.Builder body) {
+    sink.acceptResponse(
+        reusedResponse
+            .reset(request.getRequestId(), request.getBodyCase())
+            .setMessage(body.build()));
   }
 
   private void startRequest(ClientRequest client) {
-    Request request = client.request;
+    client.activeIndex = requests.size();
     requests.add(client);
     if (client.deadlineNanos - earliestDeadlineNanos < 0) {
       earliestDeadlineNanos = client.deadlineNanos;
     }
-    if (request.hasRead()) {
-      new DistributedRead(readSender, ticks, client, response -> finishRequest(client, response))
-          .start();
+    if (client.type == Request.BodyCase.READ) {
+      new DistributedRead(readSender, ticks, client, client::finish).start();
     } else {
       router.call(
           client.shards[0],
-          () -> client.createCall(request).build(),
+          () -> client.createCall(client.getMessage()).build(),
           client::isActive,
           (reply, inDoubt) -> finishForwarded(client, reply.getResponse(), inDoubt));
     }
@@ -92,26 +100,37 @@ public final class Gateway {
             && response.hasRefusal()
             && response.getRefusal().getCode() != RefusalCode.ID_REUSED
             && response.getRefusal().getCode() != RefusalCode.EXPIRED;
-    if (hidesEarlierSend && (client.request.hasCommit() || client.request.hasStage())) {
+    if (hidesEarlierSend
+        && (client.type == Request.BodyCase.COMMIT || client.type == Request.BodyCase.STAGE)) {
       String cause =
           "an earlier send is unanswered, and a later one was refused: "
               + response.getRefusal().getMessage();
-      finishRequest(
-          client, client.request.hasCommit() ? createUnknown(cause) : createStageInDoubt(cause));
+      client.finish(
+          client.type == Request.BodyCase.COMMIT
+              ? createUnknown(cause)
+              : createStageInDoubt(cause));
     } else {
-      finishRequest(client, response);
+      client.finish(response);
     }
   }
 
-  private void finishRequest(ClientRequest client, Response response) {
-    requests.remove(client);
-    Response.Builder builder = response.toBuilder();
+  ClientResponse prepareResponse(ClientRequest client) {
+    return reusedResponse.reset(client.requestId, client.type);
+  }
+
+  void finishRequest(ClientRequest client, ClientResponse response) {
+    ClientRequest last = requests.getLast();
+    requests.set(client.activeIndex, last);
+    last.activeIndex = client.activeIndex;
+    requests.removeLast();
+    client.activeIndex = ClientRequest.NOT_ACTIVE;
     int leaderId = router.getLeaderId(client.shards[0]);
     if (!context.hasPassed(client.deadlineNanos) && leaderId != context.environment.getNodeId()) {
-      builder.setLeaderHint(LeaderHint.newBuilder().setShard(client.shards[0]).setNodeId(leaderId));
+      response.setLeaderHint(client.shards[0], leaderId);
     }
-    client.sendResponse(builder);
-    admission.releaseRequest(client, response);
+    Response message = response.getMessage();
+    client.sink.acceptResponse(response);
+    admission.releaseRequest(client, message);
   }
 
   public void finishTurn() {
@@ -135,13 +154,13 @@ public final class Gateway {
     }
     for (ClientRequest client : expired) {
       context.countEvent(Event.REQUEST_TIMED_OUT);
-      finishRequest(client, createTimeout(client));
+      client.finish(createTimeout(client));
     }
   }
 
   private Response createTimeout(ClientRequest client) {
     String dataLoss = context.describeDataLoss();
-    return switch (client.request.getBodyCase()) {
+    return switch (client.type) {
       case COMMIT, GET_STATUS, ABORT ->
           createUnknown(
               "home shard %d did not report a final outcome in time%s"

@@ -1,0 +1,48 @@
+package io.cedarleaf.tx.api.wire;
+
+import com.google.protobuf.CodedInputStream;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import java.io.IOException;
+
+/** A view of a serialized {@link CommitRequest}. */
+public final class CommitView extends MessageView {
+  private final IdView id = new IdView();
+  private final ViewList<StepView> steps;
+  private long priority;
+
+  CommitView(int maxStepCount) {
+    steps = new ViewList<>(StepView::new, maxStepCount);
+  }
+
+  public IdView getId() {
+    return id;
+  }
+
+  public ViewList<StepView> getSteps() {
+    return steps;
+  }
+
+  public long getPriority() {
+    return priority;
+  }
+
+  @Override
+  boolean readField(int tag, CodedInputStream input, ByteRange source) throws IOException {
+    switch (tag) {
+      case CommitRequest.ID_FIELD_NUMBER << 3 | DELIMITED -> id.mergeMessage(input, source);
+      case CommitRequest.STEPS_FIELD_NUMBER << 3 | DELIMITED -> steps.readElement(input, source);
+      case CommitRequest.PRIORITY_FIELD_NUMBER << 3 | VARINT -> priority = input.readInt64();
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  void clearFields() {
+    id.clear();
+    steps.clear();
+    priority = 0;
+  }
+}

@@ -1,0 +1,212 @@
+package io.cedarleaf.tx.api.wire;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Request.BodyCase;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of a serialized {@link Request}, valid while the wrapped bytes are. Commits,
+ * staged steps and reads are decoded in place. The other bodies are rare, and need {@link
+ * #decodeRequest}.
+ */
+public final class RequestView extends MessageView {
+  private final ByteRange bytes = new ByteRange();
+  private final int maxElementCount;
+  private long requestId;
+  private int timeoutMillis;
+  private BodyCase bodyCase = BodyCase.BODY_NOT_SET;
+  private boolean hasSeveralBodies;
+  private @Nullable MessageView body;
+
+  // Created on first use, because a client makes a view for each request.
+  private @Nullable CommitView commit;
+  private @Nullable StageView stage;
+  private @Nullable ReadView read;
+
+  private @Nullable Request decodedRequest;
+  private @Nullable IOException formatError;
+
+  public RequestView() {
+    this(Math.max(Limits.MAX_STEP_COUNT, Limits.MAX_READ_KEY_COUNT));
+  }
+
+  /** Decodes only the first maxElementCount steps or keys of a request. */
+  public RequestView(int maxElementCount) {
+    this.maxElementCount = maxElementCount;
+  }
+
+  /** Accepts any bytes. If they are malformed, the view has the fields before the error. */
+  public RequestView wrap(byte[] array, int offset, int length) {
+    bytes.wrap(array, offset, length);
+    try {
+      decodeFields(bytes);
+      if (hasSeveralBodies) {
+        // No encoder writes this. The generated parser decides, so that decodeRequest agrees.
+        var merged = new ByteRange();
+        byte[] mergedArray = Request.parser().parseFrom(array, offset, length).toByteArray();
+        merged.wrap(mergedArray, 0, mergedArray.length);
+        decodeFields(merged);
+      }
+    } catch (IOException exception) {
+      formatError = exception;
+    }
+    return this;
+  }
+
+  /** Wraps a new array that holds exactly the serialized request. */
+  public RequestView wrap(Request request) {
+    wrap(request.toByteArray(), 0, request.getSerializedSize());
+    decodedRequest = request;
+    return this;
+  }
+
+  /** Throws {@link InvalidRequestException} if the decoded part of the bytes is malformed. */
+  public void checkFormat() {
+    if (formatError != null) {
+      throw createFormatException(formatError);
+    }
+  }
+
+  public ByteRange getBytes() {
+    return bytes;
+  }
+
+  public long getRequestId() {
+    return requestId;
+  }
+
+  public int getTimeoutMillis() {
+    return timeoutMillis;
+  }
+
+  public BodyCase getBodyCase() {
+    return bodyCase;
+  }
+
+  /** Is empty unless the body case is COMMIT. */
+  public CommitView getCommit() {
+    if (commit == null) {
+      commit = new CommitView(maxElementCount);
+    }
+    return commit;
+  }
+
+  /** Is empty unless the body case is STAGE. */
+  public StageView getStage() {
+    if (stage == null) {
+      stage = new StageView();
+    }
+    return stage;
+  }
+
+  /** Is empty unless the body case is READ. */
+  public ReadView getRead() {
+    if (read == null) {
+      read = new ReadView(maxElementCount);
+    }
+    return read;
+  }
+
+  /** Returns a copy that outlives the bytes. Throws {@link InvalidRequestException}. */
+  public Request decodeRequest() {
+    if (decodedRequest == null) {
+      try {
+        decodedRequest =
+            Request.parser().parseFrom(bytes.getArray(), bytes.getOffset(), bytes.getLength());
+      } catch (IOException exception) {
+        throw createFormatException(exception);
+      }
+    }
+    return decodedRequest;
+  }
+
+  /** Returns the group to whose loop the request is best submitted. Any loop can serve it. */
+  public int getPreferredGroup(int shardCount) {
+    try {
+      return switch (bodyCase) {
+        case COMMIT -> getCommit().getId().getHomeShard(shardCount);
+        case STAGE -> getStage().getId().getHomeShard(shardCount);
+        case GET_STATUS -> Sharding.getHomeShard(decodeRequest().getGetStatus(), shardCount);
+        case ABORT -> Sharding.getHomeShard(decodeRequest().getAbort(), shardCount);
+        case INSPECT -> Sharding.getHomeShard(decodeRequest().getInspect().getId(), shardCount);
+        case READ ->
+            getRead().getKeys().size() == 0 ? 0 : getRead().getKeys().get(0).getShard(shardCount);
+        case SCAN -> Sharding.getShard(decodeRequest().getScan().getPartition(), shardCount);
+        case MAINTENANCE -> Math.floorMod(decodeRequest().getMaintenance().getShard(), shardCount);
+        case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
+      };
+    } catch (InvalidRequestException exception) {
+      return 0; // That loop refuses the request.
+    }
+  }
+
+  @Override
+  boolean readField(int tag, CodedInputStream input, ByteRange source) throws IOException {
+    switch (tag) {
+      case Request.REQUEST_ID_FIELD_NUMBER << 3 | VARINT -> requestId = input.readUInt64();
+      case Request.TIMEOUT_MILLIS_FIELD_NUMBER << 3 | VARINT -> timeoutMillis = input.readUInt32();
+      default -> {
+        BodyCase newBodyCase = BodyCase.forNumber(WireFormat.getTagFieldNumber(tag));
+        if (newBodyCase == null || WireFormat.getTagWireType(tag) != DELIMITED) {
+          return false;
+        }
+        readBody(newBodyCase, input, source);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  void clearFields() {
+    requestId = 0;
+    timeoutMillis = 0;
+    hasSeveralBodies = false;
+    decodedRequest = null;
+    formatError = null;
+    bodyCase = BodyCase.BODY_NOT_SET;
+    clearBody();
+  }
+
+  private void decodeFields(ByteRange source) throws IOException {
+    clear();
+    mergeFields(
+        CodedInputStream.newInstance(source.getArray(), source.getOffset(), source.getLength()),
+        source);
+  }
+
+  private void readBody(BodyCase newBodyCase, CodedInputStream input, ByteRange source)
+      throws IOException {
+    hasSeveralBodies |= bodyCase != BodyCase.BODY_NOT_SET;
+    bodyCase = newBodyCase;
+    clearBody();
+    body =
+        switch (bodyCase) {
+          case COMMIT -> getCommit();
+          case STAGE -> getStage();
+          case READ -> getRead();
+          default -> null;
+        };
+    if (body == null) {
+      input.skipRawBytes(input.readRawVarint32());
+    } else {
+      body.mergeMessage(input, source);
+    }
+  }
+
+  private void clearBody() {
+    if (body != null) {
+      body.clear();
+      body = null;
+    }
+  }
+
+  private static InvalidRequestException createFormatException(IOException cause) {
+    return InvalidRequestException.createInvalid("request is malformed: " + cause.getMessage());
+  }
+}

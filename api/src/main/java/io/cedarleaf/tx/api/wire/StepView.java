@@ -1,0 +1,89 @@
+package io.cedarleaf.tx.api.wire;
+
+import com.google.protobuf.CodedInputStream;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Step;
+import java.io.IOException;
+import java.util.Objects;
+
+/** A view of a serialized {@link Step}. */
+public final class StepView extends MessageView {
+  private final KeyView key = new KeyView();
+  private final ByteRange value = new ByteRange();
+  private final VersionView expectedVersion = new VersionView();
+  private final ByteRange digest = new ByteRange();
+  private int operationValue;
+  private long delta;
+  private long snapshot;
+
+  StepView() {}
+
+  public KeyView getKey() {
+    return key;
+  }
+
+  public ByteRange getValue() {
+    return value;
+  }
+
+  public VersionView getExpectedVersion() {
+    return expectedVersion;
+  }
+
+  public ByteRange getDigest() {
+    return digest;
+  }
+
+  public int getOperationValue() {
+    return operationValue;
+  }
+
+  public long getDelta() {
+    return delta;
+  }
+
+  public long getSnapshot() {
+    return snapshot;
+  }
+
+  public Operation getOperation() {
+    return Objects.requireNonNullElse(Operation.forNumber(operationValue), Operation.UNRECOGNIZED);
+  }
+
+  /** Returns the snapshot or version that the step's condition names, or 0. */
+  public long getConditionTimestamp() {
+    return switch (expectedVersion.getKindCase()) {
+      case TIMESTAMP, ABSENT_SINCE -> expectedVersion.getValue();
+      case ABSENT, ANY, KIND_NOT_SET -> snapshot;
+    };
+  }
+
+  @Override
+  boolean readField(int tag, CodedInputStream input, ByteRange source) throws IOException {
+    switch (tag) {
+      case Step.KEY_FIELD_NUMBER << 3 | DELIMITED -> key.mergeMessage(input, source);
+      case Step.VALUE_FIELD_NUMBER << 3 | DELIMITED -> value.readBytes(input, source);
+      case Step.EXPECTED_VERSION_FIELD_NUMBER << 3 | DELIMITED ->
+          expectedVersion.mergeMessage(input, source);
+      case Step.DIGEST_FIELD_NUMBER << 3 | DELIMITED -> digest.readBytes(input, source);
+      case Step.OPERATION_FIELD_NUMBER << 3 | VARINT -> operationValue = input.readEnum();
+      case Step.DELTA_FIELD_NUMBER << 3 | VARINT -> delta = input.readSInt64();
+      case Step.SNAPSHOT_FIELD_NUMBER << 3 | VARINT -> snapshot = input.readInt64();
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  void clearFields() {
+    key.clear();
+    value.clear();
+    expectedVersion.clear();
+    digest.clear();
+    operationValue = 0;
+    delta = 0;
+    snapshot = 0;
+  }
+}

@@ -1,0 +1,145 @@
+package io.cedarleaf.tx.transaction.gateway;
+
+import static io.cedarleaf.tx.transaction.runtime.WireWriter.computeDelimitedSize;
+import static io.cedarleaf.tx.transaction.runtime.WireWriter.computeVarintSize;
+
+import io.cedarleaf.tx.api.proto.LeaderHint;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.WireWriter;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a {@link Response}, which a sink serializes into its own buffer. Reusable. The body
+ * is a commit timestamp, a serialized read result, or, in the rare cases, a message.
+ */
+public final class ClientResponse {
+  private static final int NO_HINT = -1;
+
+  private final WireWriter writer = new WireWriter();
+  private long requestId;
+  private Request.BodyCase requestType = Request.BodyCase.BODY_NOT_SET;
+  private int hintShard = NO_HINT;
+  private int hintNodeId;
+  private Response message = Response.getDefaultInstance();
+  private long commitTimestamp;
+  private @Nullable DirectBuffer readResult;
+  private int readResultOffset;
+  private int readResultLength;
+
+  public static ClientResponse createRefusal(RequestView request, RefusalCode code, String text) {
+    return new ClientResponse()
+        .reset(request.getRequestId(), request.getBodyCase())
+        .setMessage(Messages.createRefusal(code, text));
+  }
+
+  /** Returns a refusal of the same request. */
+  public ClientResponse toRefusal(RefusalCode code, String text) {
+    return new ClientResponse()
+        .reset(requestId, requestType)
+        .setMessage(Messages.createRefusal(code, text));
+  }
+
+  public Request.BodyCase getRequestType() {
+    return requestType;
+  }
+
+  /** Returns the body if it is a message, as every failure is. Otherwise the result is empty. */
+  public Response getMessage() {
+    return message;
+  }
+
+  public int getSerializedSize() {
+    int size = computeVarintSize(Response.REQUEST_ID_FIELD_NUMBER, requestId);
+    if (hintShard != NO_HINT) {
+      size += computeDelimitedSize(Response.LEADER_HINT_FIELD_NUMBER, getHintSize());
+    }
+    if (commitTimestamp != 0) {
+      return size + computeDelimitedSize(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
+    }
+    if (readResult != null) {
+      return size + computeDelimitedSize(Response.READ_RESULT_FIELD_NUMBER, readResultLength);
+    }
+    return size + message.getSerializedSize();
+  }
+
+  /** Writes {@link #getSerializedSize} bytes. */
+  public void writeTo(MutableDirectBuffer output, int offset) {
+    writer.wrap(output, offset);
+    writer.writeVarint(Response.REQUEST_ID_FIELD_NUMBER, requestId);
+    if (hintShard != NO_HINT) {
+      writer.beginDelimited(Response.LEADER_HINT_FIELD_NUMBER, getHintSize());
+      writer.writeVarint(LeaderHint.SHARD_FIELD_NUMBER, hintShard);
+      writer.writeVarint(LeaderHint.NODE_ID_FIELD_NUMBER, hintNodeId);
+    }
+    if (commitTimestamp != 0) {
+      writer.beginDelimited(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
+      writer.writeVarint(Outcome.STATUS_FIELD_NUMBER, TransactionStatus.COMMITTED_VALUE);
+      writer.writeVarint(Outcome.COMMIT_TIMESTAMP_FIELD_NUMBER, commitTimestamp);
+    } else if (readResult != null) {
+      writer.writeBytes(
+          Response.READ_RESULT_FIELD_NUMBER, readResult, readResultOffset, readResultLength);
+    } else {
+      ProtoBuffers.writeMessage(message, output, writer.getOffset());
+    }
+  }
+
+  /** Returns the response as a client would parse it. */
+  public Response decode() {
+    var buffer = new UnsafeBuffer(new byte[getSerializedSize()]);
+    writeTo(buffer, 0);
+    return ProtoBuffers.parseMessage(Response.parser(), buffer, 0, buffer.capacity());
+  }
+
+  public ClientResponse reset(long newRequestId, Request.BodyCase newRequestType) {
+    requestId = newRequestId;
+    requestType = newRequestType;
+    hintShard = NO_HINT;
+    message = Response.getDefaultInstance();
+    commitTimestamp = 0;
+    readResult = null;
+    return this;
+  }
+
+  /** body must have no request ID and no leader hint. */
+  public ClientResponse setMessage(Response body) {
+    message = body;
+    return this;
+  }
+
+  ClientResponse setCommitTimestamp(long timestamp) {
+    commitTimestamp = timestamp;
+    return this;
+  }
+
+  ClientResponse setReadResult(DirectBuffer buffer, int offset, int length) {
+    readResult = buffer;
+    readResultOffset = offset;
+    readResultLength = length;
+    return this;
+  }
+
+  void setLeaderHint(int shard, int nodeId) {
+    hintShard = shard;
+    hintNodeId = nodeId;
+  }
+
+  private int getHintSize() {
+    return computeVarintSize(LeaderHint.SHARD_FIELD_NUMBER, hintShard)
+        + computeVarintSize(LeaderHint.NODE_ID_FIELD_NUMBER, hintNodeId);
+  }
+
+  private int getOutcomeSize() {
+    return computeVarintSize(Outcome.STATUS_FIELD_NUMBER, TransactionStatus.COMMITTED_VALUE)
+        + computeVarintSize(Outcome.COMMIT_TIMESTAMP_FIELD_NUMBER, commitTimestamp);
+  }
+}

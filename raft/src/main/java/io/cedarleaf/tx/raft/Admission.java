@@ -2,8 +2,8 @@ package io.cedarleaf.tx.raft;
 
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
+import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
 
 /** What this process knows of its own slot, and of the processes that others have replaced. */
 final class Admission {
@@ -89,14 +89,9 @@ final class Admission {
         && hasSuccessor(message.getSourceId(), message.getNonce(), message.getAdmissionIndex());
   }
 
-  RaftMessage.Builder createMessage() {
-    return RaftMessage.newBuilder()
-        .setSourceId(nodeId)
-        .setNonce(process.nonce())
-        .setTrusted(process.trusted())
-        .setRecovering(recovering)
-        .setLost(lost)
-        .setAdmissionIndex(admissionIndex);
+  void encodeSender(HeaderEncoder header) {
+    header.sourceId(nodeId).nonce(process.nonce()).admissionIndex(admissionIndex);
+    header.flags().clear().trusted(process.trusted()).recovering(recovering).lost(lost);
   }
 
   private boolean holdsCommittedAdmission() {

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verifyNotNull;
 
-import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +44,8 @@ final class Applier {
         .build();
   }
 
-  @Nullable Entry pollEntry() {
-    Entry entry = hasUnappliedEntry() ? reader.peekEntry(appliedIndex + 1) : null;
+  @Nullable LogEntry pollEntry() {
+    LogEntry entry = hasUnappliedEntry() ? reader.peekEntry(appliedIndex + 1) : null;
     if (entry != null) {
       reader.releaseEntry(++appliedIndex);
     }

@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.raft;
 
 import com.google.common.collect.Iterables;
+import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
@@ -75,8 +75,8 @@ final class Election {
         Iterables.concat(membership.getVoterIdsList(), membership.getDemotedIdsList())) {
       if (!hasGranted(nodeId)) {
         state.queueMessage(
-            state
-                .createMessage(nodeId)
+            nodeId,
+            ControlMessage.newBuilder()
                 .setVoteRequest(
                     request.toBuilder().setTargetNonce(Memberships.getNonce(membership, nodeId))));
       }
@@ -92,7 +92,7 @@ final class Election {
   }
 
   void handleGrant(RaftMessage message) {
-    VoteGrant grant = message.getVoteGrant();
+    VoteGrant grant = message.getControl().getVoteGrant();
     // Another process of this node may have asked in the same term, with a longer log.
     if (grant.getRequestNonce() != state.nonce) {
       return;
@@ -102,7 +102,7 @@ final class Election {
       if (grant.getHasNewerLog()) {
         newerLogIds.add(message.getSourceId());
       }
-      if (message.getLost() || grant.getHasNewerLog()) {
+      if (message.isLost() || grant.getHasNewerLog()) {
         lostVoterIds.add(message.getSourceId());
       }
     }

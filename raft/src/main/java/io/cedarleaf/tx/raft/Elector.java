@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.LogPosition;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
@@ -166,12 +166,12 @@ final class Elector {
                 && state.nowTick - leaderContactTick < state.options.minElectionTicks());
     return leaderAlive
         && (request.getSourceId() != leaderId || request.getNonce() != leaderNonce)
-        && !request.getVoteRequest().getTransfer();
+        && !request.getControl().getVoteRequest().getTransfer();
   }
 
   /** Handles a request of the current term. A refusal is not answered. */
   void handleVoteRequest(RaftMessage message) {
-    VoteRequest request = message.getVoteRequest();
+    VoteRequest request = message.getControl().getVoteRequest();
     state.admission.observeVoteRequest(request);
     int candidateId = message.getSourceId();
     int logOrder = state.log.compareWith(request.getLastPosition());
@@ -191,7 +191,7 @@ final class Elector {
     if (request.getPreVote()) {
       boolean isRecovering = state.admission.isRecovering();
       boolean candidateHasPriority =
-          isRecovering != message.getRecovering()
+          isRecovering != message.isRecovering()
               ? isRecovering
               : logOrder < 0 || candidateId < state.nodeId;
       if (candidateHasPriority) {
@@ -208,7 +208,7 @@ final class Elector {
             .setPreVote(request.getPreVote())
             .setRequestNonce(message.getNonce())
             .setHasNewerLog(logOrder > 0);
-    state.queueMessage(state.createMessage(candidateId).setVoteGrant(grant));
+    state.queueMessage(candidateId, ControlMessage.newBuilder().setVoteGrant(grant));
   }
 
   /**

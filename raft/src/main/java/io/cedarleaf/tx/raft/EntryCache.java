@@ -1,75 +1,89 @@
 package io.cedarleaf.tx.raft;
 
-import static com.google.common.base.Verify.verifyNotNull;
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
-import io.cedarleaf.tx.raft.proto.Entry;
-import java.util.ArrayList;
-import java.util.List;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The newest entries of a log, with their data. */
+/** The newest entries of a log, with their data. Returns each to its pool when it is removed. */
 final class EntryCache {
-  /** startOffset is the total size of all entries that were added before entry. */
-  private record Slot(Entry entry, long startOffset) {}
+  private final EntryPool pool;
 
-  // The slots before headPosition are evicted and null. They are removed in bulk.
-  private final List<@Nullable Slot> slots = new ArrayList<>();
-  private int headPosition;
+  // A ring whose length is a power of two.
+  private @Nullable LogEntry[] slots = new LogEntry[16];
   private long firstIndex;
+  private long endIndex;
   private long endOffset;
+
+  EntryCache(EntryPool pool) {
+    this.pool = pool;
+  }
 
   /** Returns the index of the oldest entry, or of the next one to be added if there is none. */
   long getFirstIndex() {
     return firstIndex;
   }
 
-  Entry getEntry(long index) {
-    return getSlot(index).entry();
+  LogEntry getEntry(long index) {
+    verify(firstIndex <= index && index < endIndex, "index=%s is not cached", index);
+    return requireNonNull(slots[getSlotIndex(index, slots.length)]);
   }
 
   /** Returns the size of the cached entries above index. */
   long getBytesAbove(long index) {
     long startIndex = Math.max(index + 1, firstIndex);
-    return getPosition(startIndex) >= slots.size()
-        ? 0
-        : endOffset - getSlot(startIndex).startOffset();
+    return startIndex >= endIndex ? 0 : endOffset - getEntry(startIndex).startOffset;
   }
 
-  void addEntry(Entry entry) {
-    slots.add(new Slot(entry, endOffset));
-    endOffset += entry.getSerializedSize();
+  /** Adds the next entry, with a copy of body. */
+  LogEntry addEntry(long term, EntryKind kind, DirectBuffer body) {
+    if (endIndex - firstIndex == slots.length) {
+      growRing();
+    }
+    LogEntry entry = pool.allocateEntry(endIndex, term, kind, body);
+    slots[getSlotIndex(endIndex++, slots.length)] = entry;
+    entry.startOffset = endOffset;
+    endOffset += entry.getSizeBytes();
+    return entry;
   }
 
   void evictFirst() {
-    slots.set(headPosition++, null);
+    releaseEntry(firstIndex);
     firstIndex++;
-    if (headPosition * 2 >= slots.size()) {
-      slots.subList(0, headPosition).clear();
-      headPosition = 0;
-    }
   }
 
   /** Removes the entries at and above index, which is at most the next index. */
   void truncateFrom(long index) {
-    if (index <= firstIndex) {
-      reset(index);
-    } else {
-      endOffset -= getBytesAbove(index - 1);
-      slots.subList(getPosition(index), slots.size()).clear();
+    endOffset -= getBytesAbove(index - 1);
+    for (; endIndex > Math.max(index, firstIndex); endIndex--) {
+      releaseEntry(endIndex - 1);
     }
+    firstIndex = Math.min(firstIndex, index);
+    endIndex = index;
   }
 
   void reset(long nextIndex) {
-    slots.clear();
-    headPosition = 0;
+    truncateFrom(firstIndex);
     firstIndex = nextIndex;
+    endIndex = nextIndex;
   }
 
-  private Slot getSlot(long index) {
-    return verifyNotNull(slots.get(getPosition(index)));
+  private void releaseEntry(long index) {
+    pool.releaseEntry(getEntry(index));
+    slots[getSlotIndex(index, slots.length)] = null;
   }
 
-  private int getPosition(long index) {
-    return Math.toIntExact(headPosition + index - firstIndex);
+  private void growRing() {
+    @Nullable LogEntry[] grownSlots = new LogEntry[2 * slots.length];
+    for (long index = firstIndex; index < endIndex; index++) {
+      grownSlots[getSlotIndex(index, grownSlots.length)] = getEntry(index);
+    }
+    slots = grownSlots;
+  }
+
+  private static int getSlotIndex(long index, int slotCount) {
+    return (int) index & (slotCount - 1);
   }
 }

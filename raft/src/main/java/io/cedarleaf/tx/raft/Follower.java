@@ -1,9 +1,8 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.proto.AppendRequest;
-import io.cedarleaf.tx.raft.proto.AppendResponse;
-import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
+import io.cedarleaf.tx.raft.sbe.AppendRequestDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts the entries of one leader in one term, and acknowledges them once they are durable. */
@@ -12,6 +11,7 @@ final class Follower {
   private final RaftLog log;
   private final int leaderId;
   private final long term;
+  private final UnsafeBuffer entryBody = new UnsafeBuffer();
   // The log in memory equals the leader's up to this index.
   private long matchIndex;
   private long acknowledgedIndex;
@@ -31,24 +31,24 @@ final class Follower {
     return term;
   }
 
-  void handleAppend(AppendRequest request) {
-    boolean isNewRound = request.getRound() > round;
-    responseDue |= request.getEntriesCount() == 0;
-    round = Math.max(round, request.getRound());
-    if (request.getEpoch() > epoch) {
-      epoch = request.getEpoch();
+  void handleAppend(AppendRequestDecoder request) {
+    boolean isNewRound = request.round() > round;
+    AppendRequestDecoder.EntriesDecoder entries = request.entries();
+    responseDue |= entries.count() == 0;
+    round = Math.max(round, request.round());
+    if (request.epoch() > epoch) {
+      epoch = request.epoch();
       rejectionHint = null;
     }
     if (state.applier.isStoreErased()) {
       // Entries would let this replica hold the only electable log while it is unable to lead.
       responseDue = true;
-    } else if (log.containsEntry(request.getPreviousIndex(), request.getPreviousTerm())) {
-      appendEntries(request);
+    } else if (log.containsEntry(request.previousIndex(), request.previousTerm())) {
+      appendEntries(request, entries);
       // Otherwise the acknowledgment of the entries confirms the round, which saves a packet.
       responseDue |= isNewRound && getDurableMatchIndex() == matchIndex;
-    } else if (request.getEpoch() == epoch) {
-      long candidate =
-          log.findMatchCandidate(request.getPreviousIndex(), request.getPreviousTerm());
+    } else if (request.epoch() == epoch) {
+      long candidate = log.findMatchCandidate(request.previousIndex(), request.previousTerm());
       rejectionHint = log.getPosition(Math.max(candidate, log.getBaseIndex()));
       responseDue = true;
     }
@@ -59,36 +59,36 @@ final class Follower {
     if (!state.isHardStateDurable() || (!responseDue && durableMatchIndex == acknowledgedIndex)) {
       return;
     }
-    var response =
-        AppendResponse.newBuilder()
-            .setMatchIndex(durableMatchIndex)
-            .setRound(round)
-            .setEpoch(epoch);
-    if (state.applier.isStoreErased()) {
-      response.setSnapshotRequest(log.getPosition(log.getCommitIndex()));
-    }
-    if (rejectionHint != null) {
-      response.setRejectionHint(rejectionHint);
-    }
-    effects.sendMessage(state.createMessage(leaderId).setAppendResponse(response).build());
+    boolean needsSnapshot = state.applier.isStoreErased();
+    state
+        .reserveAppendResponse(effects, leaderId)
+        .matchIndex(durableMatchIndex)
+        .round(round)
+        .epoch(epoch)
+        .hintIndex(rejectionHint == null ? RaftMessage.NO_INDEX : rejectionHint.getIndex())
+        .hintTerm(rejectionHint == null ? 0 : rejectionHint.getTerm())
+        .snapshotIndex(needsSnapshot ? log.getCommitIndex() : RaftMessage.NO_INDEX)
+        .snapshotTerm(needsSnapshot ? log.getTermAt(log.getCommitIndex()) : 0);
     acknowledgedIndex = durableMatchIndex;
     rejectionHint = null;
     responseDue = false;
   }
 
-  private void appendEntries(AppendRequest request) {
-    for (Entry entry : request.getEntriesList()) {
-      if (log.containsEntry(entry.getIndex(), entry.getTerm())) {
+  private void appendEntries(
+      AppendRequestDecoder request, AppendRequestDecoder.EntriesDecoder entries) {
+    for (long index = request.previousIndex() + 1; entries.hasNext(); index++) {
+      entries.next().wrapBody(entryBody);
+      if (log.containsEntry(index, entries.term())) {
         continue;
       }
-      if (state.admission.isRecovering() && entry.getIndex() <= log.getCommitIndex()) {
+      if (state.admission.isRecovering() && index <= log.getCommitIndex()) {
         // The checkpoint is newer than the stored term, and this leader is deposed.
         return;
       }
-      log.appendEntry(entry);
+      log.appendEntry(index, entries.term(), entries.kind(), entryBody);
     }
-    matchIndex = Math.max(matchIndex, request.getPreviousIndex() + request.getEntriesCount());
-    log.advanceCommitIndex(Math.min(request.getCommitIndex(), matchIndex));
+    matchIndex = Math.max(matchIndex, request.previousIndex() + entries.count());
+    log.advanceCommitIndex(Math.min(request.commitIndex(), matchIndex));
   }
 
   private long getDurableMatchIndex() {

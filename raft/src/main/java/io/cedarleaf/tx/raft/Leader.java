@@ -1,11 +1,13 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: proposals, commits, confirmations, transfers and membership changes. */
@@ -15,6 +17,9 @@ final class Leader {
   private final ReplicatorSet peers;
   private final MembershipPlanner planner;
   private final long firstIndex;
+  private final LongSupplier quorumMatchIndex;
+  private final LongSupplier quorumRound;
+  private final LongSupplier quorumRank;
   // While false, only ticks look for a membership change, so that a commit does not pay for it.
   private boolean membershipChanging = true;
   private boolean commitAnnouncementDue;
@@ -30,11 +35,14 @@ final class Leader {
     log = state.log;
     peers = new ReplicatorSet(state);
     planner = new MembershipPlanner(state, peers);
+    quorumMatchIndex = peers.createQuorumQuery(log::getDurableIndex, Replicator::getMatchIndex);
+    quorumRound = peers.createQuorumQuery(() -> requestedRound, Replicator::getAcknowledgedRound);
+    quorumRank = peers.createQuorumQuery(() -> Long.MAX_VALUE, Replicator::getRank);
     peers.updateMembers();
     peers.getReplicators().forEach(election::initializeReplicator);
     firstIndex = log.getLastIndex() + 1;
     if (!appendMembership(election.createAllVoterMembership())) {
-      appendEntry(Entry.newBuilder());
+      appendEntry(EntryKind.EMPTY, new UnsafeBuffer());
     }
   }
 
@@ -48,8 +56,8 @@ final class Leader {
         && log.getCachedBytesAbove(completedIndex) < state.options.maxUncommittedBytes();
   }
 
-  long appendEntry(Entry.Builder entry) {
-    log.appendEntry(entry.setIndex(log.getLastIndex() + 1).setTerm(state.getTerm()).build());
+  long appendEntry(EntryKind kind, DirectBuffer body) {
+    log.appendEntry(log.getLastIndex() + 1, state.getTerm(), kind, body);
     return log.getLastIndex();
   }
 
@@ -99,31 +107,28 @@ final class Leader {
 
   /** Advances the commit index and the confirmed round to what a quorum has acknowledged. */
   void updateQuorumState() {
-    long quorumIndex = peers.getQuorumValue(log.getDurableIndex(), Replicator::getMatchIndex);
+    long quorumIndex = quorumMatchIndex.getAsLong();
     if (quorumIndex >= firstIndex) {
       log.advanceCommitIndex(quorumIndex);
     }
     if (confirmedRound < requestedRound) {
-      confirmedRound =
-          Math.max(
-              confirmedRound,
-              peers.getQuorumValue(requestedRound, Replicator::getAcknowledgedRound));
+      confirmedRound = Math.max(confirmedRound, quorumRound.getAsLong());
     }
   }
 
   boolean hasRecentMajorityContact() {
-    return hasQuorum(Replicator::isResponsive);
+    return quorumRank.getAsLong() > 0;
   }
 
   /** Returns whether the voters that are ahead of nodeId form a quorum with this leader. */
   boolean isOutsideFastestQuorum(int nodeId) {
     Replicator target = getReplicator(nodeId);
-    return target != null && hasQuorum(peer -> peer.isResponsive() && peer.isAheadOf(target));
+    return target != null && quorumRank.getAsLong() > target.getRank();
   }
 
   /** Returns whether so many voters have restarted that only an all-voter election can help. */
   boolean isBlockedByRestarts() {
-    return membershipChanging && !hasQuorum(_ -> true);
+    return membershipChanging && !peers.hasQuorum(log.getMembership(), _ -> true);
   }
 
   /** Returns whether nodeId is responsive and nearly caught up, and counts if it is a voter. */
@@ -186,7 +191,8 @@ final class Leader {
     Replicator target = timeoutNowDue ? getReplicator(transferTargetId) : null;
     if (target != null && target.getMatchIndex() == log.getLastIndex()) {
       timeoutNowDue = false;
-      state.queueMessage(state.createMessage(transferTargetId).setTimeoutNow(createTimeoutNow()));
+      state.queueMessage(
+          transferTargetId, ControlMessage.newBuilder().setTimeoutNow(createTimeoutNow()));
     }
   }
 
@@ -207,10 +213,6 @@ final class Leader {
       }
     }
     return false;
-  }
-
-  private boolean hasQuorum(Predicate<Replicator> predicate) {
-    return peers.hasQuorum(log.getMembership(), predicate);
   }
 
   /** Until an entry of this term commits, an earlier leader's change may still take effect. */
@@ -237,7 +239,7 @@ final class Leader {
     if (membership == null) {
       return false;
     }
-    appendEntry(Entry.newBuilder().setMembership(membership));
+    appendEntry(EntryKind.MEMBERSHIP, new UnsafeBuffer(membership.toByteArray()));
     peers.updateMembers();
     membershipChanging = true;
     commitAnnouncementDue = true;

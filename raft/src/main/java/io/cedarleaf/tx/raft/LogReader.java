@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReader {
   private final RaftLog log;
   private final int consumerId;
-  private final ArrayDeque<Entry> fetchedEntries = new ArrayDeque<>();
+  private final ArrayDeque<LogEntry> fetchedEntries = new ArrayDeque<>();
   private boolean fetching;
 
   LogReader(RaftLog log, int consumerId) {
@@ -18,9 +18,9 @@ final class LogReader {
   }
 
   /** Returns the entry at index, which the log contains, or null if it must be fetched. */
-  @Nullable Entry peekEntry(long index) {
+  @Nullable LogEntry peekEntry(long index) {
     while (!fetchedEntries.isEmpty()) {
-      Entry entry = fetchedEntries.getFirst();
+      LogEntry entry = fetchedEntries.getFirst();
       // The log may have been truncated since the fetch. Index and term identify an entry.
       if (entry.getIndex() == index && log.containsEntry(index, entry.getTerm())) {
         return entry;
@@ -48,6 +48,6 @@ final class LogReader {
   void reportFetched(List<Entry> entries) {
     fetching = false;
     fetchedEntries.clear();
-    fetchedEntries.addAll(entries);
+    entries.forEach(entry -> fetchedEntries.add(LogEntry.fromProto(entry)));
   }
 }

@@ -1,10 +1,8 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.proto.RaftMessage;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** What the messages of each other node have told about its last two processes. */
 final class PeerHistory {
@@ -15,17 +13,17 @@ final class PeerHistory {
     boolean lost;
   }
 
-  private final Map<Integer, Peer> peersById = new HashMap<>();
+  private final Int2ObjectHashMap<Peer> peersById = new Int2ObjectHashMap<>();
 
   /** Returns whether message is the first start notice of its process. */
   boolean recordMessage(RaftMessage message) {
-    Peer peer = peersById.computeIfAbsent(message.getSourceId(), _ -> new Peer());
-    peer.lost = message.getLost();
+    Peer peer = peersById.computeIfAbsent(message.getSourceId(), (int _) -> new Peer());
+    peer.lost = message.isLost();
     if (message.getNonce() != peer.nonce) {
       peer.previousNonce = peer.nonce;
       peer.nonce = message.getNonce();
     }
-    if (!message.hasStartNotice() || peer.announcedNonce == peer.nonce) {
+    if (!message.getControl().hasStartNotice() || peer.announcedNonce == peer.nonce) {
       return false;
     }
     peer.announcedNonce = peer.nonce;

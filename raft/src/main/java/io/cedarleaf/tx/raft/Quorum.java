@@ -9,6 +9,7 @@ import java.util.function.IntToLongFunction;
 /** Decides which processes suffice for an election, a commit or a confirmation. */
 final class Quorum {
   private final IntFunction<ReplicaProcess> processesById;
+  private long[] values = new long[0];
 
   /** processesById gives the process whose answers the caller holds for a node ID. */
   Quorum(IntFunction<ReplicaProcess> processesById) {
@@ -43,28 +44,38 @@ final class Quorum {
 
   /** Returns the highest of valuesById that a quorum of membership has reached, or 0. */
   long getReachedValue(Membership membership, IntToLongFunction valuesById) {
-    IntToLongFunction countedValues =
-        id -> isCounted(membership, id) ? valuesById.applyAsLong(id) : 0;
     if (!membership.getRequiresAllVoters()) {
-      return getMajorityValue(membership, countedValues);
+      return getMajorityValue(membership, valuesById);
     }
     // If a voter is gone for good, an operator can still continue with a trusted majority.
     return Math.max(
-        membership.getVoterIdsList().stream().mapToLong(countedValues::applyAsLong).min().orElse(0),
+        membership.getVoterIdsList().stream()
+            .mapToLong(id -> getCountedValue(membership, id, valuesById))
+            .min()
+            .orElse(0),
         getMajorityValue(
             membership, id -> processesById.apply(id).trusted() ? valuesById.applyAsLong(id) : 0));
   }
 
-  private static long getMajorityValue(Membership membership, IntToLongFunction countedValues) {
+  private long getCountedValue(Membership membership, int nodeId, IntToLongFunction valuesById) {
+    return isCounted(membership, nodeId) ? valuesById.applyAsLong(nodeId) : 0;
+  }
+
+  private long getMajorityValue(Membership membership, IntToLongFunction valuesById) {
     int voterCount = membership.getVoterIdsCount();
-    long[] values = new long[voterCount | 1];
+    if (values.length != (voterCount | 1)) {
+      values = new long[voterCount | 1];
+    }
+    Arrays.fill(values, 0);
     for (int i = 0; i < voterCount; i++) {
-      values[i] = countedValues.applyAsLong(membership.getVoterIds(i));
+      values[i] = getCountedValue(membership, membership.getVoterIds(i), valuesById);
     }
     // Half of an even number of voters hold every commit, so a trusted demoted voter can join them.
     for (int i = 0; voterCount < values.length && i < membership.getDemotedIdsCount(); i++) {
       values[voterCount] =
-          Math.max(values[voterCount], countedValues.applyAsLong(membership.getDemotedIds(i)));
+          Math.max(
+              values[voterCount],
+              getCountedValue(membership, membership.getDemotedIds(i), valuesById));
     }
     Arrays.sort(values);
     return values[values.length / 2];

@@ -1,11 +1,18 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.sbe.BodyType;
+import org.agrona.MutableDirectBuffer;
 
 /** The I/O that {@link RaftReplica#flush} requests. No method may call back into the replica. */
 public interface RaftEffects {
-  /** Sends message to its target_id at once. It may be lost, duplicated, reordered or delayed. */
+  /**
+   * Sends a rare message to its target at once. Any message may be lost, duplicated, reordered or
+   * delayed.
+   */
   void sendMessage(RaftMessage message);
+
+  /** Sends an append request or response. Returns its length bytes, for the replica to fill. */
+  MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length);
 
   /** Writes after all earlier writes, syncs, then calls {@link RaftReplica#reportDurable}. */
   void writeLog(LogWrite write);

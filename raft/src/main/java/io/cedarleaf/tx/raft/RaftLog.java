@@ -1,32 +1,34 @@
 package io.cedarleaf.tx.raft;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Verify.verify;
-
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
-import java.util.TreeMap;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The log in memory: every term and membership, and the data of the newest entries. */
 final class RaftLog {
-  // Both maps are keyed by the index from which the value holds.
-  private final TreeMap<Long, Long> terms = new TreeMap<>();
-  private final TreeMap<Long, Membership> memberships = new TreeMap<>();
-  private final EntryCache cache = new EntryCache();
+  private final RunList<Long> terms = new RunList<>();
+  private final RunList<Membership> memberships = new RunList<>();
+  private final EntryCache cache;
   private final WriteQueue writes;
   private long baseIndex;
   private long lastIndex;
   private long commitIndex;
 
-  RaftLog(StoredState stored) {
+  RaftLog(StoredState stored, EntryPool pool) {
+    cache = new EntryCache(pool);
     baseIndex = stored.baseIndex();
     lastIndex = baseIndex;
-    terms.put(baseIndex, stored.baseTerm());
+    terms.putRun(baseIndex, stored.baseTerm());
     SnapshotMetadata checkpoint = stored.checkpoint();
-    memberships.put(checkpoint.getIndex(), checkpoint.getMembership());
-    stored.outline().forEach(this::indexEntry);
+    memberships.putRun(checkpoint.getIndex(), checkpoint.getMembership());
+    for (Entry entry : stored.outline()) {
+      indexEntry(
+          entry.getIndex(), entry.getTerm(), entry.hasMembership() ? entry.getMembership() : null);
+    }
     cache.reset(lastIndex + 1);
     writes = new WriteQueue(lastIndex);
     commitIndex = baseIndex;
@@ -56,13 +58,12 @@ final class RaftLog {
   }
 
   long getTermAt(long index) {
-    checkArgument(
-        baseIndex <= index && index <= lastIndex,
-        "index=%s is outside baseIndex=%s to lastIndex=%s",
-        index,
-        baseIndex,
-        lastIndex);
-    return terms.floorEntry(index).getValue();
+    if (index < baseIndex || index > lastIndex) {
+      throw new IllegalArgumentException(
+          "index=%d is outside baseIndex=%d to lastIndex=%d"
+              .formatted(index, baseIndex, lastIndex));
+    }
+    return terms.getRunAt(index).value();
   }
 
   LogPosition getPosition(long index) {
@@ -90,45 +91,43 @@ final class RaftLog {
   long findMatchCandidate(long index, long term) {
     long candidate = Math.min(index, lastIndex);
     while (candidate >= baseIndex && getTermAt(candidate) > term) {
-      candidate = terms.floorKey(candidate) - 1;
+      candidate = terms.getRunAt(candidate).firstIndex() - 1;
     }
     return candidate;
   }
 
   Membership getMembership() {
-    return memberships.lastEntry().getValue();
+    return memberships.getLastRun().value();
   }
 
   Membership getMembershipAt(long index) {
-    return memberships.floorEntry(index).getValue();
+    return memberships.getRunAt(index).value();
   }
 
   /** Returns the index of the entry or checkpoint that holds the membership at index. */
   long getMembershipIndexAt(long index) {
-    return memberships.floorKey(index);
+    return memberships.getRunAt(index).firstIndex();
   }
 
   boolean isMembershipCommitted() {
-    return memberships.lastKey() <= commitIndex;
+    return memberships.getLastRun().firstIndex() <= commitIndex;
   }
 
-  /** Appends entry, which replaces all entries at or above its index. */
-  void appendEntry(Entry entry) {
-    long index = entry.getIndex();
-    verify(
-        commitIndex < index && index <= lastIndex + 1,
-        "index=%s must be above commitIndex=%s and adjoin lastIndex=%s",
-        index,
-        commitIndex,
-        lastIndex);
-    if (index <= lastIndex) {
-      terms.tailMap(index).clear();
-      memberships.tailMap(index).clear();
-      cache.truncateFrom(index);
-      writes.truncateFrom(index);
+  /** Appends an entry with a copy of body, which replaces all entries at or above index. */
+  void appendEntry(long index, long term, EntryKind kind, DirectBuffer body) {
+    if (index <= commitIndex || index > lastIndex + 1) {
+      throw new IllegalStateException(
+          "index=%d must be above commitIndex=%d and adjoin lastIndex=%d"
+              .formatted(index, commitIndex, lastIndex));
     }
-    indexEntry(entry);
-    cache.addEntry(entry);
+    if (index <= lastIndex) {
+      terms.removeRunsFrom(index);
+      memberships.removeRunsFrom(index);
+      writes.truncateFrom(index);
+      cache.truncateFrom(index);
+    }
+    LogEntry entry = cache.addEntry(term, kind, body);
+    indexEntry(index, term, entry.hasMembership() ? entry.parseMembership() : null);
     writes.addEntry(entry);
   }
 
@@ -142,13 +141,13 @@ final class RaftLog {
     if (!containsEntry(index, checkpoint.getTerm())) {
       writes.addReset(checkpoint, commitIndex);
       terms.clear();
-      terms.put(index, checkpoint.getTerm());
+      terms.putRun(index, checkpoint.getTerm());
       memberships.clear();
       cache.reset(index + 1);
       baseIndex = index;
       lastIndex = index;
     }
-    memberships.put(index, checkpoint.getMembership());
+    memberships.putRun(index, checkpoint.getMembership());
     advanceCommitIndex(index);
   }
 
@@ -157,11 +156,8 @@ final class RaftLog {
       return;
     }
     baseIndex = index;
-    terms.headMap(terms.floorKey(index)).clear();
-    Long membershipIndex = memberships.floorKey(index);
-    if (membershipIndex != null) {
-      memberships.headMap(membershipIndex).clear();
-    }
+    terms.removeRunsBelow(index);
+    memberships.removeRunsBelow(index);
   }
 
   /** Entries up to the returned index are only on the disk. */
@@ -169,7 +165,7 @@ final class RaftLog {
     return cache.getFirstIndex() - 1;
   }
 
-  Entry getCachedEntry(long index) {
+  LogEntry getCachedEntry(long index) {
     return cache.getEntry(index);
   }
 
@@ -185,13 +181,13 @@ final class RaftLog {
     }
   }
 
-  private void indexEntry(Entry entry) {
-    lastIndex = entry.getIndex();
-    if (terms.lastEntry().getValue() != entry.getTerm()) {
-      terms.put(lastIndex, entry.getTerm());
+  private void indexEntry(long index, long term, @Nullable Membership membership) {
+    lastIndex = index;
+    if (terms.getLastRun().value() != term) {
+      terms.putRun(index, term);
     }
-    if (entry.hasMembership()) {
-      memberships.put(lastIndex, entry.getMembership());
+    if (membership != null) {
+      memberships.putRun(index, membership);
     }
   }
 }

@@ -5,15 +5,16 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
-import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.raft.proto.StartNotice;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group. The package documentation states the required call order. */
@@ -31,9 +32,14 @@ public final class RaftReplica {
 
   /** Starts recovering. The first voter of the membership is the preferred leader. */
   public RaftReplica(
-      int group, int nodeId, RaftOptions options, RandomGenerator random, StoredState stored) {
+      int group,
+      int nodeId,
+      RaftOptions options,
+      RandomGenerator random,
+      StoredState stored,
+      EntryPool pool) {
     // An odd nonce differs from that of a vacant slot.
-    state = new ReplicaState(group, nodeId, random.nextLong() | 1, options, stored);
+    state = new ReplicaState(group, nodeId, random.nextLong() | 1, options, stored, pool);
     log = state.log;
     applier = state.applier;
     admission = state.admission;
@@ -61,36 +67,38 @@ public final class RaftReplica {
   }
 
   public void receive(RaftMessage message) {
-    if (message.hasSupersededNotice() && message.getSupersededNotice().getNonce() == state.nonce) {
+    if (message.getControl().hasSupersededNotice()
+        && message.getControl().getSupersededNotice().getNonce() == state.nonce) {
       admission.markSuperseded();
     }
     if (isSuperseded()) {
       return;
     }
     if (admission.isSenderSuperseded(message)) {
-      if (!message.hasSupersededNotice()) {
+      if (!message.getControl().hasSupersededNotice()) {
         state.queueSupersededNotice(message);
       }
       return;
     }
     boolean isNewProcess = state.peerHistory.recordMessage(message);
     boolean stale = message.getTerm() < getTerm();
-    if (!stale && message.hasVoteRequest() && elector.isDisruptive(message)) {
+    if (!stale && message.getControl().hasVoteRequest() && elector.isDisruptive(message)) {
       return;
     }
     boolean isNewTerm = message.getTerm() > getTerm();
     observeTerm(message.getTerm());
-    if (message.hasStartNotice()) {
+    if (message.getControl().hasStartNotice()) {
       handleStartNotice(message.getSourceId(), isNewProcess);
     } else if (isNewTerm
         && !hasKnownLeader
-        && message.getBodyCase() == RaftMessage.BodyCase.BODY_NOT_SET) {
+        && message.hasControl()
+        && message.getControl().getBodyCase() == ControlMessage.BodyCase.BODY_NOT_SET) {
       // The first pre-vote of this process had an old term.
       elector.shortenElectionTimeout();
     } else if (!stale) {
       handleCurrentMessage(message);
-    } else if (message.hasAppendRequest() || message.hasVoteRequest()) {
-      state.queueMessage(state.createMessage(message.getSourceId()));
+    } else if (message.hasAppendRequest() || message.getControl().hasVoteRequest()) {
+      state.queueMessage(message.getSourceId(), ControlMessage.newBuilder());
     }
     advanceRole();
   }
@@ -151,11 +159,12 @@ public final class RaftReplica {
   }
 
   /**
-   * Returns the next committed entry, which the caller must apply at once, or null. Entries without
-   * data (a leader's empty entries, and membership changes) only advance the applied index. An
-   * entry may be returned before it is durable on this replica. Do not poll while restoring.
+   * Returns the next committed entry, which the caller must apply at once and not keep, or null.
+   * Entries without data (a leader's empty entries, and membership changes) only advance the
+   * applied index. An entry may be returned before it is durable on this replica. Do not poll while
+   * restoring.
    */
-  public @Nullable Entry pollCommittedEntry() {
+  public @Nullable LogEntry pollCommittedEntry() {
     return applier.pollEntry();
   }
 
@@ -169,10 +178,10 @@ public final class RaftReplica {
     return leader != null && leader.canPropose();
   }
 
-  /** Appends data and returns its index. Requires {@link #canPropose}. */
-  public long propose(ByteString data) {
+  /** Appends a copy of data and returns its index. Requires {@link #canPropose}. */
+  public long propose(DirectBuffer data) {
     checkState(canPropose(), "nodeId=%s accepts no proposal now", state.nodeId);
-    return requireLeader().appendEntry(Entry.newBuilder().setData(data));
+    return requireLeader().appendEntry(EntryKind.DATA, data);
   }
 
   /**
@@ -393,19 +402,25 @@ public final class RaftReplica {
   }
 
   private void handleCurrentMessage(RaftMessage message) {
-    switch (message.getBodyCase()) {
-      case APPEND_REQUEST -> {
-        elector.recordLeaderNonce(message.getNonce());
-        followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
-      }
-      case APPEND_RESPONSE -> handleAppendResponse(message);
+    if (message.hasAppendRequest()) {
+      elector.recordLeaderNonce(message.getNonce());
+      followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
+    } else if (message.hasAppendResponse()) {
+      handleAppendResponse(message);
+    } else {
+      handleControlMessage(message);
+    }
+  }
+
+  private void handleControlMessage(RaftMessage message) {
+    switch (message.getControl().getBodyCase()) {
       case VOTE_REQUEST -> {
         if (leader == null) {
           elector.handleVoteRequest(message);
         }
       }
       case VOTE_GRANT -> elector.handleGrant(message);
-      case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getTimeoutNow());
+      case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getControl().getTimeoutNow());
       case START_NOTICE, SUPERSEDED_NOTICE, BODY_NOT_SET -> {}
     }
   }
@@ -426,7 +441,7 @@ public final class RaftReplica {
     for (int voterId : state.getVoterIds()) {
       if (voterId != state.nodeId) {
         state.queueMessage(
-            state.createMessage(voterId).setStartNotice(StartNotice.getDefaultInstance()));
+            voterId, ControlMessage.newBuilder().setStartNotice(StartNotice.getDefaultInstance()));
       }
     }
   }

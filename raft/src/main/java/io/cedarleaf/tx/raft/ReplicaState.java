@@ -1,11 +1,17 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.LogPosition;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SupersededNotice;
+import io.cedarleaf.tx.raft.sbe.AppendRequestEncoder;
+import io.cedarleaf.tx.raft.sbe.AppendResponseEncoder;
+import io.cedarleaf.tx.raft.sbe.BodyType;
+import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The state that all roles of one replica share. */
 final class ReplicaState {
@@ -27,14 +33,18 @@ final class ReplicaState {
 
   private final int group;
   private final List<RaftMessage> queuedMessages = new ArrayList<>();
+  private final HeaderEncoder header = new HeaderEncoder();
+  private final AppendRequestEncoder appendRequest = new AppendRequestEncoder();
+  private final AppendResponseEncoder appendResponse = new AppendResponseEncoder();
   private HardState hardState;
 
-  ReplicaState(int group, int nodeId, long nonce, RaftOptions options, StoredState stored) {
+  ReplicaState(
+      int group, int nodeId, long nonce, RaftOptions options, StoredState stored, EntryPool pool) {
     this.group = group;
     this.nodeId = nodeId;
     this.nonce = nonce;
     this.options = options;
-    log = new RaftLog(stored);
+    log = new RaftLog(stored, pool);
     applier = new Applier(log, nodeId, stored.checkpoint().getIndex());
     admission = new Admission(nodeId, nonce, log);
     hardState = stored.hardState();
@@ -88,21 +98,41 @@ final class ReplicaState {
     return !lacksCommittedEntry(log.getPosition(log.getLastIndex()));
   }
 
-  RaftMessage.Builder createMessage(int targetId) {
-    return admission.createMessage().setGroup(group).setTargetId(targetId).setTerm(getTerm());
+  /** Sends a request whose entries take entryBytes. The caller must set every field. */
+  AppendRequestEncoder reserveAppendRequest(RaftEffects effects, int targetId, int entryBytes) {
+    int length =
+        AppendRequestEncoder.BLOCK_LENGTH
+            + AppendRequestEncoder.EntriesEncoder.HEADER_SIZE
+            + entryBytes;
+    return appendRequest.wrap(
+        reserveMessage(effects, targetId, BodyType.APPEND_REQUEST, length),
+        RaftMessage.BODY_OFFSET);
+  }
+
+  /** Sends a response. The caller must set every field. */
+  AppendResponseEncoder reserveAppendResponse(RaftEffects effects, int targetId) {
+    return appendResponse.wrap(
+        reserveMessage(
+            effects, targetId, BodyType.APPEND_RESPONSE, AppendResponseEncoder.BLOCK_LENGTH),
+        RaftMessage.BODY_OFFSET);
   }
 
   /** Sends message once the hard state is durable. Drops it if the queue is full. */
-  void queueMessage(RaftMessage.Builder message) {
+  void queueMessage(int targetId, ControlMessage.Builder message) {
     if (queuedMessages.size() < MAX_QUEUED_MESSAGES) {
-      queuedMessages.add(message.build());
+      ControlMessage body = message.build();
+      var buffer = new UnsafeBuffer(new byte[RaftMessage.BODY_OFFSET + body.getSerializedSize()]);
+      encodeHeader(buffer, targetId, BodyType.CONTROL);
+      ProtoBuffers.writeMessage(body, buffer, RaftMessage.BODY_OFFSET);
+      queuedMessages.add(new RaftMessage().wrapBuffer(buffer));
     }
   }
 
   /** Tells the sender of message that another process was admitted in its place. */
   void queueSupersededNotice(RaftMessage message) {
     queueMessage(
-        createMessage(message.getSourceId())
+        message.getSourceId(),
+        ControlMessage.newBuilder()
             .setSupersededNotice(SupersededNotice.newBuilder().setNonce(message.getNonce())));
   }
 
@@ -111,5 +141,18 @@ final class ReplicaState {
       queuedMessages.forEach(effects::sendMessage);
       queuedMessages.clear();
     }
+  }
+
+  private MutableDirectBuffer reserveMessage(
+      RaftEffects effects, int targetId, BodyType bodyType, int bodyLength) {
+    MutableDirectBuffer buffer =
+        effects.reserveMessage(targetId, bodyType, RaftMessage.BODY_OFFSET + bodyLength);
+    encodeHeader(buffer, targetId, bodyType);
+    return buffer;
+  }
+
+  private void encodeHeader(MutableDirectBuffer buffer, int targetId, BodyType bodyType) {
+    admission.encodeSender(
+        header.wrap(buffer, 0).group(group).targetId(targetId).term(getTerm()).bodyType(bodyType));
   }
 }

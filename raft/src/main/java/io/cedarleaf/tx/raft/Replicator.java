@@ -1,13 +1,12 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.proto.AppendRequest;
-import io.cedarleaf.tx.raft.proto.AppendResponse;
-import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.raft.proto.LogPosition;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
-import java.util.ArrayDeque;
+import io.cedarleaf.tx.raft.sbe.AppendRequestEncoder;
+import io.cedarleaf.tx.raft.sbe.AppendResponseDecoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The leader's pipeline to one follower or learner.
@@ -20,7 +19,8 @@ import java.util.function.LongSupplier;
  * one had started, and so is not a late message of an earlier process.
  */
 final class Replicator {
-  private record InflightMessage(long lastIndex, long sizeBytes) {}
+  private static final int MAX_REQUEST_ENTRY_COUNT =
+      AppendRequestEncoder.EntriesEncoder.countMaxValue();
 
   private final ReplicaState state;
   private final RaftOptions options;
@@ -28,7 +28,11 @@ final class Replicator {
   private final int targetId;
   private final LogReader reader;
   private final LongSupplier epochSource;
-  private final ArrayDeque<InflightMessage> inflightMessages = new ArrayDeque<>();
+  private final List<LogEntry> requestEntries = new ArrayList<>();
+
+  // The last index and the size of each unacknowledged request, oldest first.
+  private final LongArrayList inflightIndexes = new LongArrayList();
+  private final LongArrayList inflightSizes = new LongArrayList();
   private ReplicaProcess process;
   // The adopted process was still running after these had started.
   private Set<Long> earlierNonces = Set.of();
@@ -78,10 +82,11 @@ final class Replicator {
     return matchIndex;
   }
 
-  /** Orders the peers by their match index, and then by ID. */
-  boolean isAheadOf(Replicator other) {
-    int order = Long.compare(matchIndex, other.matchIndex);
-    return order == 0 ? targetId < other.targetId : order > 0;
+  /**
+   * Orders the responsive peers by their match index, and then lower IDs first. 0 for any other.
+   */
+  long getRank() {
+    return isResponsive() ? ((matchIndex + 1) << Short.SIZE) - (targetId & 0xFFFF) : 0;
   }
 
   long getAcknowledgedRound() {
@@ -121,12 +126,12 @@ final class Replicator {
   boolean acceptSender(RaftMessage message) {
     long nonce = message.getNonce();
     if (nonce == process.nonce()) {
-      if (message.getTrusted() != process.trusted()) {
+      if (message.isTrusted() != process.trusted()) {
         process = ReplicaProcess.getSender(message);
       }
       return true;
     }
-    if (message.getAppendResponse().getEpoch() < adoptionEpoch) {
+    if (message.getAppendResponse().epoch() < adoptionEpoch) {
       requestHeartbeat();
       return false;
     }
@@ -154,21 +159,20 @@ final class Replicator {
   }
 
   /** Handles a response from the adopted process. */
-  void handleResponse(AppendResponse response) {
+  void handleResponse(AppendResponseDecoder response) {
     contactTick = state.nowTick;
-    storeErased = response.hasSnapshotRequest();
-    LogPosition committed = response.getSnapshotRequest();
-    if (storeErased && log.containsEntry(committed.getIndex(), committed.getTerm())) {
-      log.advanceCommitIndex(committed.getIndex());
+    storeErased = response.snapshotIndex() != RaftMessage.NO_INDEX;
+    if (storeErased && log.containsEntry(response.snapshotIndex(), response.snapshotTerm())) {
+      log.advanceCommitIndex(response.snapshotIndex());
     }
-    acknowledgedRound = Math.max(acknowledgedRound, response.getRound());
-    matchIndex = Math.max(matchIndex, response.getMatchIndex());
-    if (response.hasRejectionHint() && response.getEpoch() == epoch) {
-      rewindTo(response.getRejectionHint());
+    acknowledgedRound = Math.max(acknowledgedRound, response.round());
+    matchIndex = Math.max(matchIndex, response.matchIndex());
+    if (response.hintIndex() != RaftMessage.NO_INDEX && response.epoch() == epoch) {
+      rewindTo(response.hintIndex(), response.hintTerm());
     }
     nextIndex = Math.max(nextIndex, matchIndex + 1);
-    while (!inflightMessages.isEmpty() && inflightMessages.getFirst().lastIndex() <= matchIndex) {
-      inflightBytes -= inflightMessages.removeFirst().sizeBytes();
+    while (!inflightIndexes.isEmpty() && inflightIndexes.getLong(0) <= matchIndex) {
+      removeInflightRequest(0);
     }
   }
 
@@ -190,39 +194,41 @@ final class Replicator {
       sendEntries(effects, round);
     }
     if (heartbeatDue) {
-      sendRequest(effects, createRequest(round));
+      sendRequest(effects, round, /* entryBytes= */ 0);
     }
   }
 
   private void sendEntries(RaftEffects effects, long round) {
     while (nextIndex <= log.getLastIndex()
-        && inflightMessages.size() < options.maxInflightMessages()
+        && inflightIndexes.size() < options.maxInflightMessages()
         && inflightBytes < options.maxInflightBytes()) {
-      Entry entry = reader.peekEntry(nextIndex);
+      LogEntry entry = reader.peekEntry(nextIndex);
       if (entry == null) {
         reader.fetchIfMissing(effects, nextIndex, options.maxMessageBytes());
         return;
       }
-      AppendRequest.Builder request = createRequest(round);
-      long sizeBytes = 0;
+      int sizeBytes = 0;
       do {
-        request.addEntries(entry);
-        sizeBytes += entry.getSerializedSize();
+        requestEntries.add(entry);
+        sizeBytes += entry.getSizeBytes();
         reader.releaseEntry(nextIndex++);
         entry = nextIndex <= log.getLastIndex() ? reader.peekEntry(nextIndex) : null;
-      } while (entry != null && sizeBytes + entry.getSerializedSize() <= options.maxMessageBytes());
-      inflightMessages.addLast(new InflightMessage(nextIndex - 1, sizeBytes));
+      } while (entry != null
+          && requestEntries.size() < MAX_REQUEST_ENTRY_COUNT
+          && sizeBytes + entry.getSizeBytes() <= options.maxMessageBytes());
+      inflightIndexes.addLong(nextIndex - 1);
+      inflightSizes.addLong(sizeBytes);
       inflightBytes += sizeBytes;
-      sendRequest(effects, request);
+      sendRequest(effects, round, sizeBytes);
     }
   }
 
-  private void rewindTo(LogPosition hint) {
+  private void rewindTo(long hintIndex, long hintTerm) {
     // Rejections of the other requests in flight carry the old epoch, and are ignored.
     epoch = epochSource.getAsLong();
-    nextIndex = Math.max(matchIndex, log.findMatchCandidate(hint.getIndex(), hint.getTerm())) + 1;
-    while (!inflightMessages.isEmpty() && inflightMessages.getLast().lastIndex() >= nextIndex) {
-      inflightBytes -= inflightMessages.removeLast().sizeBytes();
+    nextIndex = Math.max(matchIndex, log.findMatchCandidate(hintIndex, hintTerm)) + 1;
+    while (!inflightIndexes.isEmpty() && inflightIndexes.getLast() >= nextIndex) {
+      removeInflightRequest(inflightIndexes.size() - 1);
     }
     heartbeatDue |= !needsSnapshot();
   }
@@ -235,20 +241,33 @@ final class Replicator {
     return storeErased || nextIndex <= log.getBaseIndex();
   }
 
-  private AppendRequest.Builder createRequest(long round) {
-    long previousIndex = Math.max(nextIndex - 1, log.getBaseIndex());
-    return AppendRequest.newBuilder()
-        .setPreviousIndex(previousIndex)
-        .setPreviousTerm(log.getTermAt(previousIndex))
-        .setCommitIndex(log.getCommitIndex())
-        .setRound(round)
-        .setEpoch(epoch);
+  private void removeInflightRequest(int position) {
+    inflightIndexes.removeAt(position);
+    inflightBytes -= inflightSizes.removeAt(position);
   }
 
-  private void sendRequest(RaftEffects effects, AppendRequest.Builder request) {
-    sentRound = request.getRound();
+  /** Sends requestEntries, which end before nextIndex. */
+  private void sendRequest(RaftEffects effects, long round, int entryBytes) {
+    sentRound = round;
     sendTick = state.nowTick;
     heartbeatDue = false;
-    effects.sendMessage(state.createMessage(targetId).setAppendRequest(request).build());
+    long previousIndex = Math.max(nextIndex - requestEntries.size() - 1, log.getBaseIndex());
+    AppendRequestEncoder.EntriesEncoder entries =
+        state
+            .reserveAppendRequest(effects, targetId, entryBytes)
+            .previousIndex(previousIndex)
+            .previousTerm(log.getTermAt(previousIndex))
+            .commitIndex(log.getCommitIndex())
+            .round(round)
+            .epoch(epoch)
+            .entriesCount(requestEntries.size());
+    for (LogEntry entry : requestEntries) {
+      entries
+          .next()
+          .term(entry.getTerm())
+          .kind(entry.getKind())
+          .putBody(entry.getBody(), 0, entry.getBody().capacity());
+    }
+    requestEntries.clear();
   }
 }

@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.raft;
 
 import io.cedarleaf.tx.raft.proto.Membership;
-import java.util.Collection;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's replicators, one for each other member, and the quorums that they form with it. */
 final class ReplicatorSet {
   private final ReplicaState state;
-  private final Map<Integer, Replicator> replicators = new TreeMap<>();
+  private final List<Replicator> replicators = new ArrayList<>();
   private final Quorum quorum = new Quorum(this::getProcess);
   // Increases across all peers, so that a peer that is removed and added again reuses no epoch.
   private long lastEpoch;
@@ -26,25 +28,30 @@ final class ReplicatorSet {
     Membership membership = state.log.getMembership();
     Set<Integer> peerIds = Memberships.getMemberIds(membership);
     peerIds.remove(state.nodeId);
-    replicators.keySet().retainAll(peerIds);
+    replicators.removeIf(replicator -> !peerIds.remove(replicator.getTargetId()));
     for (int peerId : peerIds) {
       var named = new ReplicaProcess(Memberships.getNonce(membership, peerId), false);
-      replicators.computeIfAbsent(
-          peerId, id -> new Replicator(state, id, named, () -> ++lastEpoch));
+      replicators.add(new Replicator(state, peerId, named, () -> ++lastEpoch));
     }
+    replicators.sort(Comparator.comparingInt(Replicator::getTargetId));
   }
 
   @Nullable Replicator getReplicator(int nodeId) {
-    return replicators.get(nodeId);
+    for (Replicator replicator : replicators) {
+      if (replicator.getTargetId() == nodeId) {
+        return replicator;
+      }
+    }
+    return null;
   }
 
-  Collection<Replicator> getReplicators() {
-    return replicators.values();
+  List<Replicator> getReplicators() {
+    return replicators;
   }
 
   /** Returns the newest known process of memberId, which may be this node. */
   ReplicaProcess getProcess(int memberId) {
-    Replicator replicator = replicators.get(memberId);
+    Replicator replicator = getReplicator(memberId);
     return replicator == null ? state.admission.getProcess() : replicator.getProcess();
   }
 
@@ -58,21 +65,22 @@ final class ReplicatorSet {
    * Returns whether this leader and the peers that satisfy predicate are a quorum of membership.
    */
   boolean hasQuorum(Membership membership, Predicate<Replicator> predicate) {
-    return quorum.isReached(
-        membership,
-        nodeId -> {
-          Replicator replicator = replicators.get(nodeId);
-          return replicator == null || predicate.test(replicator);
-        });
+    return quorum.getReachedValue(
+            membership, combineValues(() -> 1, peer -> predicate.test(peer) ? 1 : 0))
+        > 0;
   }
 
-  /** Returns the highest value that a quorum has reached. */
-  long getQuorumValue(long ownValue, ToLongFunction<Replicator> peerValue) {
-    return quorum.getReachedValue(
-        state.log.getMembership(),
-        nodeId -> {
-          Replicator replicator = replicators.get(nodeId);
-          return replicator == null ? ownValue : peerValue.applyAsLong(replicator);
-        });
+  /** Returns a query, which allocates nothing, for the highest value that a quorum has reached. */
+  LongSupplier createQuorumQuery(LongSupplier ownValue, ToLongFunction<Replicator> peerValue) {
+    IntToLongFunction valuesById = combineValues(ownValue, peerValue);
+    return () -> quorum.getReachedValue(state.log.getMembership(), valuesById);
+  }
+
+  private IntToLongFunction combineValues(
+      LongSupplier ownValue, ToLongFunction<Replicator> peerValue) {
+    return nodeId -> {
+      Replicator replicator = getReplicator(nodeId);
+      return replicator == null ? ownValue.getAsLong() : peerValue.applyAsLong(replicator);
+    };
   }
 }

@@ -2,20 +2,23 @@ package io.cedarleaf.tx.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Batches changes into writes, and tracks how much of the current log is durable. */
 final class WriteQueue {
-  /** Once write id is durable, so is the current log through lastIndex. */
-  private record PendingWrite(long id, long lastIndex, long startTick) {}
+  /**
+   * For each pending write, oldest first: the current log is durable through this index once it is.
+   */
+  private final LongArrayList pendingIndexes = new LongArrayList();
 
-  private final List<PendingWrite> pendingWrites = new ArrayList<>();
-  private final List<Entry> entries = new ArrayList<>();
+  private final LongArrayQueue pendingStartTicks = new LongArrayQueue();
+  private final List<LogEntry> entries = new ArrayList<>();
   private @Nullable HardState hardState;
   private @Nullable SnapshotMetadata reset;
   private long nextWriteId = 1;
@@ -37,7 +40,7 @@ final class WriteQueue {
 
   /** Returns the age of the oldest pending write, or 0. */
   long getPendingTicks(long nowTick) {
-    return pendingWrites.isEmpty() ? 0 : nowTick - pendingWrites.getFirst().startTick();
+    return pendingStartTicks.isEmpty() ? 0 : nowTick - pendingStartTicks.peekLong();
   }
 
   void addHardState(HardState newHardState) {
@@ -45,7 +48,7 @@ final class WriteQueue {
     hardStateWriteId = nextWriteId;
   }
 
-  void addEntry(Entry entry) {
+  void addEntry(LogEntry entry) {
     entries.add(entry);
   }
 
@@ -60,29 +63,28 @@ final class WriteQueue {
   void truncateFrom(long index) {
     entries.removeIf(entry -> entry.getIndex() >= index);
     durableIndex = Math.min(durableIndex, index - 1);
-    pendingWrites.replaceAll(
-        write ->
-            new PendingWrite(
-                write.id(), Math.min(write.lastIndex(), index - 1), write.startTick()));
+    pendingIndexes.replaceAll(lastIndex -> Math.min(lastIndex, index - 1));
   }
 
   void flush(RaftEffects effects, long lastIndex, long nowTick) {
     if (hardState == null && reset == null && entries.isEmpty()) {
       return;
     }
-    var write = new LogWrite(nextWriteId++, hardState, reset, List.copyOf(entries));
-    pendingWrites.add(new PendingWrite(write.id(), lastIndex, nowTick));
+    var write = new LogWrite(nextWriteId++, hardState, reset, entries);
+    pendingIndexes.addLong(lastIndex);
+    pendingStartTicks.addLong(nowTick);
     hardState = null;
     reset = null;
-    entries.clear();
     effects.writeLog(write);
+    entries.clear();
   }
 
   void reportDurable(long writeId) {
     checkArgument(writeId < nextWriteId, "writeId=%s was never requested", writeId);
     durableWriteId = Math.max(durableWriteId, writeId);
-    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().id() <= writeId) {
-      durableIndex = pendingWrites.removeFirst().lastIndex();
+    while (nextWriteId - pendingIndexes.size() <= writeId) {
+      durableIndex = pendingIndexes.removeAt(0);
+      pendingStartTicks.pollLong();
     }
   }
 }

@@ -74,10 +74,10 @@ final class FakeDisk {
       baseIndex = write.reset().getIndex();
       baseTerm = write.reset().getTerm();
     }
-    for (Entry entry : write.entries()) {
+    for (LogEntry entry : write.entries()) {
       if (remainingCount-- > 0) {
         entries.subList((int) (entry.getIndex() - baseIndex - 1), entries.size()).clear();
-        entries.add(entry);
+        entries.add(entry.toProto());
       }
     }
   }

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -148,7 +147,7 @@ final class RecoveryTest {
     cluster.drainIo();
     List<RaftMessage> lateMessages =
         cluster.heldMessages.stream().filter(held -> held.getSourceId() == nodeB.id).toList();
-    assertThat(lateMessages).anyMatch(late -> late.getAppendResponse().getMatchIndex() == index);
+    assertThat(lateMessages).anyMatch(late -> late.getAppendResponse().matchIndex() == index);
     cluster.isolateNode(nodeC.id);
     nodeB.restartWith(nodeB.disk.createEmpty());
     cluster.drainIo();
@@ -190,12 +189,13 @@ final class RecoveryTest {
         cluster.deliveredMessages.stream()
             .filter(
                 sent ->
-                    sent.hasVoteRequest() && sent.getNonce() == lateRequests.getFirst().getNonce())
+                    sent.getControl().hasVoteRequest()
+                        && sent.getNonce() == lateRequests.getFirst().getNonce())
             .toList();
     assertThat(lateRequests).hasSize(2);
 
     // The second start lacks the commit and campaigns for the same term.
-    cluster.blockedMessages = RaftMessage::hasVoteRequest;
+    cluster.blockedMessages = each -> each.getControl().hasVoteRequest();
     nodeA.restartWith(oldDisk);
     cluster.drainIo();
     preVoteRequests.forEach(cluster::deliverMessage);
@@ -237,6 +237,7 @@ final class RecoveryTest {
   }
 
   private static boolean isRealVoteRequest(RaftMessage message) {
-    return message.hasVoteRequest() && !message.getVoteRequest().getPreVote();
+    return message.getControl().hasVoteRequest()
+        && !message.getControl().getVoteRequest().getPreVote();
   }
 }

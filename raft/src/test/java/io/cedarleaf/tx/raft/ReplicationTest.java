@@ -3,12 +3,14 @@ package io.cedarleaf.tx.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.raft.proto.AppendRequest;
-import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.sbe.AppendRequestEncoder;
+import io.cedarleaf.tx.raft.sbe.AppendResponseEncoder;
+import io.cedarleaf.tx.raft.sbe.BodyType;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
+import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Commits, durability, flow control, snapshots and membership. Node 0 leads at the start. */
@@ -46,19 +48,32 @@ final class ReplicationTest {
     long term = nodeA.replica.getTerm();
     long index = nodeA.propose();
     cluster.drainIo();
-    var heartbeat = AppendRequest.newBuilder().setPreviousIndex(index - 1).setPreviousTerm(term);
-    var message =
-        RaftMessage.newBuilder().setSourceId(nodeC.id).setTargetId(nodeB.id).setTerm(term + 1);
-    cluster.deliverMessage(message.setAppendRequest(heartbeat).build());
-    heartbeat.addEntries(Entry.newBuilder().setIndex(index).setTerm(term + 1));
-    cluster.deliverMessage(message.setAppendRequest(heartbeat).build());
+    for (int entryCount = 0; entryCount <= 1; entryCount++) {
+      var buffer = new UnsafeBuffer(new byte[256]);
+      new HeaderEncoder()
+          .wrap(buffer, 0)
+          .sourceId(nodeC.id)
+          .targetId(nodeB.id)
+          .term(term + 1)
+          .bodyType(BodyType.APPEND_REQUEST);
+      var entries =
+          new AppendRequestEncoder()
+              .wrap(buffer, RaftMessage.BODY_OFFSET)
+              .previousIndex(index - 1)
+              .previousTerm(term)
+              .entriesCount(entryCount);
+      if (entryCount > 0) {
+        entries.next().term(term + 1).kind(EntryKind.EMPTY);
+      }
+      cluster.deliverMessage(new RaftMessage().wrapBuffer(buffer));
+    }
 
     nodeB.completeWrite(); // The replaced entry.
     nodeB.completeWrite(); // The new term.
-    assertThat(cluster.sentMessages.getLast().getAppendResponse().getMatchIndex())
+    assertThat(cluster.sentMessages.getLast().getAppendResponse().matchIndex())
         .isEqualTo(index - 1);
     nodeB.completeWrite();
-    assertThat(cluster.sentMessages.getLast().getAppendResponse().getMatchIndex()).isEqualTo(index);
+    assertThat(cluster.sentMessages.getLast().getAppendResponse().matchIndex()).isEqualTo(index);
   }
 
   @Test
@@ -69,11 +84,13 @@ final class ReplicationTest {
     nodeA.stop();
     cluster.runUntil(() -> cluster.getLeader() != null);
     TestNode leader = cluster.getLeader();
-    RaftMessage.Builder response = cluster.heldMessages.getLast().toBuilder();
+    RaftMessage response = cluster.heldMessages.getLast();
     assertThat(response.getTargetId()).isEqualTo(leader.id);
-    response.getAppendResponseBuilder().setMatchIndex(index);
+    new AppendResponseEncoder()
+        .wrap(new UnsafeBuffer(response.getBuffer()), RaftMessage.BODY_OFFSET)
+        .matchIndex(index);
 
-    cluster.deliverMessage(response.build());
+    cluster.deliverMessage(response);
     assertThat(leader.replica.getCommitIndex()).isLessThan(index);
   }
 
@@ -126,7 +143,7 @@ final class ReplicationTest {
   @Test
   void boundsInflightAndUncommittedBytes() {
     cluster.isolateNode(nodeA.id);
-    ByteString data = ByteString.copyFrom(new byte[1 << 20]);
+    var data = new UnsafeBuffer(new byte[1 << 20]);
     int proposalCount = 0;
     for (; nodeA.replica.canPropose() && proposalCount < 100; proposalCount++) {
       nodeA.runTurn(raft -> raft.propose(data));

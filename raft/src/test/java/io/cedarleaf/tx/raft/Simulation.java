@@ -3,7 +3,6 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Verify.verify;
 
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -3,9 +3,9 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Verify.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +17,8 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** One group whose network and disks a test controls. Unless blocked, all I/O is instant. */
 final class TestCluster {
@@ -32,6 +34,7 @@ final class TestCluster {
   private static final int TIMEOUT_TICKS = 500;
 
   final RaftOptions options;
+  final EntryPool entryPool = new EntryPool(/* poisonsMemory= */ true);
   final SplittableRandom random;
   final SafetyChecker checker = new SafetyChecker();
   final List<TestNode> nodes = new ArrayList<>();
@@ -79,8 +82,17 @@ final class TestCluster {
 
   /** Returns whether message carries a membership entry that satisfies predicate. */
   static boolean carriesMembership(RaftMessage message, Predicate<Membership> predicate) {
-    return message.getAppendRequest().getEntriesList().stream()
-        .anyMatch(entry -> entry.hasMembership() && predicate.test(entry.getMembership()));
+    if (message.hasAppendRequest()) {
+      var body = new UnsafeBuffer();
+      for (var entry : message.getAppendRequest().entries()) {
+        entry.wrapBody(body);
+        if (entry.kind() == EntryKind.MEMBERSHIP
+            && predicate.test(ProtoBuffers.parseMessage(Membership.parser(), body))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   TestNode getNode(int id) {
@@ -95,8 +107,8 @@ final class TestCluster {
         .orElse(null);
   }
 
-  ByteString createValue() {
-    return ByteString.copyFromUtf8("value " + valueCount++);
+  DirectBuffer createValue() {
+    return new UnsafeBuffer(("value " + valueCount++).getBytes(StandardCharsets.UTF_8));
   }
 
   void isolateNode(int nodeId) {

@@ -3,9 +3,14 @@ package io.cedarleaf.tx.raft;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.sbe.BodyType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Drives one replica as an event loop would. Its disk completes I/O only when told to. */
 final class TestNode implements RaftEffects {
@@ -29,6 +34,7 @@ final class TestNode implements RaftEffects {
 
   private final TestCluster cluster;
   private final SafetyChecker checker;
+  private final List<DirectBuffer> sentBuffers = new ArrayList<>();
   private final ArrayDeque<LogWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<EntryFetch> pendingFetches = new ArrayDeque<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
@@ -61,7 +67,13 @@ final class TestNode implements RaftEffects {
 
   void start() {
     replica =
-        new RaftReplica(0, id, cluster.options, cluster.random.split(), disk.getStoredState());
+        new RaftReplica(
+            0,
+            id,
+            cluster.options,
+            cluster.random.split(),
+            disk.getStoredState(),
+            cluster.entryPool);
     stateHash = disk.checkpoint.stateHash();
     cluster.nodesByNonce.put(replica.getNonce(), this);
     if (disk.markedDamaged) {
@@ -180,13 +192,26 @@ final class TestNode implements RaftEffects {
 
   @Override
   public void sendMessage(RaftMessage message) {
-    cluster.sentMessages.add(message);
+    sentBuffers.add(message.getBuffer());
+  }
+
+  @Override
+  public MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length) {
+    var buffer = new UnsafeBuffer(new byte[length]);
+    sentBuffers.add(buffer);
+    return buffer;
   }
 
   @Override
   public void writeLog(LogWrite write) {
-    write.entries().forEach(entry -> checker.checkLogMatching(entry, replica));
-    pendingWrites.add(write);
+    List<Entry> entries = write.entries().stream().map(LogEntry::toProto).toList();
+    entries.forEach(entry -> checker.checkLogMatching(entry, replica));
+    pendingWrites.add(
+        new LogWrite(
+            write.id(),
+            write.hardState(),
+            write.reset(),
+            entries.stream().map(LogEntry::fromProto).toList()));
   }
 
   @Override
@@ -231,10 +256,10 @@ final class TestNode implements RaftEffects {
 
   private void finishTurn() {
     checker.checkReplica(replica);
-    for (Entry entry = replica.pollCommittedEntry();
+    for (LogEntry entry = replica.pollCommittedEntry();
         entry != null;
         entry = replica.pollCommittedEntry()) {
-      stateHash = 31 * stateHash + 7 * entry.getTerm() + entry.getData().hashCode();
+      stateHash = 31 * stateHash + 7 * entry.getTerm() + entry.toProto().getData().hashCode();
       checker.checkAppliedState(entry.getIndex(), stateHash);
     }
     confirmations.removeIf(pending -> !replica.isLeader() || pending.term() != replica.getTerm());
@@ -243,6 +268,8 @@ final class TestNode implements RaftEffects {
       checker.checkConfirmation(replica.getTerm(), confirmations.removeFirst().newestLeaderTerm());
     }
     replica.flush(this);
+    sentBuffers.forEach(buffer -> cluster.sentMessages.add(new RaftMessage().wrapBuffer(buffer)));
+    sentBuffers.clear();
     disk.markedLost = replica.isLost();
   }
 }

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
 import java.util.List;
 import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** A twin is a second process with the same node ID. Node 0 leads at the start of each test. */
@@ -21,7 +22,7 @@ final class TwinTest {
   void commitsOnOneSideOfAPartitionBetweenTwins() {
     TestNode twin = replaceProcess(nodeB, nodeB.disk.createEmpty());
     cluster.partitionedNodes = Set.of(nodeA, nodeB);
-    cluster.blockedMessages = RaftMessage::hasSupersededNotice;
+    cluster.blockedMessages = each -> each.getControl().hasSupersededNotice();
     long index = nodeA.propose();
     cluster.runTicks(200);
     assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
@@ -73,17 +74,16 @@ final class TwinTest {
     cluster.drainIo();
     RaftMessage request =
         cluster.deliveredMessages.reversed().stream()
-            .filter(sent -> sent.hasVoteRequest() && sent.getTargetId() == nodeC.id)
+            .filter(sent -> sent.getControl().hasVoteRequest() && sent.getTargetId() == nodeC.id)
             .findFirst()
             .orElseThrow();
     nodeC.restartWith(nodeC.disk);
 
-    cluster.deliverMessage(
-        request.toBuilder().setNonce(request.getNonce() + 2).clearAdmissionIndex().build());
+    cluster.deliverMessage(copyAsUnadmittedTwin(request));
     nodeC.completeWrite();
-    assertThat(cluster.sentMessages).noneMatch(RaftMessage::hasVoteGrant);
+    assertThat(cluster.sentMessages).noneMatch(each -> each.getControl().hasVoteGrant());
     cluster.deliverMessage(request);
-    assertThat(cluster.sentMessages).anyMatch(RaftMessage::hasVoteGrant);
+    assertThat(cluster.sentMessages).anyMatch(each -> each.getControl().hasVoteGrant());
   }
 
   /** Nodes B and C are a majority of the old membership, and the other two of the new one. */
@@ -115,8 +115,8 @@ final class TwinTest {
     cluster.blockedMessages =
         message ->
             message.getTargetId() == nodeC.id
-                && message.hasVoteRequest()
-                && !message.getVoteRequest().getPreVote();
+                && message.getControl().hasVoteRequest()
+                && !message.getControl().getVoteRequest().getPreVote();
     cluster.nodes.forEach(node -> node.restartWith(node.disk));
     cluster.drainIo();
     cluster.healNetwork();
@@ -158,7 +158,7 @@ final class TwinTest {
   /** Otherwise two processes of one node could depose each other before either is admitted. */
   @Test
   void keepsTheLeaderDespiteAVoteRequestOfItsTwin() {
-    cluster.blockedMessages = RaftMessage::hasStartNotice;
+    cluster.blockedMessages = each -> each.getControl().hasStartNotice();
     cluster.startTwin(nodeA, nodeA.disk.createCopy());
     cluster.runTicks(200);
     assertThat(cluster.getLeader()).isSameAs(nodeA);
@@ -191,7 +191,8 @@ final class TwinTest {
     Entry entry = Entry.newBuilder().setIndex(1).setTerm(3).setMembership(membership).build();
     HardState vote = HardState.newBuilder().setTerm(3).setVotedFor(1).build();
     for (TestNode node : upgraded.nodes) {
-      node.disk.storeWrite(new LogWrite(1, vote, null, List.of(entry)), Integer.MAX_VALUE);
+      node.disk.storeWrite(
+          new LogWrite(1, vote, null, List.of(LogEntry.fromProto(entry))), Integer.MAX_VALUE);
       node.restartWith(node.disk);
     }
     upgraded.awaitConvergence(upgraded.commitValue());
@@ -204,5 +205,12 @@ final class TwinTest {
     TestNode twin = cluster.startTwin(node, disk);
     cluster.runUntil(() -> !twin.replica.isRecovering());
     return twin;
+  }
+
+  private static RaftMessage copyAsUnadmittedTwin(RaftMessage message) {
+    var copy = new UnsafeBuffer(new byte[message.getBuffer().capacity()]);
+    copy.putBytes(0, message.getBuffer(), 0, copy.capacity());
+    new HeaderEncoder().wrap(copy, 0).nonce(message.getNonce() + 2).admissionIndex(0);
+    return new RaftMessage().wrapBuffer(copy);
   }
 }

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.raft.ProtoBuffers;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -30,7 +30,7 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
   static Object decodeRecord(FrameRecord record) {
     DirectBuffer body = record.copyBody();
     return switch (record.kind()) {
-      case RAFT -> ProtoBuffers.parseMessage(RaftMessage.parser(), body);
+      case RAFT -> new RaftMessage().wrapBuffer(body);
       case TRANSACTION -> new TransactionMessage().wrap(body);
       case SNAPSHOT -> ProtoBuffers.parseMessage(SnapshotMessage.parser(), body);
       case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import io.cedarleaf.tx.api.Sharding;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.RaftMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

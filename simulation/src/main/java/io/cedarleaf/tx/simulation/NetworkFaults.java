@@ -5,7 +5,8 @@ import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 import com.google.common.collect.ImmutableList;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -97,13 +98,13 @@ final class NetworkFaults {
                 .add(MessageType.values())
                 .add(Call.BodyCase.values())
                 .build());
-    RaftMessage.BodyCase raftKind = chooseValue(random, List.of(RaftMessage.BodyCase.values()));
+    Predicate<RaftMessage> raftKind = drawRaftKind();
     Predicate<Envelope> kind =
         switch (random.nextInt(11)) {
           case 0 -> Envelope.matching(Request.class, _ -> true);
           case 1 -> Envelope.matching(Response.class, _ -> true);
           case 2 -> Envelope.matching(SnapshotMessage.class, _ -> true);
-          case 3 -> Envelope.matching(RaftMessage.class, raft -> raft.getBodyCase() == raftKind);
+          case 3 -> Envelope.matching(RaftMessage.class, raftKind);
           case 10 -> Envelope.matching(MembershipMessage.class, _ -> true);
           case 4, 5 -> Envelope.matching(TransactionMessage.class, _ -> true);
           case 6 ->
@@ -114,6 +115,16 @@ final class NetworkFaults {
         };
     double probability = chooseValue(random, List.of(0.1, 0.5, 1.0));
     return kind.and(_ -> random.nextDouble() < probability);
+  }
+
+  private Predicate<RaftMessage> drawRaftKind() {
+    List<Predicate<RaftMessage>> kinds = new ArrayList<>();
+    kinds.add(RaftMessage::hasAppendRequest);
+    kinds.add(RaftMessage::hasAppendResponse);
+    for (ControlMessage.BodyCase kind : ControlMessage.BodyCase.values()) {
+      kinds.add(raft -> raft.hasControl() && raft.getControl().getBodyCase() == kind);
+    }
+    return chooseValue(random, kinds);
   }
 
   /** Delivers each captured message at its own time, some of them after the end of all faults. */

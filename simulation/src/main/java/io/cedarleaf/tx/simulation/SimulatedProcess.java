@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
@@ -180,6 +181,11 @@ final class SimulatedProcess {
     @Override
     public void schedule(long delayNanos, Runnable task) {
       events.schedule(delayNanos, () -> runTask(task));
+    }
+
+    @Override
+    public EntryPool createEntryPool() {
+      return new EntryPool(/* poisonsMemory= */ true);
     }
 
     @Override

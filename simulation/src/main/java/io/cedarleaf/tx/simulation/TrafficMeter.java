@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.transport.FrameCopy;
 import io.cedarleaf.tx.server.transport.FrameRecord;
@@ -90,9 +90,11 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
   private static String getTypeName(Object message) {
     return switch (message) {
       case RaftMessage raft
-          when raft.hasAppendRequest() && raft.getAppendRequest().getEntriesCount() == 0 ->
+          when raft.hasAppendRequest() && raft.getAppendRequest().entries().count() == 0 ->
           "raft append without entries";
-      case RaftMessage raft -> "raft " + raft.getBodyCase();
+      case RaftMessage raft when raft.hasAppendRequest() -> "raft append_request";
+      case RaftMessage raft when raft.hasAppendResponse() -> "raft append_response";
+      case RaftMessage raft -> "raft " + raft.getControl().getBodyCase();
       case TransactionMessage transaction -> transaction.getTypeName();
       case MembershipMessage membership -> "membership " + membership.getBodyCase();
       default -> message.getClass().getSimpleName();

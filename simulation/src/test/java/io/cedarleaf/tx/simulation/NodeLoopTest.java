@@ -11,7 +11,7 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.LoopOptions.Retention;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.ProtoBuffers;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
+import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
@@ -22,6 +22,7 @@ final class FrameRouter {
 
   private final LocalFrames forwardedFrames;
   private final Outbox outbox;
+  private final RaftMessage raftMessage = new RaftMessage();
   private final FrameReader reader = new FrameReader();
   private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final TransactionService transactions;
@@ -80,7 +81,7 @@ final class FrameRouter {
           mapAgent.receive(sourceId, ProtoBuffers.parseMessage(MembershipMessage.parser(), body));
       case RAFT -> {
         if (replica != null) {
-          replica.getRaft().receive(ProtoBuffers.parseMessage(RaftMessage.parser(), body));
+          replica.getRaft().receive(raftMessage.wrapBuffer(body));
           replica.markRaftChanged();
         }
       }

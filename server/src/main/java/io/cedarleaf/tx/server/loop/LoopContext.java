@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -18,6 +19,7 @@ final class LoopContext implements StorageEnvironment {
   private final LoopEnvironment environment;
   private final Runnable turnTask;
   private final Map<LoopEvent, long[]> eventCounts = new EnumMap<>(LoopEvent.class);
+  private final EntryPool entryPool;
   private ClusterMap map;
   private boolean turnScheduled;
   private volatile boolean stopped;
@@ -30,6 +32,7 @@ final class LoopContext implements StorageEnvironment {
       Runnable endTurn) {
     this.identity = identity;
     this.map = map;
+    this.entryPool = environment.createEntryPool();
     this.options = options;
     this.environment = environment;
     this.turnTask = () -> runGuarded(endTurn);
@@ -58,6 +61,10 @@ final class LoopContext implements StorageEnvironment {
 
   LoopOptions getOptions() {
     return options;
+  }
+
+  EntryPool getEntryPool() {
+    return entryPool;
   }
 
   RandomGenerator getRandom() {

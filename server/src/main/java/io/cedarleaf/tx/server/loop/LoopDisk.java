@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.raft.LogEntry;
 import io.cedarleaf.tx.raft.LogWrite;
 import io.cedarleaf.tx.raft.StoredState;
 import io.cedarleaf.tx.raft.proto.Entry;
@@ -138,10 +139,13 @@ final class LoopDisk implements AutoCloseable {
     if (write.reset() != null) {
       log.resetGroup(group, write.reset().getIndex(), write.reset().getTerm());
     }
-    if (!write.entries().isEmpty()) {
-      log.appendEntries(group, write.entries());
-      for (Entry entry : write.entries()) {
-        appendedBytes += entry.getData().size();
+    for (LogEntry entry : write.entries()) {
+      if (entry.hasData()) {
+        int length = entry.getBody().capacity();
+        log.appendEntry(group, entry.getIndex(), entry.getTerm(), entry.getBody(), 0, length);
+        appendedBytes += length;
+      } else {
+        log.appendEntries(group, List.of(entry.toProto()));
       }
     }
     durabilityCallbacks.add(callback);

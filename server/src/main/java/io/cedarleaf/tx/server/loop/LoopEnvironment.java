@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -24,6 +25,10 @@ public interface LoopEnvironment {
 
   /** Runs task on this loop after delayNanos. */
   void schedule(long delayNanos, Runnable task);
+
+  default EntryPool createEntryPool() {
+    return new EntryPool(/* poisonsMemory= */ false);
+  }
 
   /** Returns the pool of frames. sendToNode and sendToLoop take ownership of theirs. */
   ByteBufAllocator getFrameAllocator();

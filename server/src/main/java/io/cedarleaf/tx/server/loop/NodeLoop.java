@@ -9,13 +9,10 @@ import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
-import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftOptions;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.membership.MetadataStateMachine;
-import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
@@ -353,19 +350,8 @@ public final class NodeLoop implements AutoCloseable {
     }
 
     @Override
-    public void sendMessage(RaftMessage message, boolean isUrgent) {
-      ProtoBuffers.writeMessage(
-          message,
-          outbox.reserveRecord(
-              message.getTargetId(),
-              RecordKind.RAFT,
-              message.getGroup(),
-              message.getSerializedSize(),
-              isUrgent ? Outbox.Urgency.IMMEDIATE : Outbox.Urgency.NORMAL),
-          0);
-      if (message.hasSupersededNotice()) {
-        outbox.markToEachProcess(message.getTargetId());
-      }
+    public Outbox getOutbox() {
+      return outbox;
     }
 
     @Override

@@ -3,25 +3,27 @@ package io.cedarleaf.tx.server.loop;
 import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.EntryFetch;
+import io.cedarleaf.tx.raft.LogEntry;
 import io.cedarleaf.tx.raft.LogWrite;
 import io.cedarleaf.tx.raft.RaftEffects;
+import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.raft.StoredState;
-import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
-import io.cedarleaf.tx.raft.proto.RaftMessage;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.raft.sbe.BodyType;
 import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
-import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +34,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     /** Asks for advance and flush at the end of this turn. */
     void markDirty(ReplicaDriver replica);
 
-    void sendMessage(RaftMessage message, boolean isUrgent);
+    Outbox getOutbox();
 
     void sendSnapshot(ReplicaDriver replica, int targetId, long term);
   }
@@ -64,6 +66,12 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private final PeerReports peerReports = new PeerReports();
   private final ConfirmationQueue confirmations;
   private final ComparisonState comparison;
+  private final Runnable finishWriteTask = this::finishWrite;
+
+  // For each write that awaits its sync: its ID, and its last index or 0.
+  private final LongArrayQueue pendingWriteIds = new LongArrayQueue();
+  private final LongArrayQueue pendingWriteIndexes = new LongArrayQueue();
+
   private Phase phase = Phase.RESTORING;
 
   /** The cause, from the report of damage until a snapshot has replaced the store; else empty. */
@@ -93,7 +101,12 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     StoredState stored = disk.recoverGroup(group, checkpoint);
     raft =
         new RaftReplica(
-            group, context.getNodeId(), context.getOptions().raft(), context.getRandom(), stored);
+            group,
+            context.getNodeId(),
+            context.getOptions().raft(),
+            context.getRandom(),
+            stored,
+            context.getEntryPool());
     confirmations = new ConfirmationQueue(raft);
     comparison = new ComparisonState(context);
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
@@ -288,7 +301,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
       proposalRequested = false;
       DirectBuffer data = stateMachine.takeProposal();
       if (data != null) {
-        raft.propose(Protos.copyBytes(data));
+        raft.propose(data);
         proposalRequested = true;
         context.countEvent(LoopEvent.ENTRY_PROPOSED);
       }
@@ -400,23 +413,27 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   @Override
   public void sendMessage(RaftMessage message) {
-    boolean canWait =
-        message.hasAppendRequest() && raft.isOutsideFastestQuorum(message.getTargetId());
-    host.sendMessage(message, /* isUrgent= */ !canWait);
+    DirectBuffer bytes = message.getBuffer();
+    reserveMessage(message.getTargetId(), BodyType.CONTROL, bytes.capacity())
+        .putBytes(0, bytes, 0, bytes.capacity());
+    if (message.getControl().hasSupersededNotice()) {
+      host.getOutbox().markToEachProcess(message.getTargetId());
+    }
+  }
+
+  @Override
+  public MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length) {
+    boolean canWait = bodyType == BodyType.APPEND_REQUEST && raft.isOutsideFastestQuorum(targetId);
+    Outbox.Urgency urgency = canWait ? Outbox.Urgency.NORMAL : Outbox.Urgency.IMMEDIATE;
+    return host.getOutbox().reserveRecord(targetId, RecordKind.RAFT, group, length, urgency);
   }
 
   @Override
   public void writeLog(LogWrite write) {
-    long writeId = write.id();
-    long lastIndex = write.entries().isEmpty() ? 0 : write.entries().getLast().getIndex();
-    disk.writeLog(
-        group,
-        write,
-        () -> {
-          durableIndex = Math.max(durableIndex, lastIndex);
-          raft.reportDurable(writeId);
-          markRaftChanged();
-        });
+    pendingWriteIds.addLong(write.id());
+    pendingWriteIndexes.addLong(
+        write.entries().isEmpty() ? 0 : write.entries().getLast().getIndex());
+    disk.writeLog(group, write, finishWriteTask);
   }
 
   @Override
@@ -440,6 +457,12 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   @Override
   public void sendSnapshot(int targetId, long term) {
     host.sendSnapshot(this, targetId, term);
+  }
+
+  private void finishWrite() {
+    durableIndex = Math.max(durableIndex, pendingWriteIndexes.removeLong());
+    raft.reportDurable(pendingWriteIds.removeLong());
+    markRaftChanged();
   }
 
   private void countDemotion(Membership applied) {
@@ -471,15 +494,15 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         context.countEvent(LoopEvent.APPLY_BLOCKED_BY_STORE);
         return false;
       }
-      Entry entry = raft.pollCommittedEntry();
+      LogEntry entry = raft.pollCommittedEntry();
       if (entry == null) {
         break;
       }
       if (entry.hasData()) {
-        var data = new UnsafeBuffer(entry.getData().asReadOnlyByteBuffer().slice());
-        stateMachine.applyEntry(entry.getIndex(), data, 0, data.capacity(), 0);
+        stateMachine.applyEntry(
+            entry.getIndex(), entry.getBody(), 0, entry.getBody().capacity(), 0);
       } else if (entry.hasMembership()) {
-        countDemotion(entry.getMembership());
+        countDemotion(entry.parseMembership());
       }
       comparison.reportApplied(entry.getIndex());
       if (leadingTerm == NOT_LEADING && raft.isLeader() && entry.getTerm() == raft.getTerm()) {

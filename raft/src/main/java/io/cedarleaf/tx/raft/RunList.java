@@ -1,0 +1,49 @@
+package io.cedarleaf.tx.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A value for each log index, stored once for each run of indexes. Searches from the newest. */
+final class RunList<T> {
+  /** value holds from firstIndex up to the next run. */
+  record Run<T>(long firstIndex, T value) {}
+
+  private final List<Run<T>> runs = new ArrayList<>();
+
+  Run<T> getLastRun() {
+    return runs.getLast();
+  }
+
+  /** Returns the run that contains index, which must exist. */
+  Run<T> getRunAt(long index) {
+    return runs.get(countRunsThrough(index) - 1);
+  }
+
+  void putRun(long firstIndex, T value) {
+    int position = countRunsThrough(firstIndex - 1);
+    runs.subList(position, countRunsThrough(firstIndex)).clear();
+    runs.add(position, new Run<>(firstIndex, value));
+  }
+
+  /** Removes the runs that start at or above index. */
+  void removeRunsFrom(long index) {
+    runs.subList(countRunsThrough(index - 1), runs.size()).clear();
+  }
+
+  /** Removes the runs that end below index. */
+  void removeRunsBelow(long index) {
+    runs.subList(0, Math.max(0, countRunsThrough(index) - 1)).clear();
+  }
+
+  void clear() {
+    runs.clear();
+  }
+
+  private int countRunsThrough(long index) {
+    int count = runs.size();
+    while (count > 0 && runs.get(count - 1).firstIndex() > index) {
+      count--;
+    }
+    return count;
+  }
+}

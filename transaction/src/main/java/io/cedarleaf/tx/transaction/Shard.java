@@ -70,7 +70,7 @@ final class Shard implements GroupReplica {
 
   @Override
   public void writeCheckpoint() {
-    state.writeCheckpoint();
+    state.writeCheckpoint(leader != null);
   }
 
   @Override

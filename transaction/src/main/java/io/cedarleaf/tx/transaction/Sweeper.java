@@ -11,11 +11,10 @@ import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
-import io.cedarleaf.tx.transaction.state.CheckpointTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.StagingTable;
 import java.util.List;
 
 /** A leader's background work: intents that nobody reads, expired transactions, and the horizon. */
@@ -94,14 +93,9 @@ final class Sweeper {
   }
 
   /** Rotates through a long list, so that the rows of a home that is down starve no others. */
-  private List<TransactionId> findExpired(CheckpointTable<OpenRecord> table, long tick) {
+  private List<TransactionId> findExpired(StagingTable table, long tick) {
     List<List<TransactionId>> batches =
-        Lists.partition(
-            table.copyRows().stream()
-                .filter(open -> open.getDeadline() < tick)
-                .map(OpenRecord::getId)
-                .toList(),
-            MAX_EXPIRY_COUNT);
+        Lists.partition(table.findExpiredIds(tick), MAX_EXPIRY_COUNT);
     return batches.isEmpty()
         ? List.of()
         : batches.get((int) (sweepCount / SWEEPS_PER_EXPIRY % batches.size()));

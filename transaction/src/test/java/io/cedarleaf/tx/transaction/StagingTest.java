@@ -67,6 +67,21 @@ class StagingTest extends Scenario {
     assertThat(loadStoredSteps()).isEmpty();
   }
 
+  @Test
+  void leaderCommitsCheckpointedStepsWithoutLoad() {
+    Step first = stage(0, step);
+    participant.getLeader().writeCheckpoint();
+    Step second = stage(1, add(KEY, 2));
+    participant.getLeader().writeCheckpoint();
+    Step buffered = stage(2, add(KEY, 4));
+    participant.getLeader().holdLoads("loadStagedSteps");
+
+    startCommit(id, first, second, buffered).awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(7);
+    participant.getLeader().releaseLoads();
+    assertThat(loadStoredSteps()).isEmpty();
+  }
+
   private List<StagedStep> loadStoredSteps() {
     var steps = new AtomicReference<List<StagedStep>>();
     participant.getLeader().store.loadStagedSteps(id, steps::set);

@@ -173,10 +173,7 @@ public final class Stager {
   private boolean isOpenMemoryFull() {
     if (leadership.context.hasPassed(nextMeasurementNanos)) {
       nextMeasurementNanos = leadership.context.getDeadlineNanos(MEASUREMENT_INTERVAL_MILLIS);
-      openBytes =
-          leadership.state.openRecords.copyRows().stream()
-              .mapToLong(OpenRecord::getSerializedSize)
-              .sum();
+      openBytes = leadership.state.openRecords.getSerializedBytes();
     }
     return openBytes >= MAX_OPEN_BYTES;
   }

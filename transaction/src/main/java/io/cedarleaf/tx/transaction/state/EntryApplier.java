@@ -3,10 +3,10 @@ package io.cedarleaf.tx.transaction.state;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.sbe.CommandHeaderDecoder;
 import io.cedarleaf.tx.transaction.sbe.CommandType;
 import io.cedarleaf.tx.transaction.sbe.CommitCommandDecoder;
@@ -101,7 +101,7 @@ final class EntryApplier {
         int length = protobuf.skipCommand();
         nextOffset = protobuf.limit();
         return state.applyCommand(
-            Protos.parse(Command.parser(), Protos.copyBytes(buffer, nextOffset - length, length)));
+            ProtoBuffers.parseMessage(Command.parser(), buffer, nextOffset - length, length));
       }
       case NULL_VAL -> throw new VerifyException("a command at index=" + index + " has no type");
     }

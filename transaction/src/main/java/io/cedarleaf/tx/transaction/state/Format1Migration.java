@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.ValueSlice;
@@ -32,7 +33,7 @@ final class Format1Migration {
 
   /** Returns the same commands in the current format, valid until the next call. */
   DirectBuffer convertEntry(DirectBuffer buffer, int offset, int length) {
-    Protos.parse(Format1.Entry.parser(), Protos.copyBytes(buffer, offset, length))
+    ProtoBuffers.parseMessage(Format1.Entry.parser(), buffer, offset, length)
         .getCommandsList()
         .forEach(this::writeCommand);
     return entry.takeEntry();

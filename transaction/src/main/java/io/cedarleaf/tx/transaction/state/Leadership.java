@@ -111,7 +111,7 @@ public final class Leadership {
   public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
     UUID uuid = Messages.toUuid(id);
     OpenRecord staged = state.stagedIntents.get(id);
-    List<StagedStep> buffered = state.stagedSteps.getBufferedSteps(uuid);
+    List<StagedStep> buffered = state.stagedSteps.findSteps(uuid);
     if (staged == null || buffered.size() == staged.getStepsCount()) {
       callback.accept(buffered);
     } else {

@@ -31,16 +31,14 @@ public final class ShardState {
   private static final ByteString READ_CEILING_KEY = ByteString.copyFromUtf8("read");
 
   public final IntentTable validatedIntents;
-  public final CheckpointTable<OpenRecord> stagedIntents =
-      CheckpointTable.ofMessages(2, OpenRecord.parser());
-  public final CheckpointTable<OpenRecord> openRecords =
-      CheckpointTable.ofMessages(3, OpenRecord.parser());
+  public final StagingTable stagedIntents = new StagingTable(2);
+  public final StagingTable openRecords = new StagingTable(3);
   public final UnresolvedCommits unresolvedCommits = new UnresolvedCommits();
   public final MaintenanceTable maintenance;
   public final AbortDetailTable abortDetails;
   final StagedStepBuffer stagedSteps;
 
-  private final List<CheckpointTable<?>> tables = List.of(stagedIntents, openRecords);
+  private final List<StagingTable> tables = List.of(stagedIntents, openRecords);
   private final EntryApplier applier;
   private final Format1Migration migration = new Format1Migration();
 
@@ -156,10 +154,10 @@ public final class ShardState {
     switch (command.getBodyCase()) {
       case FINISH -> applyAbort(command.getFinish());
       case DROP_PARTICIPANTS -> unresolvedCommits.removeTransaction(command.getDropParticipants());
-      case OPEN -> addSteps(openRecords, command.getOpen());
+      case OPEN -> openRecords.addSteps(command.getOpen());
       case STAGE -> applyStage(command.getStage());
       case ADVANCE_HORIZON ->
-          advanceHorizons(command.getAdvanceHorizon(), findOldestConditionSnapshot());
+          advanceHorizons(command.getAdvanceHorizon(), stagedIntents.findOldestConditionSnapshot());
       case ADVANCE_BOTH_HORIZONS ->
           advanceHorizons(command.getAdvanceBothHorizons(), Steps.NO_SNAPSHOT);
       case RAISE_READ_CEILING -> readCeiling = Math.max(readCeiling, command.getRaiseReadCeiling());
@@ -185,13 +183,6 @@ public final class ShardState {
     horizon = Math.max(horizon, maintenance.limitHorizon(proposedHorizon));
     tombstoneHorizon = Math.max(tombstoneHorizon, Math.min(horizon, conditionSnapshot));
     store.collectGarbage(horizon, tombstoneHorizon);
-  }
-
-  private long findOldestConditionSnapshot() {
-    return stagedIntents.copyRows().stream()
-        .mapToLong(OpenRecord::getConditionSnapshot)
-        .min()
-        .orElse(Steps.NO_SNAPSHOT);
   }
 
   private void purgeFinalRecords(List<TransactionId> ids) {
@@ -249,40 +240,18 @@ public final class ShardState {
     long snapshot = stage.getConditionSnapshot();
     // If expired snapshots registered, a chain of transactions could retain tombstones forever.
     boolean expired = snapshot != 0 && snapshot < horizon;
+    // The digest shares the memory of the value, and may be kept for hours.
+    ByteString digest = ByteString.copyFrom(step.getDigest().asReadOnlyByteBuffer());
     OpenRecord addition =
         OpenRecord.newBuilder()
             .setId(stage.getId())
             .setDeadline(stage.getDeadline())
-            .addSteps(step.toBuilder().clearStep())
+            .addSteps(step.toBuilder().clearStep().setDigest(digest))
             .setConditionSnapshot(expired ? Steps.NO_SNAPSHOT : snapshot)
             .build();
-    if (addSteps(stagedIntents, addition)) {
+    if (stagedIntents.addSteps(addition)) {
       stagedSteps.addStep(stage.getId(), step);
     }
-  }
-
-  /** Returns false if table already lists the steps. */
-  private static boolean addSteps(CheckpointTable<OpenRecord> table, OpenRecord command) {
-    // A digest shares the memory of the frame in which it arrived, and may be kept for hours.
-    OpenRecord addition = Protos.parse(OpenRecord.parser(), command.toByteString());
-    TransactionId id = addition.getId();
-    OpenRecord existing = table.get(id);
-    if (existing == null) {
-      table.put(id.getHigh(), id.getLow(), addition);
-    } else if (existing.getStepsList().containsAll(addition.getStepsList())) {
-      return false;
-    } else {
-      table.put(
-          id.getHigh(),
-          id.getLow(),
-          existing.toBuilder()
-              .addAllSteps(addition.getStepsList())
-              .setSizeBytes(existing.getSizeBytes() + addition.getSizeBytes())
-              .setConditionSnapshot(
-                  Math.min(existing.getConditionSnapshot(), addition.getConditionSnapshot()))
-              .build());
-    }
-    return true;
   }
 
   private void dropStagedIntents(long idHigh, long idLow) {
@@ -292,13 +261,14 @@ public final class ShardState {
     }
   }
 
-  public void writeCheckpoint() {
+  /** isLeader keeps the newest staged steps in memory for their commits. */
+  public void writeCheckpoint(boolean isLeader) {
     convertedRows.forEach(row -> store.deleteStateRow(row.table(), row.key()));
     convertedRows.clear();
     validatedIntents.writeCheckpoint();
     unresolvedCommits.writeCheckpoint(store);
     tables.forEach(table -> table.writeCheckpoint(store));
-    stagedSteps.writeCheckpoint();
+    stagedSteps.writeCheckpoint(isLeader);
     maintenance.writeCheckpoint();
     abortDetails.writeCheckpoint();
     writeTimestamp(HORIZON_KEY, horizon);

@@ -20,9 +20,16 @@ import java.util.UUID;
  */
 final class StagedStepBuffer {
   private static final int MAX_BUFFERED_VALUE_BYTES = 4 << 10;
+  private static final int MAX_CACHED_BYTES = 1 << 20;
+  private static final int STEP_OVERHEAD_BYTES = 512;
 
   private final ShardStore store;
   private final Map<UUID, List<StagedStep>> stepsById = new LinkedHashMap<>();
+
+  /** Steps that a checkpoint has written, oldest transaction first. */
+  private final LinkedHashMap<UUID, List<StagedStep>> cachedStepsById = new LinkedHashMap<>();
+
+  private long cachedBytes;
 
   StagedStepBuffer(ShardStore store) {
     this.store = store;
@@ -37,14 +44,18 @@ final class StagedStepBuffer {
     }
   }
 
-  /** Returns the steps of the transaction that the store does not hold. */
-  List<StagedStep> getBufferedSteps(UUID id) {
-    return List.copyOf(stepsById.getOrDefault(id, List.of()));
+  /** Returns the steps of the transaction that are in memory, each once. */
+  List<StagedStep> findSteps(UUID id) {
+    List<StagedStep> steps = new ArrayList<>(cachedStepsById.getOrDefault(id, List.of()));
+    steps.addAll(stepsById.getOrDefault(id, List.of()));
+    return steps;
   }
 
   /** staged lists all steps of one transaction on this shard. */
   void deleteSteps(OpenRecord staged) {
-    List<StagedStep> buffered = stepsById.remove(Messages.toUuid(staged.getId()));
+    UUID id = Messages.toUuid(staged.getId());
+    evictSteps(id);
+    List<StagedStep> buffered = stepsById.remove(id);
     if (buffered == null || buffered.size() < staged.getStepsCount()) {
       for (StagedStep step : staged.getStepsList()) {
         store.deleteStagedStep(staged.getId(), step.getStepIndex(), step.getDigest());
@@ -52,14 +63,39 @@ final class StagedStepBuffer {
     }
   }
 
-  void writeCheckpoint() {
+  /** With cachesSteps, the newest steps also stay in memory, which spares their commits a load. */
+  void writeCheckpoint(boolean cachesSteps) {
     stepsById.forEach(
-        (id, steps) -> steps.forEach(step -> writeStep(Messages.toTransactionId(id), step)));
-    clear();
+        (id, steps) -> {
+          steps.forEach(step -> writeStep(Messages.toTransactionId(id), step));
+          if (cachesSteps) {
+            cachedStepsById.computeIfAbsent(id, _ -> new ArrayList<>(steps.size())).addAll(steps);
+            cachedBytes += computeMemoryBytes(steps);
+          }
+        });
+    stepsById.clear();
+    while (cachedBytes > MAX_CACHED_BYTES) {
+      evictSteps(cachedStepsById.firstEntry().getKey());
+    }
+  }
+
+  private void evictSteps(UUID id) {
+    List<StagedStep> steps = cachedStepsById.remove(id);
+    cachedBytes -= steps == null ? 0 : computeMemoryBytes(steps);
+  }
+
+  private static long computeMemoryBytes(List<StagedStep> steps) {
+    long memoryBytes = 0;
+    for (StagedStep step : steps) {
+      memoryBytes += STEP_OVERHEAD_BYTES + step.getSerializedSize();
+    }
+    return memoryBytes;
   }
 
   void clear() {
     stepsById.clear();
+    cachedStepsById.clear();
+    cachedBytes = 0;
   }
 
   private void writeStep(TransactionId id, StagedStep step) {

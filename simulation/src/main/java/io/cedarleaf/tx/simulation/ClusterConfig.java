@@ -176,7 +176,6 @@ public record ClusterConfig(
             Duration.ofSeconds(chooseValue(random, 1, 2, 3, 60)),
             chooseValue(random, 4, 16_384, 16_384, 16_384),
             TransactionOptions.DEFAULT.maxRequestBytes(),
-            chooseValue(random, 1, 4, 16_384),
             chooseValue(random, 2, 4, 32),
             chooseValue(random, 0, 0, 0, TransactionOptions.DEFAULT.maxDirectTickNodeCount())),
         new RaftOptions(

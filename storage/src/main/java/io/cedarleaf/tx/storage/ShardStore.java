@@ -12,10 +12,8 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.index.CachedRow;
-import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
-import io.cedarleaf.tx.storage.proto.Mutation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -66,27 +64,6 @@ public interface ShardStore {
   /** Appends to one log may arrive out of timestamp order. */
   void putLogEntry(
       EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value);
-
-  default void applyMutation(Mutation mutation, long timestamp, TransactionId id) {
-    var key = EncodedKey.encodeKey(mutation.getKey());
-    RecordKind kind = mutation.getKind();
-    if (kind == RecordKind.VALUE) {
-      var value = ValueSlice.copyOf(mutation.getValue());
-      putValue(key, timestamp, value, mutation.getPreviousKind(), mutation.getPreviousVersion());
-      return;
-    }
-    if (kind == RecordKind.ABSENT || mutation.getClears()) {
-      putTombstone(key, timestamp);
-    }
-    if (kind == RecordKind.COUNTER) {
-      putDelta(key, timestamp, id.getHigh(), id.getLow(), mutation.getDelta());
-    } else if (kind == RecordKind.LOG) {
-      for (Append append : mutation.getAppendsList()) {
-        var value = ValueSlice.copyOf(append.getValue());
-        putLogEntry(key, timestamp, id.getHigh(), id.getLow(), append.getStepIndex(), value);
-      }
-    }
-  }
 
   /** Records that the adds up to and including timestamp, which is that of an add, sum to total. */
   void foldCounter(EncodedKey key, long timestamp, long total);

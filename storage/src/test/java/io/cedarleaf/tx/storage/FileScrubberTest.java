@@ -73,8 +73,11 @@ class FileScrubberTest {
       ReplicaStore replica = store.openReplica(group);
       for (int index = 1; index <= NOTE_COUNT; index++) {
         var note = Mutation.newBuilder().setKey(Steps.key("p", "note-" + index)).setValue(VALUE);
-        replica.applyMutation(
-            note.setKind(RecordKind.VALUE).build(), index, TransactionId.getDefaultInstance());
+        Mutations.applyMutation(
+            replica,
+            note.setKind(RecordKind.VALUE).build(),
+            index,
+            TransactionId.getDefaultInstance());
         log.appendEntries(
             group, List.of(Entry.newBuilder().setIndex(index).setTerm(1).setData(VALUE).build()));
         if (Integer.bitCount(index) == 1 || index == NOTE_COUNT) {

@@ -219,11 +219,11 @@ public final class SaveBenchmark {
     var note = Mutation.newBuilder().setKey(noteKey).setKind(RecordKind.VALUE);
     note.setValue(generateValue(noteBytes)).setPreviousVersion(previousVersion);
     note.setPreviousKind(previousVersion == 0 ? RecordKind.ABSENT : RecordKind.VALUE);
-    store.applyMutation(note.build(), timestamp, id);
+    Mutations.applyMutation(store, note.build(), timestamp, id);
     noteVersions[user] = timestamp;
     var append = Mutation.newBuilder().setKey(logKey).setKind(RecordKind.LOG);
     append.addAppends(Append.newBuilder().setValue(generateValue(100)));
-    store.applyMutation(append.build(), timestamp, id);
+    Mutations.applyMutation(store, append.build(), timestamp, id);
     addCitation(timestamp, id);
   }
 
@@ -247,7 +247,7 @@ public final class SaveBenchmark {
     Key key = Steps.key("citation/" + counter, "");
     ReplicaStore store = stores[counter % GROUP_COUNT];
     var add = Mutation.newBuilder().setKey(key).setKind(RecordKind.COUNTER).setDelta(1);
-    store.applyMutation(add.build(), timestamp, id);
+    Mutations.applyMutation(store, add.build(), timestamp, id);
     if (++counterTotals[counter] % 32 == 0) {
       store.foldCounter(encodeKey(key), timestamp, counterTotals[counter]);
     }

@@ -93,7 +93,8 @@ class SliceDigesterTest {
     List<Consumer<ByteString>> writes =
         List.of(
             value ->
-                plain.applyMutation(
+                Mutations.applyMutation(
+                    plain,
                     Mutation.newBuilder()
                         .setKey(KEY)
                         .setKind(RecordKind.VALUE)
@@ -102,7 +103,8 @@ class SliceDigesterTest {
                     1,
                     ID),
             value ->
-                plain.applyMutation(
+                Mutations.applyMutation(
+                    plain,
                     Mutation.newBuilder()
                         .setKey(Steps.key("p", "log"))
                         .setKind(RecordKind.LOG)
@@ -139,7 +141,7 @@ class SliceDigesterTest {
           store -> store.foldCounter(encodeKey(key), model.getVersion(key), record.getCounter()));
     } else {
       Mutation mutation = model.generateMutation(key, timestamp, ID, random);
-      stores.forEach(store -> store.applyMutation(mutation, timestamp, ID));
+      stores.forEach(store -> Mutations.applyMutation(store, mutation, timestamp, ID));
     }
   }
 

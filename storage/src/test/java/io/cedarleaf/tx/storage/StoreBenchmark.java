@@ -100,7 +100,7 @@ public final class StoreBenchmark {
         "append to one log",
         1_000_000,
         loopStore,
-        _ -> store.applyMutation(append.build(), ++timestamp, generateId()));
+        _ -> Mutations.applyMutation(store, append.build(), ++timestamp, generateId()));
     var tail = ReadRequest.newBuilder().addKeys(append.getKey()).setEntryLimit(100);
     measureOperation(
         "read its last 100 entries",
@@ -114,7 +114,7 @@ public final class StoreBenchmark {
     var put = Mutation.newBuilder().setKind(RecordKind.VALUE).setValue(generateValue(100));
     for (int item = 0; item < KEY_COUNT; item++) {
       put.setKey(Steps.key("wide", "%06d".formatted(item)));
-      store.applyMutation(put.build(), timestamp, generateId());
+      Mutations.applyMutation(store, put.build(), timestamp, generateId());
     }
     flushStore(loopStore);
     var scan = ScanRequest.newBuilder().setPartition("wide").setSnapshot(timestamp).setLimit(100);
@@ -135,7 +135,8 @@ public final class StoreBenchmark {
         loopStore,
         _ -> {
           keys.add(createKey("large/", keys.size()));
-          store.applyMutation(put.setKey(keys.getLast()).build(), timestamp, generateId());
+          Mutations.applyMutation(
+              store, put.setKey(keys.getLast()).build(), timestamp, generateId());
         });
     measureOperation(
         "read 1 MiB",
@@ -186,9 +187,9 @@ public final class StoreBenchmark {
     var counter = createMutation("citation/", user, RecordKind.COUNTER).setDelta(1);
     var log = createMutation("progress/", user, RecordKind.LOG);
     log.addAppends(Append.newBuilder().setValue(generateValue(100)));
-    getStore(user).applyMutation(note.build(), timestamp, id);
-    getStore(user).applyMutation(counter.build(), timestamp, id);
-    getStore(user).applyMutation(log.build(), timestamp, id);
+    Mutations.applyMutation(getStore(user), note.build(), timestamp, id);
+    Mutations.applyMutation(getStore(user), counter.build(), timestamp, id);
+    Mutations.applyMutation(getStore(user), log.build(), timestamp, id);
   }
 
   private TransactionId putFinalRecord(int user) {

@@ -190,9 +190,9 @@ abstract class StoreContractTest {
 
   @Test
   void keepsNewestHeadUntilRowsAreDeleted() {
-    store.applyMutation(createAppend(ByteString.EMPTY), 5, ID);
+    Mutations.applyMutation(store, createAppend(ByteString.EMPTY), 5, ID);
     assertThat(loadHead(KEY).version()).isEqualTo(5);
-    store.applyMutation(createAppend(ByteString.EMPTY), 4, ID);
+    Mutations.applyMutation(store, createAppend(ByteString.EMPTY), 4, ID);
     assertThat(loadHead(KEY).version()).isEqualTo(5);
     store.deleteAllRows();
     assertThat(loadHead(KEY).kind()).isEqualTo(RecordKind.ABSENT);
@@ -221,7 +221,7 @@ abstract class StoreContractTest {
     ByteString value = copyFromUtf8("note".repeat(100));
     var put = Mutation.newBuilder().setKey(KEY).setKind(RecordKind.VALUE).setValue(value);
     var request = ReadRequest.newBuilder().addKeys(KEY).setSnapshot(9);
-    store.applyMutation(put.build(), 5, ID);
+    Mutations.applyMutation(store, put.build(), 5, ID);
     KeyRecord expected = read(request).getReadResult().getRecords(0);
     assertThat(findCachedRecord(KEY, 9)).contains(expected);
     assertThat(findCachedRecord(KEY, 4)).isEmpty();
@@ -253,9 +253,9 @@ abstract class StoreContractTest {
     var add = Mutation.newBuilder().setKey(counter).setKind(RecordKind.COUNTER).setDelta(1).build();
     List<TransactionId> ids = List.of(createId(0, 1), createId(0, -1), createId(-1, 0));
     for (TransactionId id : ids.reversed()) {
-      store.applyMutation(add, 7, id);
-      store.applyMutation(add, 5, id);
-      store.applyMutation(createAppend(ByteString.EMPTY), 5, id);
+      Mutations.applyMutation(store, add, 7, id);
+      Mutations.applyMutation(store, add, 5, id);
+      Mutations.applyMutation(store, createAppend(ByteString.EMPTY), 5, id);
     }
     store.foldCounter(encodeKey(counter), 5, 3);
 
@@ -268,12 +268,12 @@ abstract class StoreContractTest {
   @Test
   void collectsLongDeletedLogInStepsAndEndsItsCursors() {
     for (int timestamp = 1; timestamp <= 5000; timestamp++) {
-      store.applyMutation(createAppend(ByteString.EMPTY), timestamp, ID);
+      Mutations.applyMutation(store, createAppend(ByteString.EMPTY), timestamp, ID);
     }
     var request = ReadRequest.newBuilder().addKeys(KEY).setSnapshot(5000);
     request.setCursor(read(request).getReadResult().getRecords(0).getCursor()).setSnapshot(5001);
-    store.applyMutation(
-        createAppend(ByteString.EMPTY).toBuilder().setClears(true).build(), 5001, ID);
+    Mutations.applyMutation(
+        store, createAppend(ByteString.EMPTY).toBuilder().setClears(true).build(), 5001, ID);
     assertThat(read(request).getReadResult().getRecords(0).getEntriesList()).isEmpty();
     writeCheckpoint(1);
     store.collectGarbage(5001, 5001);
@@ -295,9 +295,9 @@ abstract class StoreContractTest {
     for (int timestamp = 2; timestamp < 600; timestamp += 2) {
       Key key = Steps.key("p", "item" + timestamp);
       var put = Mutation.newBuilder().setKey(key).setKind(RecordKind.VALUE);
-      store.applyMutation(put.build(), timestamp, ID);
+      Mutations.applyMutation(store, put.build(), timestamp, ID);
       put.setPreviousKind(RecordKind.VALUE).setPreviousVersion(timestamp);
-      store.applyMutation(put.build(), timestamp + 1, ID);
+      Mutations.applyMutation(store, put.build(), timestamp + 1, ID);
       writeCheckpoint(timestamp);
       var request = ReadRequest.newBuilder().addKeys(key).setSnapshot(timestamp).build();
       long horizon = timestamp + 1L;
@@ -316,9 +316,9 @@ abstract class StoreContractTest {
     ByteString value = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
     Key valueKey = Steps.key("p", "value");
     var put = Mutation.newBuilder().setKey(valueKey).setKind(RecordKind.VALUE).setValue(value);
-    store.applyMutation(put.build(), 1, ID);
+    Mutations.applyMutation(store, put.build(), 1, ID);
     for (int timestamp = 1; timestamp <= 4; timestamp++) {
-      store.applyMutation(createAppend(value), timestamp, ID);
+      Mutations.applyMutation(store, createAppend(value), timestamp, ID);
     }
     var request = ReadRequest.newBuilder().addKeys(KEY).addKeys(valueKey).setSnapshot(9);
     assertThat(read(request).getReadResult().getRecords(0).getEntriesCount()).isEqualTo(2);
@@ -343,7 +343,7 @@ abstract class StoreContractTest {
       } else {
         TransactionId id = createId(random.nextLong(), random.nextLong());
         Mutation mutation = model.generateMutation(key, timestamp, id, random);
-        log.add(replica -> replica.applyMutation(mutation, timestamp, id));
+        log.add(replica -> Mutations.applyMutation(replica, mutation, timestamp, id));
       }
       if (random.nextInt(4) == 0) {
         store.loadHead(encodeKey(key), _ -> {});

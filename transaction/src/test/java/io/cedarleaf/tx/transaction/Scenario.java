@@ -44,9 +44,8 @@ abstract class Scenario {
   static final ByteString OLD = ByteString.copyFromUtf8("old");
   static final ByteString NEW = ByteString.copyFromUtf8("new");
 
-  /** A small cache, so that keys are evicted and loaded again. */
   private static final TransactionOptions OPTIONS =
-      new TransactionOptions(Duration.ofSeconds(20), 16_384, 256 << 20, 4, 8, 12);
+      new TransactionOptions(Duration.ofSeconds(20), 16_384, 256 << 20, 8, 12);
 
   final TestCluster cluster = new TestCluster(OPTIONS);
   final TestNetwork network = cluster.network;

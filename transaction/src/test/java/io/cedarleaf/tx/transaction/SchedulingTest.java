@@ -180,6 +180,6 @@ class SchedulingTest extends Scenario {
 
   private TestNode addLimitedGateway(int maxCount, int maxBytes) {
     return cluster.addGateway(
-        new TransactionOptions(Duration.ofMinutes(1), maxCount, maxBytes, 1, 1, 12));
+        new TransactionOptions(Duration.ofMinutes(1), maxCount, maxBytes, 1, 12));
   }
 }

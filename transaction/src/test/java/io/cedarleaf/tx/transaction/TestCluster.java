@@ -81,7 +81,7 @@ public final class TestCluster {
     }
     var options =
         new TransactionOptions(
-            Duration.ofMinutes(1), 1_024, 1 << 20, 1, 1, /* maxDirectTickNodeCount= */ 0);
+            Duration.ofMinutes(1), 1_024, 1 << 20, 1, /* maxDirectTickNodeCount= */ 0);
     return Stream.generate(() -> addNode(relayMap.build(), options)).limit(count).toList();
   }
 

@@ -126,7 +126,7 @@ class ErasureTest {
     var erasure = new LoopOptions.Erasure(Duration.ofSeconds(2), Duration.ofSeconds(3));
     var options =
         new LoopOptions(
-            new TransactionOptions(Duration.ofSeconds(3), 1_000, 16 << 20, 1_000, 32, 12),
+            new TransactionOptions(Duration.ofSeconds(3), 1_000, 16 << 20, 32, 12),
             defaults.raft(),
             new WriteAheadLog.Options(32 << 10, 0),
             new LoopOptions.Retention(

@@ -9,7 +9,6 @@ import java.time.Duration;
  * @param maxRequestCount client requests waiting or in progress, beyond which new ones get
  *     OVERLOADED
  * @param maxRequestBytes the total size of those requests
- * @param cachedKeyCount keys whose newest version each shard leader keeps in memory
  * @param foldDeltaCount adds to a counter between folds
  * @param maxDirectTickNodeCount the largest cluster in which every node asks the oracle for ticks
  *     itself; in a larger one most nodes ask a relay
@@ -18,9 +17,8 @@ public record TransactionOptions(
     Duration snapshotLifetime,
     int maxRequestCount,
     long maxRequestBytes,
-    int cachedKeyCount,
     int foldDeltaCount,
     int maxDirectTickNodeCount) {
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 1 << 17, 32, 12);
+      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 32, 12);
 }

@@ -122,10 +122,32 @@
   <!-- Messages between event loops. Each is a CallHeader, and then the body of its MessageType. -->
   <types>
     <enum name="MessageType" encodingType="uint8">
+      <validValue name="GET_TICK" description="A TickCall for a replica of the oracle.">64</validValue>
+      <validValue name="TICK" description="A TickReply.">65</validValue>
+      <validValue name="RELAY_TICK" description="A TickCall for any node, under the metadata group's number.">66</validValue>
+      <validValue name="RELAYED_TICK" description="A RelayReply.">67</validValue>
       <validValue name="CALL" description="A cedartx.transaction.Call.">1</validValue>
       <validValue name="REPLY" description="A cedartx.transaction.Reply.">2</validValue>
     </enum>
   </types>
+
+  <sbe:message name="TickCall" id="64">
+    <field name="usedTimestamp" id="1" type="int64" description="A timestamp in use, which all later ticks must exceed."/>
+    <field name="readCeiling" id="2" type="int64" description="A read ceiling that a new leader needs a tick to exceed."/>
+  </sbe:message>
+
+  <sbe:message name="TickReply" id="65">
+    <field name="nonce" id="1" type="int64" description="Identifies the replying process."/>
+    <field name="tick" id="2" type="int64" description="0 unless the replica leads and can issue one."/>
+    <field name="quorumSize" id="3" type="int32"/>
+    <group name="voters" id="4" description="With a tick: the processes that can confirm it.">
+      <field name="nonce" id="5" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="RelayReply" id="66">
+    <field name="tick" id="1" type="int64" description="A confirmed tick, which the relay requested after the call had arrived."/>
+  </sbe:message>
 
   <sbe:message name="CallHeader" id="32">
     <field name="callId" id="1" type="int64"/>

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.transport.FrameCopy;
@@ -50,7 +52,7 @@ final class TrafficMeter implements SimulatedNetwork.FrameObserver {
       counts.messageCount++;
       counts.byteCount += record.body().size();
       frameTypes.add(counts);
-      if (message instanceof TransactionMessage transaction && transaction.getCall().hasGetTick()) {
+      if (message instanceof TransactionMessage transaction && transaction.getType() == GET_TICK) {
         tickRequestCounts[targetId]++;
       }
     }

@@ -170,7 +170,7 @@ final class ShardLeader {
               Limits.DEFAULT_TIMEOUT_MILLIS,
               responder::sendResponse);
       case PROBE -> responder.sendDone();
-      case GET_TICK, RELAY_TICK, BODY_NOT_SET ->
+      case BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());
     }
   }

@@ -6,7 +6,6 @@ import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.gateway.ResponseSink;
-import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
@@ -19,6 +18,7 @@ import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.timestamp.Oracle;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.BitSet;
@@ -99,7 +99,7 @@ public final class TransactionService {
     } else if (message.getReply().hasDataLoss()) {
       context.dataLossReports.addReport(message.getGroup(), context.getNowNanos());
     } else if (message.getGroup() == Sharding.getMetadataGroup(context.map)) {
-      ticks.receiveReply(sourceNodeId, message.getCallId(), message.getReply());
+      ticks.receiveReply(sourceNodeId, message);
     } else {
       router.receiveReply(sourceNodeId, message);
     }
@@ -109,12 +109,11 @@ public final class TransactionService {
     GroupReplica replica = replicas.get(message.getGroup());
     Responder responder =
         messenger.createResponder(sourceNodeId, message, replica == null ? 0 : replica.getTerm());
-    Call call = message.getCall();
-    if (needsDataLossReport(message.getGroup(), call)) {
+    if (needsDataLossReport(message)) {
       responder.sendReply(Reply.newBuilder().setDataLoss(Empty.getDefaultInstance()));
     }
-    if (call.hasRelayTick()) {
-      ticks.relayTick(call, responder);
+    if (message.getType() == MessageType.RELAY_TICK) {
+      ticks.relayTick(message, responder);
     } else if (replica == null) {
       responder.sendNotLeader(-1);
     } else {
@@ -122,10 +121,12 @@ public final class TransactionService {
     }
   }
 
-  private boolean needsDataLossReport(int group, Call call) {
-    return call.hasRelayTick()
+  private boolean needsDataLossReport(TransactionMessage call) {
+    int group = call.getGroup();
+    return call.getType() == MessageType.RELAY_TICK
         ? context.dataLossReports.hasReport(group, context.getNowNanos())
-        : (call.hasProbe() || call.hasGetTick()) && groupsWithDataLoss.get(group);
+        : (call.getCall().hasProbe() || call.getType() == MessageType.GET_TICK)
+            && groupsWithDataLoss.get(group);
   }
 
   /** Must be called every TICK_INTERVAL_NANOS. */

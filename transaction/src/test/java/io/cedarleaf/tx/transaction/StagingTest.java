@@ -9,8 +9,8 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.ID_REUSED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.STAGE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -2,8 +2,8 @@ package io.cedarleaf.tx.transaction;
 
 import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.RELAY_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.RELAY_TICK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.transaction.TestNetwork.Envelope;

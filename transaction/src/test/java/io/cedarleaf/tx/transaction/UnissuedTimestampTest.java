@@ -11,8 +11,8 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_TICK;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
 
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;

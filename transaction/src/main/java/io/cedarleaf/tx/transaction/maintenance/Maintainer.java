@@ -2,7 +2,6 @@ package io.cedarleaf.tx.transaction.maintenance;
 
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -17,7 +16,6 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Pin;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
@@ -90,16 +88,7 @@ public final class Maintainer {
     }
     // The oracle issues a tick only below its replicated ceiling, so the first tick above the
     // backup's snapshot proves that no later one will be below it.
-    LoopContext context = leadership.context;
-    int group = Sharding.getMetadataGroup(context.map);
-    Call raise =
-        Call.newBuilder()
-            .setGetTick(Empty.getDefaultInstance())
-            .setUsedTimestamp(state.getBackupSnapshot())
-            .build();
-    for (int nodeId : Sharding.getReplicaNodes(context.map, group)) {
-      leadership.router.messenger.sendCall(nodeId, group, context.allocateCallId(), raise);
-    }
+    leadership.ticks.reportUsedTimestamp(state.getBackupSnapshot());
     leadership.sendRefusal(
         responder,
         RefusalCode.UNAVAILABLE,

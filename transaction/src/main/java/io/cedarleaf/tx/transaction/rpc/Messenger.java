@@ -61,7 +61,7 @@ public final class Messenger {
     return true;
   }
 
-  MutableDirectBuffer reserveCall(
+  public MutableDirectBuffer reserveCall(
       int nodeId, int group, long callId, MessageType type, int bodyLength, boolean isLazy) {
     int length = TransactionMessage.BODY_OFFSET + bodyLength;
     MutableDirectBuffer buffer = environment.reserveMessage(nodeId, group, length, isLazy);

@@ -6,10 +6,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
-import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.MetadataState;
-import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TickReply;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -17,7 +14,12 @@ import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.sbe.TickCallDecoder;
+import io.cedarleaf.tx.transaction.sbe.TickReplyEncoder;
+import io.cedarleaf.tx.transaction.sbe.TickReplyEncoder.VotersEncoder;
 import java.time.Duration;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,8 @@ public final class Oracle implements GroupReplica {
   private final LoopContext context;
   private final ReplicatedLog log;
   private final ShardStore store;
+  private final TickCallDecoder callDecoder = new TickCallDecoder();
+  private final TickReplyEncoder replyEncoder = new TickReplyEncoder();
 
   private long ceiling;
 
@@ -111,25 +115,41 @@ public final class Oracle implements GroupReplica {
 
   @Override
   public void handleCall(TransactionMessage message, Responder responder) {
-    Call call = message.getCall();
-    var reply = TickReply.newBuilder().setLeaderId(log.getLeaderId()).setNonce(log.getNonce());
-    if (leading) {
-      long usedMicros = call.getUsedTimestamp() / Timestamps.TICK_SPACING;
-      if (usedMicros * Timestamps.TICK_SPACING > lastTick) {
-        lastTick = usedMicros * Timestamps.TICK_SPACING;
-        clockMicros = Math.max(clockMicros, usedMicros);
-      }
-      skipToReadCeiling(call.getReadCeiling());
-      long tick = getNextTick();
-      if (tick <= ceiling) {
-        lastTick = tick;
-        reply
-            .setTick(tick)
-            .addAllVoterNonces(log.getVoterNonces())
-            .setQuorumSize(log.getQuorumSize());
-      }
+    long tick = leading ? issueTick(message) : 0;
+    List<Long> voterNonces = tick == 0 ? List.of() : log.getVoterNonces();
+    int length =
+        TickReplyEncoder.BLOCK_LENGTH
+            + VotersEncoder.HEADER_SIZE
+            + voterNonces.size() * VotersEncoder.sbeBlockLength();
+    VotersEncoder voters =
+        replyEncoder
+            .wrap(responder.reserveReply(MessageType.TICK, length), TransactionMessage.BODY_OFFSET)
+            .nonce(log.getNonce())
+            .tick(tick)
+            .quorumSize(log.getQuorumSize())
+            .votersCount(voterNonces.size());
+    for (long nonce : voterNonces) {
+      voters.next().nonce(nonce);
     }
-    responder.sendReply(Reply.newBuilder().setTick(reply));
+  }
+
+  /** Returns 0 if the next tick is above the replicated ceiling. */
+  private long issueTick(TransactionMessage message) {
+    TickCallDecoder call =
+        callDecoder.wrap(
+            message.getBuffer(), message.getBodyOffset(), callDecoder.sbeBlockLength(), 0);
+    long usedMicros = call.usedTimestamp() / Timestamps.TICK_SPACING;
+    if (usedMicros * Timestamps.TICK_SPACING > lastTick) {
+      lastTick = usedMicros * Timestamps.TICK_SPACING;
+      clockMicros = Math.max(clockMicros, usedMicros);
+    }
+    skipToReadCeiling(call.readCeiling());
+    long tick = getNextTick();
+    if (tick > ceiling) {
+      return 0;
+    }
+    lastTick = tick;
+    return tick;
   }
 
   /** Spares a new shard leader the wait. The clock does not follow, so it catches up with ticks. */

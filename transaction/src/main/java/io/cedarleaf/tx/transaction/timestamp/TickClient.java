@@ -1,18 +1,21 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
-import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.sbe.RelayReplyDecoder;
+import io.cedarleaf.tx.transaction.sbe.RelayReplyEncoder;
+import io.cedarleaf.tx.transaction.sbe.TickCallDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Fetches one tick for all callers that were waiting when the request left. Other loops and nodes
@@ -22,24 +25,37 @@ public final class TickClient {
   private static final int MAX_ROUND_COUNT = 16;
   private static final long RESEND_TIMEOUT_MILLIS = 20;
 
-  private record Caller(BooleanSupplier isActive, LongConsumer callback) {}
-
-  /** Another loop, of this node or another, that asks this one for ticks. */
-  private record Requester(int nodeId, int loopIndex) {}
-
-  /** One request, and those who waited when it was first sent. */
+  /** One request, and those who waited when it was first sent. Reusable. */
   private static final class Round {
-    final List<Caller> callers = new ArrayList<>();
+    final ArrayDeque<TickWaiter> waiters = new ArrayDeque<>();
 
-    /** One reply per requester suffices, because it also ends the requester's earlier rounds. */
-    final Map<Requester, Responder> requesters = new LinkedHashMap<>();
+    /** The other loops, of this node or another, that have asked this one. */
+    final List<Responder> requesters = new ArrayList<>();
 
     final TickQuorum quorum = new TickQuorum();
     long callId;
+
+    /** One reply per loop suffices, because it also ends that loop's earlier rounds. */
+    void addRequester(Responder responder) {
+      for (int index = 0; index < requesters.size(); index++) {
+        Responder earlier = requesters.get(index);
+        if (earlier.nodeId() == responder.nodeId()
+            && earlier.loopIndex() == responder.loopIndex()) {
+          requesters.set(index, responder);
+          return;
+        }
+      }
+      requesters.add(responder);
+    }
   }
 
   private final LoopContext context;
   private final TickSender sender;
+  private final TickCallDecoder callDecoder = new TickCallDecoder();
+  private final RelayReplyDecoder relayDecoder = new RelayReplyDecoder();
+  private final RelayReplyEncoder relayEncoder = new RelayReplyEncoder();
+  private final IntArrayList confirmingIds = new IntArrayList();
+  private final ArrayDeque<Round> freeRounds = new ArrayDeque<>();
 
   /** Oldest first. */
   private final ArrayDeque<Round> sentRounds = new ArrayDeque<>();
@@ -49,8 +65,6 @@ public final class TickClient {
   private boolean turnRequested;
   private long resendNanos;
   private long newestTick;
-  private long usedTimestamp;
-  private long readCeiling;
 
   public TickClient(LoopContext context, Messenger messenger) {
     this.context = context;
@@ -70,6 +84,7 @@ public final class TickClient {
   /** Takes note of a tick that another loop has accepted. */
   public void learnTick(long tick) {
     newestTick = Math.max(newestTick, tick);
+    reportUsedTimestamp(tick);
   }
 
   /**
@@ -77,28 +92,45 @@ public final class TickClient {
    * operator has trusted an old disk of the metadata group.
    */
   public void reportUsedTimestamp(long timestamp) {
-    usedTimestamp = Math.max(usedTimestamp, timestamp);
+    sender.raiseBounds(timestamp, 0);
   }
 
   /** Makes later requests ask the oracle to skip past ceiling, which it may do only in part. */
   public void reportReadCeiling(long ceiling) {
-    readCeiling = Math.max(readCeiling, ceiling);
+    sender.raiseBounds(0, ceiling);
   }
 
   /** Calls back with a tick above every timestamp that anyone had acknowledged before this call. */
-  public void fetchTick(BooleanSupplier isActive, LongConsumer callback) {
-    nextRound.callers.add(new Caller(isActive, callback));
+  public void fetchTick(TickWaiter waiter) {
+    nextRound.waiters.add(waiter);
   }
 
-  /** Answers a relay_tick call. A round that is already sent may bring a tick that is too old. */
-  public void relayTick(Call call, Responder responder) {
-    reportUsedTimestamp(call.getUsedTimestamp());
-    reportReadCeiling(call.getReadCeiling());
-    nextRound.requesters.put(new Requester(responder.nodeId(), responder.loopIndex()), responder);
+  public void fetchTick(BooleanSupplier isActive, LongConsumer callback) {
+    fetchTick(
+        new TickWaiter() {
+          @Override
+          public boolean isActive() {
+            return isActive.getAsBoolean();
+          }
+
+          @Override
+          public void onTick(long tick) {
+            callback.accept(tick);
+          }
+        });
+  }
+
+  /** Answers a RELAY_TICK message. A round that is already sent may bring too old a tick. */
+  public void relayTick(TransactionMessage message, Responder responder) {
+    TickCallDecoder call =
+        callDecoder.wrap(
+            message.getBuffer(), message.getBodyOffset(), callDecoder.sbeBlockLength(), 0);
+    sender.raiseBounds(call.usedTimestamp(), call.readCeiling());
+    nextRound.addRequester(responder);
   }
 
   public void finishTurn() {
-    if ((nextRound.callers.isEmpty() && nextRound.requesters.isEmpty())
+    if ((nextRound.waiters.isEmpty() && nextRound.requesters.isEmpty())
         || sentRounds.size() >= MAX_ROUND_COUNT) {
       return;
     }
@@ -116,9 +148,9 @@ public final class TickClient {
       resendNanos = computeResendNanos();
     }
     nextRound.callId = context.allocateCallId();
-    sender.sendRequest(nextRound.callId, createBounds());
+    sender.sendRequest(nextRound.callId);
     sentRounds.add(nextRound);
-    nextRound = new Round();
+    nextRound = freeRounds.isEmpty() ? new Round() : freeRounds.removeLast();
     nextRoundNanos = context.getNowNanos() + sender.getRoute().intervalNanos();
     turnRequested = false;
   }
@@ -126,33 +158,37 @@ public final class TickClient {
   public void tick() {
     if (!sentRounds.isEmpty() && context.hasPassed(resendNanos)) {
       resendNanos = computeResendNanos();
-      nextRound.callers.removeIf(caller -> !caller.isActive.getAsBoolean());
-      sender.resendRequest(sentRounds.getLast().callId, createBounds());
+      nextRound.waiters.removeIf(waiter -> !waiter.isActive());
+      sender.resendRequest(sentRounds.getLast().callId);
     }
   }
 
-  public void receiveReply(int sourceNodeId, long callId, Reply reply) {
-    if (reply.hasRelayedTick()) {
+  public void receiveReply(int sourceNodeId, TransactionMessage reply) {
+    if (reply.getType() == MessageType.RELAYED_TICK) {
       sender.recordRelayReply(sourceNodeId);
     }
     for (Round round : sentRounds) {
-      if (round.callId == callId) {
+      if (round.callId == reply.getCallId()) {
         receiveRoundReply(sourceNodeId, round, reply);
         return;
       }
     }
   }
 
-  private void receiveRoundReply(int sourceNodeId, Round round, Reply reply) {
-    if (reply.hasRelayedTick()) {
-      finishRounds(round, reply.getRelayedTick());
-      return;
-    }
-    List<Integer> confirmingIds = round.quorum.addReply(sourceNodeId, reply);
-    if (!confirmingIds.isEmpty()) {
-      context.countEvent(Event.TICK_FETCHED);
-      sender.recordConfirmation(confirmingIds);
-      finishRounds(round, round.quorum.getTick());
+  private void receiveRoundReply(int sourceNodeId, Round round, TransactionMessage reply) {
+    if (reply.getType() == MessageType.RELAYED_TICK) {
+      finishRounds(
+          round,
+          relayDecoder
+              .wrap(reply.getBuffer(), reply.getBodyOffset(), relayDecoder.sbeBlockLength(), 0)
+              .tick());
+    } else if (reply.getType() == MessageType.TICK) {
+      round.quorum.addReply(sourceNodeId, reply);
+      if (round.quorum.findConfirmingNodes(confirmingIds)) {
+        context.countEvent(Event.TICK_FETCHED);
+        sender.recordConfirmation(confirmingIds);
+        finishRounds(round, round.quorum.getTick());
+      }
     }
   }
 
@@ -161,29 +197,31 @@ public final class TickClient {
     learnTick(tick);
     resendNanos = computeResendNanos();
     while (sentRounds.contains(answered)) {
-      Round round = sentRounds.remove();
-      for (Responder responder : round.requesters.values()) {
-        context.countEvent(Event.TICK_RELAYED);
-        responder.sendReply(Reply.newBuilder().setRelayedTick(tick));
-      }
-      for (Caller caller : round.callers) {
-        if (caller.isActive.getAsBoolean()) {
-          caller.callback.accept(tick);
-        }
+      finishRound(sentRounds.remove(), tick);
+    }
+  }
+
+  private void finishRound(Round round, long tick) {
+    for (Responder responder : round.requesters) {
+      context.countEvent(Event.TICK_RELAYED);
+      MutableDirectBuffer buffer =
+          responder.reserveReply(MessageType.RELAYED_TICK, RelayReplyEncoder.BLOCK_LENGTH);
+      relayEncoder.wrap(buffer, TransactionMessage.BODY_OFFSET).tick(tick);
+    }
+    while (!round.waiters.isEmpty()) {
+      TickWaiter waiter = round.waiters.remove();
+      if (waiter.isActive()) {
+        waiter.onTick(tick);
       }
     }
+    round.requesters.clear();
+    round.quorum.clear();
+    freeRounds.add(round);
   }
 
   /** Few nodes ask the oracle itself, so they can look for its new leader at the full rate. */
   private long computeResendNanos() {
     int factor = sender.getRoute().relayIds().isEmpty() ? 1 : context.getIntervalFactor();
     return context.getDeadlineNanos(RESEND_TIMEOUT_MILLIS * factor);
-  }
-
-  private Call createBounds() {
-    return Call.newBuilder()
-        .setUsedTimestamp(Math.max(usedTimestamp, newestTick))
-        .setReadCeiling(readCeiling)
-        .build();
   }
 }

@@ -1,54 +1,77 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
-import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.TickReply;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.sbe.TickReplyDecoder;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /** Collects the replies of the oracle's replicas to one request, until they confirm a tick. */
 final class TickQuorum {
-  private record Answer(int nodeId, long nonce, long term) {}
+  private final TickReplyDecoder decoder = new TickReplyDecoder();
 
-  /** The answer with the lowest term from each process, by nonce. */
-  private final Map<Long, Answer> answers = new LinkedHashMap<>();
+  // For each process that has answered: its nonce, its node, and the lowest term that it reported.
+  private final LongArrayList nonces = new LongArrayList();
+  private final IntArrayList nodeIds = new IntArrayList();
+  private final LongArrayList terms = new LongArrayList();
 
-  private Reply leaderReply = Reply.getDefaultInstance();
+  // The reply with the highest tick.
+  private final LongArrayList voterNonces = new LongArrayList();
+  private long tick;
+  private long leaderTerm;
   private int leaderId;
+  private int quorumSize;
 
-  /** Returns the leader and the quorum that confirms {@link #getTick}, or else an empty list. */
-  List<Integer> addReply(int sourceNodeId, Reply reply) {
-    if (!reply.hasTick()) {
-      return List.of();
+  void clear() {
+    nonces.clear();
+    nodeIds.clear();
+    terms.clear();
+    tick = 0;
+  }
+
+  /** Adds a TICK message. */
+  void addReply(int sourceNodeId, TransactionMessage message) {
+    TickReplyDecoder reply =
+        decoder.wrap(message.getBuffer(), message.getBodyOffset(), decoder.sbeBlockLength(), 0);
+    int index = nonces.indexOf(reply.nonce());
+    if (index < 0) {
+      nonces.addLong(reply.nonce());
+      nodeIds.addInt(sourceNodeId);
+      terms.addLong(message.getTerm());
+    } else {
+      terms.setLong(index, Math.min(terms.getLong(index), message.getTerm()));
     }
-    var answer = new Answer(sourceNodeId, reply.getTick().getNonce(), reply.getTerm());
-    answers.merge(
-        answer.nonce(), answer, (first, second) -> first.term() <= second.term() ? first : second);
     // The newest tick names the newest voters; those of an earlier reply may since have left.
-    if (reply.getTick().getTick() > getTick()) {
-      leaderReply = reply;
+    if (reply.tick() > tick) {
+      tick = reply.tick();
+      leaderTerm = message.getTerm();
       leaderId = sourceNodeId;
-    }
-    // A newer leader needs a majority at a higher term, so none existed when the request was sent.
-    TickReply issued = leaderReply.getTick();
-    List<Integer> confirmingIds = new ArrayList<>();
-    for (Answer candidate : answers.values()) {
-      if (issued.getVoterNoncesList().contains(candidate.nonce())
-          && candidate.term() <= leaderReply.getTerm()) {
-        confirmingIds.add(candidate.nodeId());
+      quorumSize = reply.quorumSize();
+      voterNonces.clear();
+      for (TickReplyDecoder.VotersDecoder voter : reply.voters()) {
+        voterNonces.addLong(voter.nonce());
       }
     }
-    if (getTick() == 0 || confirmingIds.size() < issued.getQuorumSize()) {
-      return List.of();
+  }
+
+  /** Returns whether a quorum confirms the tick. If so, output holds it and the leader. */
+  boolean findConfirmingNodes(IntArrayList output) {
+    output.clear();
+    // A newer leader needs a majority at a higher term, so none existed when the request was sent.
+    for (int index = 0; index < nonces.size(); index++) {
+      if (voterNonces.containsLong(nonces.getLong(index)) && terms.getLong(index) <= leaderTerm) {
+        output.addInt(nodeIds.getInt(index));
+      }
     }
-    if (!confirmingIds.contains(leaderId)) {
-      confirmingIds.add(leaderId);
+    if (tick == 0 || output.size() < quorumSize) {
+      return false;
     }
-    return confirmingIds;
+    if (!output.containsInt(leaderId)) {
+      output.addInt(leaderId);
+    }
+    return true;
   }
 
   long getTick() {
-    return leaderReply.getTick().getTick();
+    return tick;
   }
 }

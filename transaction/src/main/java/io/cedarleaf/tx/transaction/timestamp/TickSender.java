@@ -1,12 +1,14 @@
 package io.cedarleaf.tx.transaction.timestamp;
 
 import io.cedarleaf.tx.api.Sharding;
-import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.rpc.Messenger;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
-import java.util.List;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.sbe.TickCallEncoder;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Sends tick requests along this loop's {@link TickRoute}. It moves to the next target after a
@@ -18,6 +20,7 @@ final class TickSender {
   private final LoopContext context;
   private final Messenger messenger;
   private final int group;
+  private final TickCallEncoder encoder = new TickCallEncoder();
   private TickRoute route;
 
   /** The current target in route.relayIds. The index after the last stands for the oracle. */
@@ -26,14 +29,17 @@ final class TickSender {
   private long nextProbeNanos;
 
   /** The oracle's replicas that confirmed the last tick, which are asked first. */
-  private List<Integer> responsiveIds;
+  private final IntArrayList responsiveIds = new IntArrayList();
+
+  private long usedTimestamp;
+  private long readCeiling;
 
   TickSender(LoopContext context, Messenger messenger) {
     this.context = context;
     this.messenger = messenger;
     this.group = Sharding.getMetadataGroup(context.map);
     this.route = createRoute();
-    this.responsiveIds = Sharding.getReplicaNodes(context.map, group);
+    selectAllReplicas();
     this.nextProbeNanos = context.getNowNanos();
   }
 
@@ -49,32 +55,32 @@ final class TickSender {
     }
     route = newRoute;
     // The responsive replicas may no longer include a majority.
-    responsiveIds = Sharding.getReplicaNodes(context.map, group);
+    selectAllReplicas();
   }
 
-  void sendRequest(long callId, Call bounds) {
+  void sendRequest(long callId) {
     if (targetIndex > 0 && context.hasPassed(nextProbeNanos)) {
       nextProbeNanos = context.getDeadlineNanos(PROBE_INTERVAL_MILLIS);
       for (int index = 0; index < targetIndex; index++) {
-        sendToTarget(index, callId, bounds);
+        sendToTarget(index, callId);
       }
     }
-    sendToTarget(targetIndex, callId, bounds);
+    sendToTarget(targetIndex, callId);
   }
 
   /**
    * Repeats a request that timed out. While the oracle has no leader all requests do, so going
    * through every relay before the oracle keeps that load away from its replicas.
    */
-  void resendRequest(long callId, Call bounds) {
+  void resendRequest(long callId) {
     int targetCount = route.relayIds().size() + (route.includesOracle() ? 1 : 0);
     if (targetCount > 1) {
       context.countEvent(Event.TICK_RELAY_TIMED_OUT);
     }
     targetIndex = (targetIndex + 1) % targetCount;
     nextProbeNanos = context.getDeadlineNanos(PROBE_INTERVAL_MILLIS);
-    responsiveIds = Sharding.getReplicaNodes(context.map, group);
-    sendToTarget(targetIndex, callId, bounds);
+    selectAllReplicas();
+    sendToTarget(targetIndex, callId);
   }
 
   void recordRelayReply(int relayId) {
@@ -84,21 +90,40 @@ final class TickSender {
     }
   }
 
-  void recordConfirmation(List<Integer> confirmingIds) {
-    responsiveIds = confirmingIds;
+  void recordConfirmation(IntArrayList confirmingIds) {
+    responsiveIds.clear();
+    responsiveIds.addAll(confirmingIds);
   }
 
-  private void sendToTarget(int index, long callId, Call bounds) {
-    Call.Builder builder = bounds.toBuilder();
-    if (index < route.relayIds().size()) {
-      Call call = builder.setRelayTick(Empty.getDefaultInstance()).build();
-      messenger.sendCall(route.relayIds().get(index), group, callId, call);
+  /** Raises the timestamps that every later request names to at least these. */
+  void raiseBounds(long minUsedTimestamp, long minReadCeiling) {
+    usedTimestamp = Math.max(usedTimestamp, minUsedTimestamp);
+    readCeiling = Math.max(readCeiling, minReadCeiling);
+  }
+
+  private void selectAllReplicas() {
+    responsiveIds.clear();
+    responsiveIds.addAll(Sharding.getReplicaNodes(context.map, group));
+  }
+
+  private void sendToTarget(int targetNumber, long callId) {
+    if (targetNumber < route.relayIds().size()) {
+      sendCall(route.relayIds().get(targetNumber), MessageType.RELAY_TICK, callId);
       return;
     }
-    Call call = builder.setGetTick(Empty.getDefaultInstance()).build();
-    for (int nodeId : responsiveIds) {
-      messenger.sendCall(nodeId, group, callId, call);
+    for (int index = 0; index < responsiveIds.size(); index++) {
+      sendCall(responsiveIds.getInt(index), MessageType.GET_TICK, callId);
     }
+  }
+
+  private void sendCall(int nodeId, MessageType type, long callId) {
+    MutableDirectBuffer buffer =
+        messenger.reserveCall(
+            nodeId, group, callId, type, TickCallEncoder.BLOCK_LENGTH, /* isLazy= */ false);
+    encoder
+        .wrap(buffer, TransactionMessage.BODY_OFFSET)
+        .usedTimestamp(usedTimestamp)
+        .readCeiling(readCeiling);
   }
 
   private TickRoute createRoute() {

@@ -157,6 +157,15 @@ class RepairTest extends ScriptedTest {
 
   @Test
   void haltsWithoutServingIfTheLogOfAnOnlyReplicaIsDamaged() throws IOException {
+    assertOnlyReplicaHalts(1);
+  }
+
+  @Test
+  void onlyReplicaDoesNotTakeItsLastCommitForATornWrite() throws IOException {
+    assertOnlyReplicaHalts(2_048);
+  }
+
+  private void assertOnlyReplicaHalts(int damagedBytes) throws IOException {
     ClusterConfig three = cluster.getConfig();
     var single =
         new SimulatedCluster(
@@ -175,7 +184,7 @@ class RepairTest extends ScriptedTest {
     assertCommitted(single.waitFor(single.sendRequest(0, createCommit(0, put))));
     SimulatedNode node = single.getNode(0);
     node.cutPower();
-    damageValue(node.getDisk().logs().getFirst(), 0, 0);
+    damageValue(node.getDisk().logs().getFirst(), 0, 0, damagedBytes);
     node.start();
     assertThatThrownBy(single::waitUntilReady).hasMessageContaining("group=0 has no other replica");
   }
@@ -233,13 +242,18 @@ class RepairTest extends ScriptedTest {
 
   private static void damageValue(MemoryDirectory directory, int shard, int note)
       throws IOException {
+    damageValue(directory, shard, note, 1);
+  }
+
+  private static void damageValue(MemoryDirectory directory, int shard, int note, int damagedBytes)
+      throws IOException {
     for (String name : directory.listFiles()) {
       LogFile file = directory.openFile(name);
       byte[] content = new byte[(int) file.getSize()];
       file.read(0, ByteBuffer.wrap(content));
       int offset = new String(content, ISO_8859_1).indexOf(createValue(shard, note));
       if (offset >= 0) {
-        file.write(offset + 100, ByteBuffer.allocate(1));
+        file.write(offset + 100, ByteBuffer.allocate(damagedBytes));
         file.sync();
         return;
       }

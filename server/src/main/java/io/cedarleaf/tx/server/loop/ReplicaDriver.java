@@ -460,8 +460,19 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   }
 
   private void finishWrite() {
-    durableIndex = Math.max(durableIndex, pendingWriteIndexes.removeLong());
-    raft.reportDurable(pendingWriteIds.removeLong());
+    long writeId = pendingWriteIds.removeLong();
+    long lastIndex = pendingWriteIndexes.removeLong();
+    if (raft.getMembership().getVoterIdsCount() == 1 && !closed) {
+      // No other replica would notice if recovery dropped this write.
+      disk.getLog().sealDurableFrames(group, () -> reportDurable(writeId, lastIndex));
+    } else {
+      reportDurable(writeId, lastIndex);
+    }
+  }
+
+  private void reportDurable(long writeId, long lastIndex) {
+    durableIndex = Math.max(durableIndex, lastIndex);
+    raft.reportDurable(writeId);
     markRaftChanged();
   }
 

@@ -235,7 +235,12 @@ final class ReplicaSet {
         isLogMissing(group)
             || disk.getLog()
                 .hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
-    if (isLost && isSoleReplica(group)) {
+    // An empty disk may have got a stale map from a peer, and must run to learn the current one.
+    boolean mayHaveStaleMap =
+        isLogMissing(group)
+            && disk.getLog().getRecoveryProblem().isEmpty()
+            && context.getMap().getNodesCount() > 1;
+    if (isLost && isSoleReplica(group) && !mayHaveStaleMap) {
       context.reportFatalError(
           new CorruptLogException(
               "%s, and group=%d has no other replica to repair it from; restore a backup"

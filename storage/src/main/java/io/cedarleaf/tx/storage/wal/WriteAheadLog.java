@@ -224,6 +224,15 @@ public final class WriteAheadLog implements AutoCloseable {
     addRecord(createRecord(group).setRemoved(true));
   }
 
+  /**
+   * Runs callback once a further frame follows those that are durable now. Recovery can then no
+   * longer take damage to them for a torn write.
+   */
+  public void sealDurableFrames(int group, Runnable callback) {
+    saveHardState(group, index.getHardState(group));
+    sync(callback);
+  }
+
   /** Runs callback once all earlier changes are durable. Callbacks run in call order. */
   public void sync(Runnable callback) {
     syncCallbacks.add(callback);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Counter {
   static final int MAX_DELTA_COUNT = 1 << 18;
-  private static final int MAX_RETAINED_DELTA_COUNT = 32;
+  private static final int HOT_DELTA_COUNT = 32;
 
   /** Folded deltas stay this long. Delayed reads would otherwise all go to the store. */
   private static final long HISTORY_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(15));
@@ -38,7 +38,7 @@ public final class Counter {
    * Starts over with total, the sum of the adds committed so far, of which version is the newest.
    */
   Counter reset(long version, long total) {
-    if (timestamps.length > MAX_RETAINED_DELTA_COUNT) {
+    if (timestamps.length > HOT_DELTA_COUNT) {
       timestamps = new long[2];
       totals = new long[2];
     }
@@ -50,9 +50,10 @@ public final class Counter {
     return this;
   }
 
-  /** Returns whether the counter has had enough adds for a fold within the last seconds. */
+  /** Returns whether the counter has had enough recent adds for its history to be worth keeping. */
   boolean isHot(long newestTick) {
-    return nextFoldTick != 0 && newestTick < nextFoldTick + HISTORY_INTERVAL;
+    return deltaCount >= HOT_DELTA_COUNT
+        && newestTick < timestamps[deltaCount - HOT_DELTA_COUNT] + HISTORY_INTERVAL;
   }
 
   long getTotal() {

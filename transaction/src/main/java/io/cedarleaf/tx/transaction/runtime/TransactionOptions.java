@@ -20,5 +20,5 @@ public record TransactionOptions(
     int foldDeltaCount,
     int maxDirectTickNodeCount) {
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 32, 12);
+      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 128, 12);
 }

@@ -128,6 +128,7 @@
       <validValue name="RELAYED_TICK" description="A RelayReply.">67</validValue>
       <validValue name="CALL" description="A cedartx.transaction.Call.">1</validValue>
       <validValue name="REPLY" description="A cedartx.transaction.Reply.">2</validValue>
+      <validValue name="RESOLVE" description="A ResolveCall. It has no reply.">3</validValue>
     </enum>
   </types>
 
@@ -155,5 +156,14 @@
     <field name="groupNumber" id="3" type="int32"/>
     <field name="callerLoopIndex" id="4" type="int16" description="-1 in a reply."/>
     <field name="messageType" id="5" type="MessageType"/>
+  </sbe:message>
+
+  <sbe:message name="ResolveCall" id="33" description="Tells a participant that its intent is committed.">
+    <field name="idHigh" id="1" type="int64"/>
+    <field name="idLow" id="2" type="int64"/>
+    <field name="attemptTerm" id="3" type="int64"/>
+    <field name="attemptSequence" id="4" type="int64"/>
+    <field name="logIndex" id="5" type="int64"/>
+    <field name="commitTimestamp" id="6" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -110,7 +110,8 @@ final class NetworkFaults {
           case 6 ->
               Envelope.matching(TransactionMessage.class, each -> each.getCall().hasValidate());
           case 7 ->
-              Envelope.matching(TransactionMessage.class, each -> each.getCall().hasResolve());
+              Envelope.matching(
+                  TransactionMessage.class, each -> each.hasType(MessageType.RESOLVE));
           default -> Envelope.matching(TransactionMessage.class, each -> each.hasType(messageType));
         };
     double probability = chooseValue(random, List.of(0.1, 0.5, 1.0));

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +35,7 @@ class LateRetryTest extends ScriptedTest {
         case FORWARDED_REQUEST -> matchInternal(m -> m.getCall().getRequest().hasCommit());
         case VALIDATION -> matchInternal(m -> m.getCall().hasValidate());
         case VALIDATION_REPLY -> matchInternal(m -> m.getReply().hasValidated());
-        case RESOLUTION -> matchInternal(m -> m.getCall().hasResolve());
+        case RESOLUTION -> matchInternal(m -> m.hasType(MessageType.RESOLVE));
       };
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.workload.history.FinalPhase;
 import io.cedarleaf.tx.workload.history.StrandedSaves;
 import java.time.Duration;
@@ -83,7 +84,11 @@ class StrandedIntentsTest {
     saves = new StrandedSaves(SHARD_COUNT, shard -> shard % 3 == COORDINATOR_ID);
     CedartxClient client = cluster.createClient();
     MessageRule settlements =
-        dropMessages(message -> message.getCall().hasResolve() || message.getCall().hasSettle());
+        dropMessages(
+            message ->
+                message.hasType(MessageType.RESOLVE)
+                    || message.getCall().hasDropIntents()
+                    || message.getCall().hasSettle());
     firstDeadlineNanos = getNowNanos() + STAGED_LIFETIME.toNanos();
     saves.sendSaves(client, STAGED_LIFETIME, cluster::waitFor);
     lastDeadlineNanos = getNowNanos() + STAGED_LIFETIME.toNanos();

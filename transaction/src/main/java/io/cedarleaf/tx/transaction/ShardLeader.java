@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
+import io.cedarleaf.tx.transaction.coordinator.ParticipantResolver;
 import io.cedarleaf.tx.transaction.coordinator.SettleAnswer;
 import io.cedarleaf.tx.transaction.coordinator.Stager;
 import io.cedarleaf.tx.transaction.coordinator.StatusTable;
@@ -16,6 +17,7 @@ import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.ValidationRequest;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.read.Reader;
 import io.cedarleaf.tx.transaction.read.SnapshotRead;
@@ -35,6 +37,7 @@ final class ShardLeader {
   private final Validator validator;
   private final StatusTable records;
   private final Coordinator coordinator;
+  private final ParticipantResolver resolver;
   private final Stager stager;
   private final Participant participant;
   private final Reader reader;
@@ -53,7 +56,8 @@ final class ShardLeader {
     this.proposers = leadership.proposals::takeProposer;
     this.validator = new Validator(leadership);
     this.records = new StatusTable(leadership);
-    this.coordinator = new Coordinator(validator, records);
+    this.resolver = new ParticipantResolver(leadership);
+    this.coordinator = new Coordinator(validator, records, resolver);
     this.stager = new Stager(leadership, records);
     this.participant = new Participant(validator);
     this.reader = new Reader(validator);
@@ -89,7 +93,7 @@ final class ShardLeader {
     leadership.raiseFloor(tick);
     serving = true;
     leadership.state.validatedIntents.forEachIntent(this::inheritIntent);
-    records.resumeResolutions();
+    resolver.resumeResolutions();
   }
 
   private void inheritIntent(long logIndex, ValidateCommandDecoder stored, EffectList effects) {
@@ -145,6 +149,13 @@ final class ShardLeader {
     if (maintainer.refuseIfRestoring(call, responder)) {
       return;
     }
+    switch (message.getType()) {
+      case RESOLVE -> validator.settler.receiveResolution(message);
+      default -> handleProtobufCall(call, responder);
+    }
+  }
+
+  private void handleProtobufCall(Call call, Responder responder) {
     switch (call.getBodyCase()) {
       case REQUEST -> {
         leadership.ticks.learnTick(call.getKnownTick());
@@ -152,14 +163,14 @@ final class ShardLeader {
       }
       case VALIDATE ->
           participant.validate(ValidationRequest.convert(call.getValidate()), responder);
-      case RESOLVE -> {
-        if (call.getResolve().getCommitTimestamp() != 0) {
-          participant.resolveCommit(call.getResolve(), responder);
-        } else {
-          participant.resolveAbort(call.getResolve().getId());
-          responder.sendDone();
-        }
+      case DROP_INTENTS -> {
+        participant.resolveAbort(call.getDropIntents());
+        responder.sendDone();
       }
+      case GET_WATERMARK ->
+          responder.sendReply(
+              Reply.newBuilder()
+                  .setWatermark(validator.claims.getWatermark(call.getGetWatermark())));
       case SETTLE -> new SettleAnswer(leadership, records, call.getSettle(), responder).start();
       case STAGE -> participant.stage(call.getStage(), responder);
       case GET_STAGED_STEPS -> participant.getStagedSteps(call.getGetStagedSteps(), responder);
@@ -199,6 +210,7 @@ final class ShardLeader {
   void tick() {
     if (serving) {
       records.checkDeadlines();
+      resolver.tick();
       validator.settler.tick();
       validator.reruns.tick();
       reader.tick();

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -152,7 +153,8 @@ class OperationTest extends Scenario {
     List<Long> timestamps = new ArrayList<>();
     for (int count = 0; count < 60; count++) {
       if (count == 30) {
-        Filter resolution = network.hold(envelope -> envelope.message().getCall().hasResolve());
+        Filter resolution =
+            network.hold(envelope -> envelope.message().hasType(MessageType.RESOLVE));
         timestamps.add(commit(OTHER, add(key, 1)));
         resolution.remove();
       }

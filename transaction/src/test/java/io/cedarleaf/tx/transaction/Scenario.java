@@ -4,8 +4,8 @@ import static io.cedarleaf.tx.api.Steps.key;
 import static io.cedarleaf.tx.api.Steps.staged;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.RESOLVE;
 import static io.cedarleaf.tx.transaction.proto.Reply.BodyCase.VALIDATED;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.RESOLVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +25,7 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.StepDigester;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
@@ -172,7 +173,7 @@ abstract class Scenario {
 
   /** Keeps the intents of finished transactions on shard, until the shard settles them. */
   Filter holdResolutions(int shard) {
-    return network.hold(isCall(RESOLVE, shard));
+    return network.hold(isCall(RESOLVE, shard).or(isCall(Call.BodyCase.DROP_INTENTS, shard)));
   }
 
   /** Waits for all background work, and checks that it leaves no intent and no OPEN record. */

@@ -8,14 +8,15 @@ import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
 import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
 import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.RESOLVE;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
 import static io.cedarleaf.tx.transaction.proto.Reply.BodyCase.SETTLED;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.RESOLVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,42 +88,22 @@ class SettlementTest extends Scenario {
   @Test
   void deposedParticipantDoesNotReadPastIntentReportedDead() {
     TestReplica oldLeader = participant.getLeader();
-    network.hold(isCall(RESOLVE, PARTICIPANT).and(isTo(oldLeader)));
+    network.hold(
+        isCall(RESOLVE, PARTICIPANT)
+            .or(isCall(Call.BodyCase.GET_WATERMARK, PARTICIPANT))
+            .and(isTo(oldLeader)));
     startCommit(id, add(KEY, 1)).awaitCommit();
     Filter settlement = network.hold(isCall(SETTLE, HOME).and(isFrom(oldLeader)));
     PendingResponse read = startRead(KEY);
     Filter resentRead = network.hold(isCall(REQUEST, PARTICIPANT));
     participant.deposeLeader();
-    cluster.advanceMillis(200);
+    // The home learns the watermark of the new leader.
+    cluster.advanceMillis(1_200);
     settlement.release();
     resentRead.release();
 
     assertThat(cluster.getEventCount(Event.SETTLED_DEAD)).isEqualTo(1);
     assertThat(read.awaitRecord().getCounter()).isEqualTo(1);
-  }
-
-  @Test
-  void deposedParticipantDoesNotAcknowledgeResolution() {
-    participant.deposeLeader();
-    Filter resolutions = holdResolutions(PARTICIPANT);
-    startCommit(id, add(KEY, 1)).awaitCommit();
-    resolutions.remove();
-    home.replaceLeader();
-    cluster.advanceMillis(20);
-
-    assertThat(read(KEY).getCounter()).isEqualTo(1);
-  }
-
-  @Test
-  void resolutionIsAcknowledgedOnlyOnceApplied() {
-    Filter resolutions = holdResolutions(PARTICIPANT);
-    startCommit(id, add(KEY, 1)).awaitCommit();
-    participant.holdCommits();
-    resolutions.release();
-    cluster.advanceMillis(20);
-    participant.replaceLeader();
-
-    assertThat(read(KEY).getCounter()).isEqualTo(1);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.history.StrandedSaves;
@@ -75,7 +76,10 @@ final class StrandedIntentsScenario {
 
   private void strandIntents(StrandedSaves saves) throws InterruptedException {
     Predicate<TransactionMessage> isSettlement =
-        message -> message.getCall().hasResolve() || message.getCall().hasSettle();
+        message ->
+            message.hasType(MessageType.RESOLVE)
+                || message.getCall().hasDropIntents()
+                || message.getCall().hasSettle();
     try (CedartxClient client = run.connectClient()) {
       run.proxies.dropMessages(isSettlement);
       saves.sendSaves(client, Duration.ofMinutes(10), CompletableFuture::join);

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -22,7 +21,6 @@ import io.cedarleaf.tx.transaction.proto.Attempt;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.IndexedStep;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.SettleQuery;
 import io.cedarleaf.tx.transaction.proto.Validate;
 import io.cedarleaf.tx.transaction.proto.Validated;
@@ -174,6 +172,7 @@ final class Commit implements Validation.Listener {
   private void receiveReply(int shard, Reply reply) {
     if (reply.hasValidated()) {
       replies.put(shard, reply.getValidated());
+      coordinator.resolver.recordWatermark(shard, reply.getValidated().getWatermark());
       advanceAttempt();
     } else if (reply.hasFailure() && clientTimestamp > leadership.ticks.getNewestTick()) {
       deferredFailure = reply.getFailure();
@@ -232,11 +231,17 @@ final class Commit implements Validation.Listener {
             () -> {
               leadership.context.countEvent(Event.COMMITTED);
               claims.commitIntent(flip, commitTimestamp);
-              coordinator.records.resolveParticipants(
-                  status.id,
-                  Resolution.newBuilder().setAttempt(attempt).setCommitTimestamp(commitTimestamp),
-                  participants,
-                  shard -> requireNonNull(replies.get(shard)).getIsContended());
+              replies.forEach(
+                  (shard, reply) ->
+                      coordinator
+                          .resolver
+                          .reserveResolution(shard, !reply.getIsContended())
+                          .idHigh(status.id.getHigh())
+                          .idLow(status.id.getLow())
+                          .attemptTerm(attempt.getTerm())
+                          .attemptSequence(attempt.getSequenceNumber())
+                          .logIndex(reply.getLogIndex())
+                          .commitTimestamp(commitTimestamp));
             },
             () -> claims.releaseClaim(flip));
     leadership

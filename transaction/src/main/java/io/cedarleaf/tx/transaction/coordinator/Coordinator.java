@@ -47,11 +47,13 @@ public final class Coordinator {
   public final Validator validator;
   public final Leadership leadership;
   final StatusTable records;
+  final ParticipantResolver resolver;
 
   /** One counter numbers all attempts of this term, so that none is ever reused. */
   private long sequenceNumber;
 
-  public Coordinator(Validator validator, StatusTable records) {
+  public Coordinator(Validator validator, StatusTable records, ParticipantResolver resolver) {
+    this.resolver = resolver;
     this.validator = validator;
     this.leadership = validator.leadership;
     this.records = records;

@@ -2,17 +2,14 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import static com.google.common.base.Verify.verify;
 
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
-import io.cedarleaf.tx.transaction.proto.Attempt;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Finish;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
-import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.AbortDetailTable;
@@ -27,7 +24,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,10 +168,7 @@ public final class StatusTable {
             new ParticipantList(),
             () -> {
               leadership.context.countEvent(Event.ofAbort(abort.getReason()));
-              Call call =
-                  Call.newBuilder()
-                      .setResolve(Resolution.newBuilder().setId(status.id).setIsFinal(true))
-                      .build();
+              Call call = Call.newBuilder().setDropIntents(status.id).build();
               // The sweeper of a shard that misses this call finds the intents by itself.
               long deadlineNanos = leadership.context.getDeadlineNanos(1_000);
               for (int shard : shards) {
@@ -191,54 +184,6 @@ public final class StatusTable {
             .setDetailsTimestamp(
                 AbortDetailTable.hasDetails(abort) ? leadership.ticks.getNewestTick() : 0);
     leadership.proposals.propose(Command.newBuilder().setFinish(finish), proposer);
-  }
-
-  /**
-   * Tells the participants of a commit, and drops their list once all have resolved their intents.
-   * Only a shard whose intent is contended is told at once.
-   */
-  public void resolveParticipants(
-      TransactionId id,
-      Resolution.Builder resolution,
-      ParticipantList participants,
-      IntPredicate isContended) {
-    int[] remainingCount = {participants.getCount()};
-    for (int index = 0; index < participants.getCount(); index++) {
-      resolution.setId(id).setLogIndex(participants.getLogIndex(index)).setIsFinal(true);
-      int shard = participants.getShard(index);
-      leadership.router.callInBackground(
-          shard,
-          Call.newBuilder().setResolve(resolution).build(),
-          /* isLazy= */ !isContended.test(shard),
-          leadership::isActive,
-          () -> {
-            if (--remainingCount[0] == 0) {
-              leadership.proposals.proposeLazily(
-                  Command.newBuilder().setDropParticipants(id), _ -> {});
-            }
-          });
-    }
-  }
-
-  /** Resolves the commits of earlier leaders. */
-  public void resumeResolutions() {
-    Map<Resolution, ParticipantList> commits = new LinkedHashMap<>();
-    leadership.state.unresolvedCommits.forEachIntent(
-        (shard, idHigh, idLow, term, sequence, logIndex, commitTimestamp) ->
-            commits
-                .computeIfAbsent(
-                    Resolution.newBuilder()
-                        .setId(TransactionIds.createId(idHigh, idLow))
-                        .setAttempt(Attempt.newBuilder().setTerm(term).setSequenceNumber(sequence))
-                        .setCommitTimestamp(commitTimestamp)
-                        .build(),
-                    _ -> new ParticipantList())
-                .addParticipant(shard, logIndex));
-    commits.forEach(
-        (resolution, participants) -> {
-          leadership.context.countEvent(Event.RESOLUTION_RESUMED);
-          resolveParticipants(resolution.getId(), resolution.toBuilder(), participants, _ -> true);
-        });
   }
 
   /** Aborts the commits whose deadline has passed, and forgets the requests whose deadline has. */

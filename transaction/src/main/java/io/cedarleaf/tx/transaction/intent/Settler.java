@@ -5,8 +5,11 @@ import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Settle;
 import io.cedarleaf.tx.transaction.proto.SettleQuery;
 import io.cedarleaf.tx.transaction.proto.Settled;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.sbe.ResolveCallDecoder;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,6 +31,7 @@ public final class Settler {
 
   private final Leadership leadership;
   private final ClaimTable claims;
+  private final ResolveCallDecoder resolveCall = new ResolveCallDecoder();
   private final Map<Integer, HomeQueue> queues = new LinkedHashMap<>();
 
   /**
@@ -126,7 +130,8 @@ public final class Settler {
             resolution.getCommitTimestamp() != 0 ? Event.SETTLED_COMMITTED : Event.SETTLED_DEAD);
         // Waiters stay blocked until this entry is applied. "Dead" is also the answer for an intent
         // that a newer leader of this shard has committed, and then the entry is never applied.
-        proposeResolution(resolution, () -> {});
+        proposeResolution(
+            intent, resolution.getCommitTimestamp(), resolution.getIsFinal(), Proposer.NONE);
       }
     }
     for (Intent intent : asked) {
@@ -157,35 +162,49 @@ public final class Settler {
         : null;
   }
 
-  /** The entry waits for other traffic unless a read or validation has asked for the intent. */
-  public void proposeResolution(Resolution resolution, Runnable onApplied) {
-    Intent intent = findIntent(resolution);
+  /** Commits the intent that message names, if it still exists. */
+  public void receiveResolution(TransactionMessage message) {
+    resolveCall.wrap(
+        message.getBuffer(), message.getBodyOffset(), ResolveCallDecoder.BLOCK_LENGTH, 0);
+    Intent intent = claims.findIntent(resolveCall.idHigh(), resolveCall.idLow());
+    if (intent != null
+        && !intent.resolving
+        && intent.logIndex == resolveCall.logIndex()
+        && intent.attemptTerm == resolveCall.attemptTerm()
+        && intent.attemptSequence == resolveCall.attemptSequence()) {
+      proposeResolution(intent, resolveCall.commitTimestamp(), /* isFinal= */ true, Proposer.NONE);
+    }
+  }
+
+  /**
+   * Commits an applied intent, or drops it if commitTimestamp is 0. isFinal drops the transaction's
+   * staged intents too. The entry waits for other traffic unless a read or validation waits for it.
+   */
+  public void proposeResolution(
+      Intent intent, long commitTimestamp, boolean isFinal, Proposer proposer) {
+    Proposer releaser =
+        index -> {
+          if (commitTimestamp != 0 && !intent.isReleased()) {
+            claims.commitIntent(intent, commitTimestamp);
+          } else if (!intent.isReleased()) {
+            claims.releaseClaim(intent);
+          }
+          proposer.onApplied(index);
+        };
     leadership
         .proposals
-        .proposeLazily(
-            _ -> {
-              if (intent != null && !intent.isReleased()) {
-                if (resolution.getCommitTimestamp() != 0) {
-                  claims.commitIntent(intent, resolution.getCommitTimestamp());
-                } else {
-                  claims.releaseClaim(intent);
-                }
-              }
-              onApplied.run();
-            })
+        .proposeLazily(releaser)
         .writeResolution(
-            resolution.getId().getHigh(),
-            resolution.getId().getLow(),
-            resolution.getAttempt().getTerm(),
-            resolution.getAttempt().getSequenceNumber(),
-            resolution.getLogIndex(),
-            resolution.getCommitTimestamp(),
-            resolution.getIsFinal());
-    if (intent != null) {
-      intent.resolving = true;
-      if (intent.blocksWriter || intent.readTimestamp > intent.pushedTimestamp) {
-        leadership.proposals.flush();
-      }
+            intent.idHigh,
+            intent.idLow,
+            intent.attemptTerm,
+            intent.attemptSequence,
+            intent.logIndex,
+            commitTimestamp,
+            isFinal);
+    intent.resolving = true;
+    if (intent.blocksWriter || intent.readTimestamp > intent.pushedTimestamp) {
+      leadership.proposals.flush();
     }
   }
 }

@@ -5,7 +5,6 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.proto.Validated;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -128,12 +127,12 @@ public final class Participant {
       existing.runWhenApplied(
           () ->
               validator.settler.proposeResolution(
-                  existing.createResolution().build(), () -> validate(copy, responder)));
+                  existing, 0, /* isFinal= */ false, _ -> validate(copy, responder)));
       leadership.proposals.flush();
     }
   }
 
-  private static void replyWhenApplied(Intent intent, Responder responder) {
+  private void replyWhenApplied(Intent intent, Responder responder) {
     intent.runWhenApplied(
         () ->
             responder.sendReply(
@@ -142,20 +141,8 @@ public final class Participant {
                         Validated.newBuilder()
                             .setMinCommitTimestamp(intent.minCommitTimestamp)
                             .setLogIndex(intent.logIndex)
+                            .setWatermark(validator.claims.getWatermark(intent.homeShard))
                             .setIsContended(intent.isContended()))));
-  }
-
-  /**
-   * Applies the outcome of a committed transaction, and replies once its intent is gone for good.
-   */
-  public void resolveCommit(Resolution resolution, Responder responder) {
-    if (validator.settler.findIntent(resolution) == null
-        && leadership.appliedIndex >= resolution.getLogIndex()) {
-      responder.sendDoneLazily();
-    } else {
-      // If this leader is deposed and never saw the intent, this entry is never applied.
-      validator.settler.proposeResolution(resolution, responder::sendDoneLazily);
-    }
   }
 
   /** Drops whatever this shard holds of a transaction whose record is ABORTED. */
@@ -167,9 +154,7 @@ public final class Participant {
     Intent intent = validator.claims.findIntent(transactionId.getHigh(), transactionId.getLow());
     if (intent != null) {
       intent.runWhenApplied(
-          () ->
-              validator.settler.proposeResolution(
-                  intent.createResolution().setIsFinal(true).build(), () -> {}));
+          () -> validator.settler.proposeResolution(intent, 0, /* isFinal= */ true, Proposer.NONE));
     } else {
       dropStagedIntents(transactionId);
     }

@@ -79,16 +79,16 @@ public final class Messenger {
           });
     } else {
       MutableDirectBuffer buffer =
-          reserveReply(responder, MessageType.REPLY, reply.getSerializedSize(), false);
+          reserveReply(responder, MessageType.REPLY, reply.getSerializedSize());
       ProtoBuffers.writeMessage(reply, buffer, TransactionMessage.BODY_OFFSET);
     }
   }
 
-  MutableDirectBuffer reserveReply(
-      Responder responder, MessageType type, int bodyLength, boolean isLazy) {
+  MutableDirectBuffer reserveReply(Responder responder, MessageType type, int bodyLength) {
     int length = TransactionMessage.BODY_OFFSET + bodyLength;
     MutableDirectBuffer buffer =
-        environment.reserveMessage(responder.nodeId(), responder.loopIndex(), length, isLazy);
+        environment.reserveMessage(
+            responder.nodeId(), responder.loopIndex(), length, /* isLazy= */ false);
     writeReplyHeader(buffer, responder, type);
     return buffer;
   }

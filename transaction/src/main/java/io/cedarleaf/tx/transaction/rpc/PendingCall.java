@@ -38,6 +38,10 @@ public abstract class PendingCall {
   /** Receives the first reply of a leader, which is valid during this method only. */
   protected abstract void onReply(TransactionMessage reply);
 
+  public final boolean isPending() {
+    return route != null;
+  }
+
   /** Returns whether a send of the call went unanswered and may still be executed. */
   public final boolean isInDoubt() {
     return inDoubt;

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.transaction.rpc;
 
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -16,7 +15,7 @@ public record Responder(
 
   /** Returns the buffer in which to encode the body, at {@link TransactionMessage#BODY_OFFSET}. */
   public MutableDirectBuffer reserveReply(MessageType type, int bodyLength) {
-    return messenger.reserveReply(this, type, bodyLength, false);
+    return messenger.reserveReply(this, type, bodyLength);
   }
 
   /** For a refusal, use {@link Leadership#sendRefusal}. */
@@ -26,15 +25,6 @@ public record Responder(
 
   public void sendDone() {
     sendReply(Reply.newBuilder().setDone(Empty.getDefaultInstance()));
-  }
-
-  /** For a call whose reply no client waits for. */
-  public void sendDoneLazily() {
-    Reply reply = Reply.newBuilder().setDone(Empty.getDefaultInstance()).build();
-    ProtoBuffers.writeMessage(
-        reply,
-        messenger.reserveReply(this, MessageType.REPLY, reply.getSerializedSize(), true),
-        TransactionMessage.BODY_OFFSET);
   }
 
   /** States that the call was not executed. leaderId is -1 if it is unknown. */

@@ -5,11 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.Sharding;
-import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -20,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -47,7 +46,7 @@ public final class Router {
   }
 
   /** A rare call, whose body and reply are protocol buffers. */
-  private static class ProtobufCall extends PendingCall {
+  private static final class ProtobufCall extends PendingCall {
     private final Supplier<Call> call;
     private final BooleanSupplier isActive;
     private final Callback callback;
@@ -154,29 +153,12 @@ public final class Router {
   }
 
   /**
-   * Makes a call that no client waits for, so its reply may be sent lazily. With isLazy, so is the
-   * call.
+   * Sends a call once, to the presumed leader. Returns the buffer as PendingCall.reserveCall does.
    */
-  public void callInBackground(
-      int shard, Call call, boolean isLazy, BooleanSupplier isActive, Runnable callback) {
-    var pending =
-        new ProtobufCall(() -> call, isActive, (_, _) -> callback.run()) {
-          @Override
-          protected void send() {
-            ProtoBuffers.writeMessage(
-                call,
-                messenger.reserveCall(
-                    targetNodeId,
-                    shard,
-                    callId,
-                    MessageType.CALL,
-                    call.getSerializedSize(),
-                    isLazy),
-                TransactionMessage.BODY_OFFSET);
-          }
-        };
-    startCall(shard, pending);
-    pending.dueNanos += 2 * Environment.MAX_LAZY_DELAY_NANOS;
+  public MutableDirectBuffer reserveOneWayCall(
+      int shard, MessageType type, int bodyLength, boolean isLazy) {
+    return messenger.reserveCall(
+        getLeaderId(shard), shard, context.allocateCallId(), type, bodyLength, isLazy);
   }
 
   public void receiveReply(int sourceNodeId, TransactionMessage reply) {

@@ -126,11 +126,29 @@
       <validValue name="TICK" description="A TickReply.">65</validValue>
       <validValue name="RELAY_TICK" description="A TickCall for any node, under the metadata group's number.">66</validValue>
       <validValue name="RELAYED_TICK" description="A RelayReply.">67</validValue>
+      <validValue name="READ" description="A ReadCall. Answered by READ_RESULT, or by a REPLY with a refusal or blocked_timestamp.">68</validValue>
+      <validValue name="READ_RESULT" description="A cedartx.v1.ReadResult with its fields in order.">69</validValue>
       <validValue name="CALL" description="A cedartx.transaction.Call.">1</validValue>
       <validValue name="REPLY" description="A cedartx.transaction.Reply.">2</validValue>
       <validValue name="RESOLVE" description="A ResolveCall. It has no reply.">3</validValue>
     </enum>
   </types>
+
+  <types>
+    <set name="ReadFlags" encodingType="uint8">
+      <choice name="allowStale">0</choice>
+    </set>
+  </types>
+
+  <sbe:message name="ReadCall" id="67" description="A cedartx.v1.ReadRequest for one shard.">
+    <field name="snapshot" id="1" type="int64"/>
+    <field name="knownTick" id="2" type="int64" description="A tick that the caller has accepted, so that the shard need not fetch one."/>
+    <field name="timeoutMillis" id="3" type="int32"/>
+    <field name="entryLimit" id="4" type="int32"/>
+    <field name="flags" id="5" type="ReadFlags"/>
+    <data name="keys" id="6" type="LongBytes" description="As in EncodedRead."/>
+    <data name="cursor" id="7" type="ShortBytes"/>
+  </sbe:message>
 
   <sbe:message name="TickCall" id="64">
     <field name="usedTimestamp" id="1" type="int64" description="A timestamp in use, which all later ticks must exceed."/>

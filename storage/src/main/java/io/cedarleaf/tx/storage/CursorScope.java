@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.ScanRequest;
@@ -15,15 +16,17 @@ import java.nio.ByteBuffer;
 public final class CursorScope {
   private static final int CHECKSUM_BYTES = Long.BYTES;
 
-  private final String requestKind;
-  private final Key key;
+  private final long scopeHash;
 
-  private CursorScope(String requestKind, Key key) {
-    this.requestKind = requestKind;
-    this.key = key;
+  private CursorScope(String requestKind, EncodedKey key) {
+    this.scopeHash = key.computeHash() + requestKind.hashCode();
   }
 
-  public static CursorScope ofLog(Key key) {
+  private CursorScope(String requestKind, Key key) {
+    this(requestKind, EncodedKey.encodeKey(key));
+  }
+
+  public static CursorScope ofLog(EncodedKey key) {
     return new CursorScope("log", key);
   }
 
@@ -38,12 +41,11 @@ public final class CursorScope {
   }
 
   public ByteString encodeCursor(ByteString position) {
-    var hasher = Hashing.farmHashFingerprint64().newHasher();
-    for (String text : new String[] {requestKind, key.getPartition(), key.getItem()}) {
-      hasher.putInt(text.length()).putUnencodedChars(text);
-    }
-    byte[] checksum = hasher.putBytes(position.toByteArray()).hash().asBytes();
-    return position.concat(ByteString.copyFrom(checksum));
+    byte[] cursor = new byte[position.size() + CHECKSUM_BYTES];
+    position.copyTo(cursor, 0);
+    ByteBuffer output = ByteBuffer.wrap(cursor).putLong(position.size(), scopeHash);
+    output.putLong(position.size(), Hashing.farmHashFingerprint64().hashBytes(cursor).asLong());
+    return UnsafeByteOperations.unsafeWrap(cursor);
   }
 
   /** Returns the cursor of a log for the entries that are older than the given one. */

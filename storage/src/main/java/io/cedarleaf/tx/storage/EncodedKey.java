@@ -121,6 +121,18 @@ public final class EncodedKey {
     return Steps.key(decodeString(offset + Integer.BYTES, findPartitionEnd()), decodeItem());
   }
 
+  /** Returns the length of the partition in UTF-8. */
+  public int getPartitionLength() {
+    return findPartitionEnd() - offset - Integer.BYTES;
+  }
+
+  /** Writes the UTF-8 bytes of the partition and of the item at their offsets in output. */
+  public void decodeUtf8(MutableDirectBuffer output, int partitionOffset, int itemOffset) {
+    int partitionEnd = findPartitionEnd();
+    decodeBytes(offset + Integer.BYTES, partitionEnd, output, partitionOffset);
+    decodeBytes(partitionEnd + 1, offset + length - 1, output, itemOffset);
+  }
+
   String decodeItem() {
     return decodeString(findPartitionEnd() + 1, offset + length - 1);
   }
@@ -194,10 +206,13 @@ public final class EncodedKey {
 
   private String decodeString(int start, int end) {
     byte[] text = new byte[end - start];
-    buffer.getBytes(start, text);
-    for (int index = 0; index < text.length; index++) {
-      text[index]--;
-    }
+    decodeBytes(start, end, new UnsafeBuffer(text), 0);
     return new String(text, UTF_8);
+  }
+
+  private void decodeBytes(int start, int end, MutableDirectBuffer output, int outputOffset) {
+    for (int index = start; index < end; index++) {
+      output.putByte(outputOffset + index - start, (byte) (buffer.getByte(index) - 1));
+    }
   }
 }

@@ -248,7 +248,7 @@ final class RecordReader {
         var logCursor = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
         logCursor.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
         record.setCursor(
-            CursorScope.ofLog(record.getKey())
+            CursorScope.ofLog(EncodedKey.encodeKey(record.getKey()))
                 .encodeCursor(ByteString.copyFrom(logCursor.array())));
         break;
       }

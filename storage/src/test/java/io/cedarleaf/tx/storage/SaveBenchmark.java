@@ -277,7 +277,8 @@ public final class SaveBenchmark {
       return;
     }
     var result =
-        ReadResult.newBuilder().addRecords(row.toRecord(request.getKeys(0), request.getSnapshot()));
+        ReadResult.newBuilder()
+            .addRecords(CachedRows.toRecord(row, request.getKeys(0), request.getSnapshot()));
     callback.accept(Response.newBuilder().setReadResult(result).build());
   }
 

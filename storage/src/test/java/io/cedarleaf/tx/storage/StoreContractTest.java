@@ -400,7 +400,7 @@ abstract class StoreContractTest {
 
   private Optional<KeyRecord> findCachedRecord(Key key, long snapshot) {
     return Optional.ofNullable(store.findNewestRow(encodeKey(key), snapshot))
-        .map(row -> row.toRecord(key, snapshot));
+        .map(row -> CachedRows.toRecord(row, key, snapshot));
   }
 
   private KeyRecord joinLogPages(KeyRecord firstPage, long snapshot) {

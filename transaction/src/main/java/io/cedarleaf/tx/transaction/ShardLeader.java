@@ -20,7 +20,6 @@ import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.read.Reader;
-import io.cedarleaf.tx.transaction.read.SnapshotRead;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
@@ -146,21 +145,19 @@ final class ShardLeader {
 
   void handleCall(TransactionMessage message, Responder responder) {
     Call call = message.getCall();
-    if (maintainer.refuseIfRestoring(call, responder)) {
+    if (maintainer.refuseIfRestoring(message, responder)) {
       return;
     }
     switch (message.getType()) {
       case RESOLVE -> validator.settler.receiveResolution(message);
+      case READ -> reader.startRead(message, responder);
       default -> handleProtobufCall(call, responder);
     }
   }
 
   private void handleProtobufCall(Call call, Responder responder) {
     switch (call.getBodyCase()) {
-      case REQUEST -> {
-        leadership.ticks.learnTick(call.getKnownTick());
-        handleRequest(call.getRequest(), responder);
-      }
+      case REQUEST -> handleRequest(call.getRequest(), responder);
       case VALIDATE ->
           participant.validate(ValidationRequest.convert(call.getValidate()), responder);
       case DROP_INTENTS -> {
@@ -199,10 +196,10 @@ final class ShardLeader {
               timeoutMillis,
               responder::sendResponse);
       case INSPECT -> stager.inspect(request.getInspect(), timeoutMillis, responder);
-      case READ, SCAN -> new SnapshotRead(reader, request, responder).start();
+      case SCAN -> reader.startScan(request.getScan(), timeoutMillis, responder);
       case MAINTENANCE ->
           maintainer.handleRequest(request.getMaintenance(), timeoutMillis, responder);
-      case GET_CLUSTER_MAP, BODY_NOT_SET ->
+      case READ, GET_CLUSTER_MAP, BODY_NOT_SET ->
           throw new VerifyException("a shard got a request of type " + request.getBodyCase());
     }
   }

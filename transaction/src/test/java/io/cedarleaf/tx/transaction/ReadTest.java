@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.transaction;
 
 import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.delete;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ABSENT;
 import static io.cedarleaf.tx.api.Versions.ANY;
@@ -13,12 +15,14 @@ import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,37 @@ class ReadTest extends Scenario {
     assertThat(records).extracting(KeyRecord::getKey).containsExactly(before, KEY, after, KEY);
     assertThat(records).extracting(KeyRecord::getCounter).containsExactly(0L, 7L, 0L, 7L);
     assertThat(records.get(2).getValue()).isEqualTo(NEW);
+  }
+
+  @Test
+  void recordsFromMemoryEqualThoseFromStore() {
+    Key large = createKey(PARTICIPANT, "large");
+    Key value = createKey(PARTICIPANT, "");
+    Key deleted = createKey(PARTICIPANT, "deleted");
+    Key log = createKey(PARTICIPANT, "lög".repeat(40));
+    commit(PARTICIPANT, put(large, ByteString.copyFrom(new byte[100_000]), ANY), append(log, OLD));
+    long snapshot =
+        commit(
+            PARTICIPANT,
+            put(value, NEW, ANY),
+            add(KEY, -300),
+            append(log, NEW),
+            delete(deleted, ANY));
+    Request.Builder read = createRead(snapshot, value, KEY, log, deleted);
+    read.getReadBuilder().setEntryLimit(1);
+    ReadResult fromMemory = submit(read).awaitRead();
+    assertThat(cluster.getEventCount(Event.READ_FROM_STORE)).isZero();
+    read.getReadBuilder().addKeys(large);
+    ReadResult fromStore = submit(read).awaitRead();
+
+    assertThat(cluster.getEventCount(Event.READ_FROM_STORE)).isOne();
+    // The two cursors name different positions between the same entries.
+    ByteString cursor = fromMemory.getRecords(2).getCursor();
+    ReadResult.Builder expected = fromStore.toBuilder().removeRecords(4);
+    expected.getRecordsBuilder(2).setCursor(cursor);
+    assertThat(fromMemory).isEqualTo(expected.build());
+    read.getReadBuilder().clearKeys().addKeys(log).setCursor(cursor);
+    assertThat(submit(read).awaitRecord().getEntries(0).getValue()).isEqualTo(OLD);
   }
 
   @Test

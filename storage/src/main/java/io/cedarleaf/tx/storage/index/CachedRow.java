@@ -1,11 +1,9 @@
 package io.cedarleaf.tx.storage.index;
 
-import io.cedarleaf.tx.api.TransactionIds;
-import io.cedarleaf.tx.api.Versions;
-import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.KeyRecord;
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.CursorScope;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSlice;
 
 /** A reused view of a key's newest write at or below a snapshot. */
@@ -53,32 +51,10 @@ public final class CachedRow {
     return stepIndex;
   }
 
-  public boolean hasOlderEntry() {
-    return hasOlderEntry;
-  }
-
-  /** Returns what a read of key at snapshot, with an entry limit of 1, returns. */
-  public KeyRecord toRecord(Key key, long snapshot) {
-    var record = KeyRecord.newBuilder().setKey(key).setKind(kind);
-    if (kind == RecordKind.ABSENT) {
-      return record.setVersion(Versions.ofAbsentSince(snapshot)).build();
-    }
-    if (kind == RecordKind.VALUE) {
-      record.setValue(value.toByteString());
-    } else if (kind == RecordKind.COUNTER) {
-      record.setCounter(total);
-    } else {
-      record
-          .addEntriesBuilder()
-          .setValue(value.toByteString())
-          .setCommitTimestamp(timestamp)
-          .setTransactionId(TransactionIds.createId(idHigh, idLow))
-          .setStepIndex(stepIndex);
-      if (hasOlderEntry) {
-        record.setCursor(
-            CursorScope.ofLog(key).encodeLogCursor(snapshot, timestamp, idHigh, idLow, stepIndex));
-      }
-    }
-    return record.setVersion(Versions.ofTimestamp(timestamp)).build();
+  /** Returns the cursor for the older entries of key at snapshot, which is empty if it has none. */
+  public ByteString encodeCursor(EncodedKey key, long snapshot) {
+    return hasOlderEntry
+        ? CursorScope.ofLog(key).encodeLogCursor(snapshot, timestamp, idHigh, idLow, stepIndex)
+        : ByteString.EMPTY;
   }
 }

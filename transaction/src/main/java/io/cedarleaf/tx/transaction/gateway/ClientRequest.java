@@ -59,7 +59,7 @@ final class ClientRequest {
     this.type = request.getBodyCase();
     this.body =
         type == Request.BodyCase.READ
-            ? new EncodedRead(request.getRead())
+            ? EncodedRead.encodeRead(request.getRead())
             : request.decodeRequest();
     this.shards = findShards(request, context.map.getShardsCount());
     this.sizeBytes = request.getBytes().getLength();

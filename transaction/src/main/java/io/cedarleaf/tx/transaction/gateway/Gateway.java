@@ -83,7 +83,7 @@ public final class Gateway {
       earliestDeadlineNanos = client.deadlineNanos;
     }
     if (client.type == Request.BodyCase.READ) {
-      new DistributedRead(readSender, ticks, client, client::finish).start();
+      new DistributedRead(readSender, client).start(ticks);
     } else {
       router.call(
           client.shards[0],

@@ -1,20 +1,18 @@
 package io.cedarleaf.tx.transaction.gateway;
 
-import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.ReadRequest;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.transaction.proto.Reply;
+import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.sbe.ReadCallEncoder;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,28 +21,64 @@ import org.jspecify.annotations.Nullable;
  * after all of its readers have arrived.
  */
 final class ReadSender {
-  /** One client's read on one shard. */
-  record Part(ClientRequest client, BooleanSupplier isActive, Consumer<Reply> callback) {}
+  private static final int MAX_POOLED_MERGER_COUNT = 256;
 
-  /** ReadRequest's own hash code is slow. */
-  private record CallKey(int shard, ReadRequest read) {
-    @Override
-    public int hashCode() {
-      Key key = read.getKeys(0);
-      return 31 * (31 * key.getPartition().hashCode() + key.getItem().hashCode())
-          + Long.hashCode(read.getSnapshot());
+  /** One client's read on one shard. The first of several equal ones makes the call for all. */
+  private final class ShardRead extends PendingCall {
+    final DistributedRead owner;
+    final int shard;
+    final EncodedRead read;
+
+    /** The next equal read that this one's call serves. */
+    @Nullable ShardRead nextEqual;
+
+    ShardRead(DistributedRead owner, int shard, EncodedRead read) {
+      this.owner = owner;
+      this.shard = shard;
+      this.read = read;
     }
 
     @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof CallKey key && read.equals(key.read);
+    protected boolean isActive() {
+      for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
+        if (equal.owner.isActiveAt(read.snapshot)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    protected void send() {
+      int timeoutMillis = 0;
+      for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
+        timeoutMillis = Math.max(timeoutMillis, equal.owner.client.getCallTimeoutMillis());
+      }
+      encoder
+          .wrap(reserveCall(MessageType.READ, read.getCallLength()), TransactionMessage.BODY_OFFSET)
+          .knownTick(ticks.getNewestTick())
+          .timeoutMillis(timeoutMillis);
+      read.encodeCall(encoder);
+    }
+
+    @Override
+    protected void onReply(TransactionMessage reply) {
+      for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
+        if (equal.owner.isActiveAt(read.snapshot)) {
+          equal.owner.receiveReply(reply);
+        }
+      }
     }
   }
 
   private final LoopContext context;
   private final Router router;
   private final TickClient ticks;
-  private final Map<CallKey, List<Part>> waitingParts = new LinkedHashMap<>();
+  private final ReadCallEncoder encoder = new ReadCallEncoder();
+  private final ArrayDeque<ShardRead> unsentReads = new ArrayDeque<>();
+  private final Map<EncodedRead, ShardRead> unsentReadsByContent = new Object2ObjectHashMap<>();
+  private final ArrayDeque<ResultMerger> freeMergers = new ArrayDeque<>();
+  private final BitSet visitedShards = new BitSet();
 
   ReadSender(LoopContext context, Router router, TickClient ticks) {
     this.context = context;
@@ -52,45 +86,46 @@ final class ReadSender {
     this.ticks = ticks;
   }
 
-  void sendRead(int shard, ReadRequest read, Part part) {
-    waitingParts.computeIfAbsent(new CallKey(shard, read), _ -> new ArrayList<>(1)).add(part);
+  /** Sends each shard that owner names the read of its keys at snapshot. */
+  void sendParts(DistributedRead owner, long snapshot) {
+    int[] shards = owner.client.shards;
+    visitedShards.clear();
+    for (int shard : shards) {
+      if (!visitedShards.get(shard)) {
+        visitedShards.set(shard);
+        sendRead(owner, shard, owner.client.getRead().selectKeys(shards, shard, snapshot));
+      }
+    }
+  }
+
+  void sendRead(DistributedRead owner, int shard, EncodedRead read) {
+    var added = new ShardRead(owner, shard, read);
+    ShardRead first = unsentReadsByContent.putIfAbsent(read, added);
+    if (first == null) {
+      unsentReads.add(added);
+    } else {
+      context.countEvent(Event.READ_SHARED);
+      added.nextEqual = first.nextEqual;
+      first.nextEqual = added;
+    }
   }
 
   void finishTurn() {
-    if (!waitingParts.isEmpty()) {
-      waitingParts.forEach(this::sendCall);
-      waitingParts.clear();
+    while (!unsentReads.isEmpty()) {
+      ShardRead first = unsentReads.remove();
+      unsentReadsByContent.remove(first.read);
+      router.startCall(first.shard, first);
     }
   }
 
-  private void sendCall(CallKey key, List<Part> parts) {
-    Request request = Request.newBuilder().setRead(key.read).build();
-    Part last =
-        Collections.max(
-            parts,
-            (left, right) -> Long.signum(left.client.deadlineNanos - right.client.deadlineNanos));
-    for (int count = 1; count < parts.size(); count++) {
-      context.countEvent(Event.READ_SHARED);
-    }
-    router.call(
-        key.shard,
-        () -> last.client.createCall(request).setKnownTick(ticks.getNewestTick()).build(),
-        () -> isAnyActive(parts),
-        (reply, _) -> {
-          for (Part part : parts) {
-            if (part.isActive.getAsBoolean()) {
-              part.callback.accept(reply);
-            }
-          }
-        });
+  ResultMerger acquireMerger() {
+    return freeMergers.isEmpty() ? new ResultMerger() : freeMergers.removeLast();
   }
 
-  private static boolean isAnyActive(List<Part> parts) {
-    for (Part part : parts) {
-      if (part.isActive.getAsBoolean()) {
-        return true;
-      }
+  /** A read that fails need not release its merger. */
+  void releaseMerger(ResultMerger merger) {
+    if (freeMergers.size() < MAX_POOLED_MERGER_COUNT && merger.isSmall()) {
+      freeMergers.add(merger);
     }
-    return false;
   }
 }

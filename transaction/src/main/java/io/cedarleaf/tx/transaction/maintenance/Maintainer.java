@@ -18,8 +18,10 @@ import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Pin;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.MaintenanceTable;
 import java.time.Duration;
@@ -39,12 +41,13 @@ public final class Maintainer {
   }
 
   /** Returns whether call must not run, because the shard has only part of a backup. */
-  public boolean refuseIfRestoring(Call call, Responder responder) {
+  public boolean refuseIfRestoring(TransactionMessage message, Responder responder) {
+    Call call = message.getCall();
     if (!table.isRestoring() || call.hasProbe() || call.getRequest().hasMaintenance()) {
       return false;
     }
     // The calls of other shards are resent until their deadlines.
-    if (call.hasRequest()) {
+    if (call.hasRequest() || message.getType() == MessageType.READ) {
       leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, describeRestore());
     }
     return true;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadQueue implements Waiter {
   private static final int MAX_SCANNED_USE_COUNT = 8;
 
-  private final KeyState key;
+  final KeyState key;
   private final Settler settler;
   private final PriorityQueue<SnapshotRead> reads =
       new PriorityQueue<>(Comparator.comparingLong(SnapshotRead::getSnapshot));
@@ -59,9 +59,14 @@ final class ReadQueue implements Waiter {
     return blockedTimestamp;
   }
 
+  boolean isEmpty() {
+    return reads.isEmpty();
+  }
+
+  /** An empty queue must be resumed too, or it would not wait for awaitedIntent again. */
   @Override
   public boolean isActive() {
-    return !reads.isEmpty();
+    return true;
   }
 
   @Override
@@ -72,12 +77,12 @@ final class ReadQueue implements Waiter {
 
   /** Settles the intents that block a read, and releases the reads that none blocks. */
   void releaseReads() {
-    if (changed) {
+    if (changed && !reads.isEmpty()) {
       changed = false;
       awaitIntents();
     }
     while (!reads.isEmpty() && canRemove(reads.element())) {
-      reads.remove().removeBlocker(this);
+      reads.remove().removeBlocker();
     }
   }
 

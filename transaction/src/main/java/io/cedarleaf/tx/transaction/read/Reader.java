@@ -1,19 +1,35 @@
 package io.cedarleaf.tx.transaction.read;
 
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.participant.Validator;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.EncodedRead;
+import io.cedarleaf.tx.transaction.runtime.KeyListReader;
+import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What the reads on one shard leader share. */
+/** Starts the reads on one shard leader, and holds those that intents block. */
 public final class Reader {
+  /** How long a read with allow_stale waits for intents before it offers an older snapshot. */
+  private static final long STALE_DELAY_MILLIS = 250;
+
+  /** The queues in which a read with allow_stale has waited, and when its wait ends. */
+  private record StaleWait(long deadlineNanos, List<ReadQueue> queues) {}
+
   final Validator validator;
   final Leadership leadership;
   final ReadCeiling ceiling;
-  private final List<SnapshotRead> staleReads = new ArrayList<>();
+  final KeyListReader keyList = new KeyListReader();
+  final ResultWriter resultWriter = new ResultWriter();
+
+  private final ReadCallDecoder call = new ReadCallDecoder();
+  private final Map<SnapshotRead, StaleWait> staleWaits = new LinkedHashMap<>();
   private final Map<KeyState, ReadQueue> queues = new LinkedHashMap<>();
 
   public Reader(Validator validator) {
@@ -22,22 +38,70 @@ public final class Reader {
     this.ceiling = new ReadCeiling(leadership);
   }
 
-  void addStaleRead(SnapshotRead read) {
-    staleReads.add(read);
+  /** Handles a READ message. */
+  public void startRead(TransactionMessage message, Responder responder) {
+    call.wrap(message.getBuffer(), message.getBodyOffset(), call.sbeBlockLength(), 0);
+    leadership.ticks.learnTick(call.knownTick());
+    new KeyRead(this, EncodedRead.decodeCall(call), call.timeoutMillis(), responder).start();
   }
 
-  ReadQueue getQueue(KeyState key) {
-    return queues.computeIfAbsent(key, _ -> new ReadQueue(key, validator.settler));
+  public void startScan(ScanRequest scan, int timeoutMillis, Responder responder) {
+    new RangeRead(this, scan, timeoutMillis, responder).start();
+  }
+
+  void enqueueRead(SnapshotRead read, KeyState key) {
+    ReadQueue queue = queues.get(key);
+    if (queue == null) {
+      validator.keys.retainKey(key);
+      queue = new ReadQueue(key, validator.settler);
+      queues.put(key, queue);
+    }
+    queue.addRead(read);
+    if (read.allowsStale()) {
+      long deadlineNanos = leadership.context.getDeadlineNanos(STALE_DELAY_MILLIS);
+      staleWaits
+          .computeIfAbsent(read, _ -> new StaleWait(deadlineNanos, new ArrayList<>()))
+          .queues
+          .add(queue);
+    }
   }
 
   public void finishTurn() {
     if (!queues.isEmpty()) {
       queues.values().forEach(ReadQueue::releaseReads);
-      queues.values().removeIf(queue -> !queue.isActive());
     }
   }
 
   public void tick() {
-    staleReads.removeIf(SnapshotRead::offerStaleSnapshot);
+    if (!queues.isEmpty()) {
+      queues.values().removeIf(this::releaseIfEmpty);
+    }
+    if (!staleWaits.isEmpty()) {
+      staleWaits.entrySet().removeIf(entry -> finishStaleWait(entry.getKey(), entry.getValue()));
+    }
+  }
+
+  private boolean releaseIfEmpty(ReadQueue queue) {
+    if (!queue.isEmpty()) {
+      return false;
+    }
+    validator.keys.releaseKey(queue.key);
+    return true;
+  }
+
+  /** Offers an older snapshot if that is due. Returns whether read needs no further check. */
+  private boolean finishStaleWait(SnapshotRead read, StaleWait wait) {
+    if (!read.isActive()) {
+      return true;
+    }
+    if (!leadership.context.hasPassed(wait.deadlineNanos)) {
+      return false;
+    }
+    long blockedTimestamp =
+        wait.queues.stream().mapToLong(ReadQueue::getBlockedTimestamp).min().orElseThrow();
+    if (blockedTimestamp <= read.getSnapshot()) {
+      read.offerStaleSnapshot(blockedTimestamp);
+    }
+    return true;
   }
 }

@@ -1,62 +1,124 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.wire.KeyView;
 import io.cedarleaf.tx.api.wire.ReadView;
 import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
+import io.cedarleaf.tx.transaction.sbe.ReadCallEncoder;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A valid {@link ReadRequest} with its keys in encoded form. Immutable. */
 public final class EncodedRead {
+  /** 0 lets the shard take a new snapshot. */
   public final long snapshot;
+
   public final int entryLimit;
   public final ByteString cursor;
+
+  /** Whether a shard may offer an older snapshot, which excludes one that the client chose. */
   public final boolean allowStale;
 
-  private final UnsafeBuffer keys;
-  private final int[] keyEndOffsets;
+  /** For each key, its length in two big-endian bytes and its {@link EncodedKey}. */
+  final byte[] keys;
 
-  public EncodedRead(ReadView read) {
-    snapshot = read.getSnapshot();
-    entryLimit = read.getEntryLimit();
-    cursor = read.getCursor().toByteString();
-    allowStale = read.getAllowStale();
+  private EncodedRead(
+      long snapshot, int entryLimit, ByteString cursor, boolean allowStale, byte[] keys) {
+    this.snapshot = snapshot;
+    this.entryLimit = entryLimit;
+    this.cursor = cursor;
+    this.allowStale = allowStale;
+    this.keys = keys;
+  }
+
+  public static EncodedRead encodeRead(ReadView read) {
     ViewList<KeyView> keyViews = read.getKeys();
-    keyEndOffsets = new int[keyViews.size()];
+    int length = 0;
     for (int index = 0; index < keyViews.size(); index++) {
-      keyEndOffsets[index] = getKeyOffset(index) + EncodedKey.computeLength(keyViews.get(index));
+      length += Short.BYTES + EncodedKey.computeLength(keyViews.get(index));
     }
-    keys = new UnsafeBuffer(new byte[getKeyOffset(keyViews.size())]);
+    byte[] keys = new byte[length];
+    var output = new UnsafeBuffer(keys);
+    int offset = 0;
     for (int index = 0; index < keyViews.size(); index++) {
-      EncodedKey.encodeKey(keyViews.get(index), keys, getKeyOffset(index));
+      int keyLength = EncodedKey.encodeKey(keyViews.get(index), output, offset + Short.BYTES);
+      output.putShort(offset, (short) keyLength, ByteOrder.BIG_ENDIAN);
+      offset += Short.BYTES + keyLength;
     }
+    return new EncodedRead(
+        read.getSnapshot(),
+        read.getEntryLimit(),
+        read.getCursor().toByteString(),
+        read.getAllowStale() && read.getSnapshot() == 0,
+        keys);
   }
 
-  public int getKeyCount() {
-    return keyEndOffsets.length;
-  }
-
-  /** Wraps view around the key at index, and returns it. */
-  public EncodedKey wrapKey(int index, EncodedKey view) {
-    return view.wrap(keys, getKeyOffset(index), keyEndOffsets[index] - getKeyOffset(index));
-  }
-
-  public ReadRequest decode() {
-    ReadRequest.Builder read =
-        ReadRequest.newBuilder()
-            .setSnapshot(snapshot)
-            .setEntryLimit(entryLimit)
-            .setCursor(cursor)
-            .setAllowStale(allowStale);
-    for (int index = 0; index < getKeyCount(); index++) {
-      read.addKeys(wrapKey(index, new EncodedKey()).decodeKey());
+  public static EncodedRead decodeCall(ReadCallDecoder call) {
+    byte[] keys = new byte[call.keysLength()];
+    call.getKeys(keys, 0, keys.length);
+    ByteString cursor = ByteString.EMPTY;
+    if (call.cursorLength() > 0) {
+      int offset = call.limit() + ReadCallDecoder.cursorHeaderLength();
+      cursor = Protos.copyBytes(call.buffer(), offset, call.cursorLength());
     }
-    return read.build();
+    return new EncodedRead(
+        call.snapshot(), call.entryLimit(), cursor, call.flags().allowStale(), keys);
   }
 
-  private int getKeyOffset(int index) {
-    return index == 0 ? 0 : keyEndOffsets[index - 1];
+  public int getCallLength() {
+    return ReadCallEncoder.BLOCK_LENGTH
+        + ReadCallEncoder.keysHeaderLength()
+        + keys.length
+        + ReadCallEncoder.cursorHeaderLength()
+        + cursor.size();
+  }
+
+  public void encodeCall(ReadCallEncoder call) {
+    call.snapshot(snapshot).entryLimit(entryLimit).flags().clear().allowStale(allowStale);
+    call.putKeys(keys, 0, keys.length).putCursor(cursor.toByteArray(), 0, cursor.size());
+  }
+
+  /** Returns a read at partSnapshot of the keys whose element of keyShards equals shard. */
+  public EncodedRead selectKeys(int[] keyShards, int shard, long partSnapshot) {
+    byte[] selected = new byte[copyKeys(keyShards, shard, null)];
+    copyKeys(keyShards, shard, selected);
+    return new EncodedRead(partSnapshot, entryLimit, cursor, allowStale, selected);
+  }
+
+  /** Copies the keys of shard to output, unless that is null, and returns their length. */
+  private int copyKeys(int[] keyShards, int shard, byte @Nullable [] output) {
+    int offset = 0;
+    int outputLength = 0;
+    for (int keyShard : keyShards) {
+      int length = Short.BYTES + Shorts.fromBytes(keys[offset], keys[offset + 1]);
+      if (keyShard == shard) {
+        if (output != null) {
+          System.arraycopy(keys, offset, output, outputLength, length);
+        }
+        outputLength += length;
+      }
+      offset += length;
+    }
+    return outputLength;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof EncodedRead read
+        && snapshot == read.snapshot
+        && entryLimit == read.entryLimit
+        && allowStale == read.allowStale
+        && Arrays.equals(keys, read.keys)
+        && cursor.equals(read.cursor);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(keys) + Long.hashCode(snapshot);
   }
 }

@@ -1,0 +1,147 @@
+package io.cedarleaf.tx.transaction.read;
+
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.storage.CursorScope;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.storage.index.CachedRow;
+import io.cedarleaf.tx.transaction.intent.KeyState;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.EncodedRead;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.KeyListReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A read of a list of keys. */
+final class KeyRead extends SnapshotRead {
+  /** A larger result is assembled by the store, outside the event loop. */
+  private static final int MAX_CACHED_RESULT_BYTES = 64 << 10;
+
+  private final EncodedRead read;
+
+  KeyRead(Reader reader, EncodedRead read, int timeoutMillis, Responder responder) {
+    super(reader, read.snapshot, timeoutMillis, responder);
+    this.read = read;
+  }
+
+  @Override
+  @Nullable String findCursorError() {
+    if (read.cursor.isEmpty()) {
+      return null;
+    }
+    KeyListReader keys = listKeys();
+    return keys.next() && CursorScope.ofLog(keys.getKey()).acceptsCursor(read.cursor)
+        ? null
+        : "cursor must come from a log record with the same partition and item";
+  }
+
+  @Override
+  boolean allowsStale() {
+    return read.allowStale;
+  }
+
+  @Override
+  void findBlockers() {
+    for (KeyListReader keys = listKeys(); keys.next(); ) {
+      KeyState state = reader.validator.keys.findKey(keys.getKey());
+      if (state != null) {
+        waitIfBlocked(state);
+      }
+    }
+  }
+
+  @Override
+  void readRecords() {
+    ResultWriter result = reader.resultWriter;
+    result.beginResult(getSnapshot());
+    for (KeyListReader keys = listKeys(); keys.next(); ) {
+      if (!writeActiveCounter(keys.getKey(), result) && !writeCachedRow(keys.getKey(), result)) {
+        readFromStore();
+        return;
+      }
+    }
+    sendResult(result.getBuffer(), result.getLength());
+  }
+
+  /** Returns false, and writes nothing, unless the leader holds the key's recent totals. */
+  private boolean writeActiveCounter(EncodedKey key, ResultWriter result) {
+    KeyState state = reader.validator.keys.findKey(key);
+    Delta total =
+        state == null || state.counter == null ? null : state.counter.getTotalAt(getSnapshot());
+    if (total != null) {
+      result.writeCounter(key, total.timestamp(), total.amount());
+    }
+    return total != null;
+  }
+
+  /** Returns false, and writes nothing, unless the store's index holds the whole record. */
+  private boolean writeCachedRow(EncodedKey key, ResultWriter result) {
+    CachedRow row =
+        read.cursor.isEmpty() ? leadership.store.findNewestRow(key, getSnapshot()) : null;
+    if (row == null || (row.getKind() == RecordKind.LOG && read.entryLimit != 1)) {
+      return false;
+    }
+    boolean hasValue = row.getKind() == RecordKind.VALUE || row.getKind() == RecordKind.LOG;
+    if (result.getLength() + (hasValue ? row.getValue().getLength() : 0)
+        > MAX_CACHED_RESULT_BYTES) {
+      return false;
+    }
+    result.writeRow(key, row);
+    return true;
+  }
+
+  /** Takes counters from memory even so: in the store, a hot one may have many deltas to add up. */
+  private void readFromStore() {
+    leadership.context.countEvent(Event.READ_FROM_STORE);
+    ReadRequest.Builder storeRead =
+        ReadRequest.newBuilder()
+            .setSnapshot(getSnapshot())
+            .setEntryLimit(read.entryLimit)
+            .setCursor(read.cursor);
+    var counters = new ResultWriter();
+    counters.beginResult(getSnapshot());
+    List<Integer> counterIndexes = new ArrayList<>();
+    for (KeyListReader keys = listKeys(); keys.next(); ) {
+      if (writeActiveCounter(keys.getKey(), counters)) {
+        counterIndexes.add(counterIndexes.size() + storeRead.getKeysCount());
+      } else {
+        storeRead.addKeys(keys.getKey().decodeKey());
+      }
+    }
+    leadership.store.readRecords(
+        storeRead.build(),
+        leadership.guardCallback(response -> sendStoredResult(response, counters, counterIndexes)));
+  }
+
+  private void sendStoredResult(
+      Response response, ResultWriter counters, List<Integer> counterIndexes) {
+    if (!response.hasReadResult()) {
+      sendResponse(response);
+      return;
+    }
+    ReadResult result = response.getReadResult();
+    if (!counterIndexes.isEmpty()) {
+      ReadResult parsed =
+          ProtoBuffers.parseMessage(
+              ReadResult.parser(), counters.getBuffer(), 0, counters.getLength());
+      ReadResult.Builder merged = result.toBuilder();
+      for (int position = 0; position < counterIndexes.size(); position++) {
+        merged.addRecords(counterIndexes.get(position), parsed.getRecords(position));
+      }
+      result = merged.build();
+    }
+    sendResult(new UnsafeBuffer(result.toByteArray()), result.getSerializedSize());
+  }
+
+  private KeyListReader listKeys() {
+    reader.keyList.wrap(read);
+    return reader.keyList;
+  }
+}

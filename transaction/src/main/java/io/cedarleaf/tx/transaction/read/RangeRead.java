@@ -1,0 +1,49 @@
+package io.cedarleaf.tx.transaction.read;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.storage.CursorScope;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import org.jspecify.annotations.Nullable;
+
+/** A read of one page of a scan. */
+final class RangeRead extends SnapshotRead {
+  private final ScanRequest scan;
+
+  RangeRead(Reader reader, ScanRequest scan, int timeoutMillis, Responder responder) {
+    super(reader, getRequestedSnapshot(scan), timeoutMillis, responder);
+    this.scan = scan;
+  }
+
+  private static long getRequestedSnapshot(ScanRequest scan) {
+    return scan.getSnapshot() == 0 && scan.getCursor().size() >= Long.BYTES
+        ? scan.getCursor().asReadOnlyByteBuffer().getLong()
+        : scan.getSnapshot();
+  }
+
+  @Override
+  @Nullable String findCursorError() {
+    return CursorScope.ofScan(scan).acceptsCursor(scan.getCursor())
+        ? null
+        : "cursor must come from a scan with the same partition and prefix";
+  }
+
+  @Override
+  boolean allowsStale() {
+    return false;
+  }
+
+  @Override
+  void findBlockers() {
+    EncodedKey range = EncodedKey.encodeKey(Steps.key(scan.getPartition(), scan.getPrefix()));
+    reader.validator.keys.findKeysInRange(range).forEach(this::waitIfBlocked);
+  }
+
+  @Override
+  void readRecords() {
+    leadership.store.scanRecords(
+        scan.toBuilder().setSnapshot(getSnapshot()).build(),
+        leadership.guardCallback(this::sendResponse));
+  }
+}

@@ -1,0 +1,31 @@
+package io.cedarleaf.tx.transaction.runtime;
+
+import io.cedarleaf.tx.storage.EncodedKey;
+import java.nio.ByteOrder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A reusable iterator over the keys of an {@link EncodedRead}. */
+public final class KeyListReader {
+  private final UnsafeBuffer keys = new UnsafeBuffer(new byte[0]);
+  private final EncodedKey key = new EncodedKey();
+  private int nextOffset;
+
+  public void wrap(EncodedRead read) {
+    keys.wrap(read.keys);
+    nextOffset = 0;
+  }
+
+  /** Advances to the next key, and returns false if there is none. */
+  public boolean next() {
+    if (nextOffset == keys.capacity()) {
+      return false;
+    }
+    key.wrap(keys, nextOffset + Short.BYTES, keys.getShort(nextOffset, ByteOrder.BIG_ENDIAN));
+    nextOffset = key.getOffset() + key.getLength();
+    return true;
+  }
+
+  public EncodedKey getKey() {
+    return key;
+  }
+}

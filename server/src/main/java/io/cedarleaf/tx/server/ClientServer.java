@@ -57,7 +57,9 @@ final class ClientServer implements AutoCloseable {
             .build();
     ServerBuilder builder =
         Server.builder()
-            .workerGroup(threadCount)
+            .workerGroup(
+                new ClientPortThreads(threadCount, dispatcher::getUnansweredCount),
+                /* shutdownOnStop= */ true)
             .disableServerHeader()
             .idleTimeout(Duration.ofMinutes(5))
             .pingInterval(Duration.ofSeconds(30))

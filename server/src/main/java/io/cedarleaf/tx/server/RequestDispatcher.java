@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ final class RequestDispatcher implements RequestExecutor {
   private record Routing(List<LoopQueue> queues, int shardCount) {}
 
   private final RequestMetrics metrics;
+  private final LongAdder unansweredCount = new LongAdder();
   private volatile Routing currentRouting = new Routing(List.of(), 0);
 
   RequestDispatcher(RequestMetrics metrics) {
@@ -61,6 +63,10 @@ final class RequestDispatcher implements RequestExecutor {
                 .map(t -> new LoopQueue(t, new AtomicLong(), new RequestView()))
                 .toList(),
             shardCount);
+  }
+
+  long getUnansweredCount() {
+    return unansweredCount.sum();
   }
 
   @Override
@@ -186,6 +192,7 @@ final class RequestDispatcher implements RequestExecutor {
 
     void enqueueRequests() {
       dispatch.buffer.retain();
+      unansweredCount.add(ranges.size() / 2);
       queue.queuedBytes().addAndGet(chargedBytes);
       queue.thread().runOnLoop(this::submitRequests);
     }
@@ -204,6 +211,7 @@ final class RequestDispatcher implements RequestExecutor {
 
     @Override
     public void acceptResponse(ClientResponse response) {
+      unansweredCount.decrement();
       metrics.recordResponse(response, queue.thread().getNowNanos() - dispatch.startNanos);
       dispatch.receiver.acceptResponse(response, queue.thread().getEventLoop());
     }

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -47,15 +46,6 @@ import org.reactivestreams.Subscription;
  */
 final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiver {
   private static final long PAUSE_BACKLOG_BYTES = 4 << 20;
-
-  /**
-   * With this many unanswered requests, sends are paced, so that more responses share a wake-up and
-   * a write. Like the requests' latency, the interval grows with their number.
-   */
-  private static final int MIN_PACED_REQUEST_COUNT = 32;
-
-  private static final long SEND_INTERVAL_NANOS_PER_REQUEST = 8_000;
-  private static final long MAX_SEND_INTERVAL_NANOS = 1_000_000;
   private static final String GZIP = "gzip";
   private static final ResponseHeaders HEADERS =
       ResponseHeaders.builder(HttpStatus.OK)
@@ -161,16 +151,7 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
   }
 
   private void sendResponses() {
-    long unansweredCount = requestCount - backlog.getAddedCount();
-    if (unansweredCount >= MIN_PACED_REQUEST_COUNT
-        && !outputBlocked
-        && backlog.getSizeBytes() > 0) {
-      long intervalNanos =
-          Math.min(MAX_SEND_INTERVAL_NANOS, unansweredCount * SEND_INTERVAL_NANOS_PER_REQUEST);
-      var _ = callThread.schedule(this::sendResponses, intervalNanos, NANOSECONDS);
-    } else {
-      sendScheduled.set(false);
-    }
+    sendScheduled.set(false);
     writeMessages();
   }
 

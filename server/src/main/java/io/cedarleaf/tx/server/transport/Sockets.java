@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -30,9 +31,11 @@ public final class Sockets {
   /** Returns a group with a single thread. */
   public static EventLoopGroup createEventLoop(String threadName) {
     return new MultiThreadIoEventLoopGroup(
-        1,
-        new DefaultThreadFactory(threadName, /* daemon= */ true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        1, new DefaultThreadFactory(threadName, /* daemon= */ true), createIoHandlerFactory());
+  }
+
+  public static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   static Class<? extends ServerChannel> getServerChannelType() {

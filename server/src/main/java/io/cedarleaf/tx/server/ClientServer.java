@@ -22,6 +22,8 @@ import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -60,6 +62,7 @@ final class ClientServer implements AutoCloseable {
             .workerGroup(
                 new ClientPortThreads(threadCount, dispatcher::getUnansweredCount),
                 /* shutdownOnStop= */ true)
+            .childChannelPipelineCustomizer(ClientServer::consolidateFlushes)
             .disableServerHeader()
             .idleTimeout(Duration.ofMinutes(5))
             .pingInterval(Duration.ofSeconds(30))
@@ -114,6 +117,14 @@ final class ClientServer implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+  }
+
+  /** Armeria flushes a response's headers and its body separately, which would be two packets. */
+  private static void consolidateFlushes(ChannelPipeline pipeline) {
+    pipeline.addFirst(
+        new FlushConsolidationHandler(
+            FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
+            /* consolidateWhenNoReadInProgress= */ true));
   }
 
   private static HttpResponse formatReadiness(boolean ready) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.client;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,8 @@ final class Call {
   /** A probe queues behind a large request, which is allowed to travel at 10 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
-  final Request request;
+  final ByteString serializedRequest;
+  private final boolean decidesOutcome;
 
   /** -1 if the request concerns no shard. */
   final int slot;
@@ -43,9 +45,10 @@ final class Call {
 
   @Nullable Response lastRefusal;
 
-  Call(Request request, long nowNanos, long timeoutNanos) {
-    this.request = request;
-    transferNanos = request.getSerializedSize() * TRANSFER_NANOS_PER_BYTE;
+  Call(Request request, ByteString serializedRequest, long nowNanos, long timeoutNanos) {
+    this.serializedRequest = serializedRequest;
+    decidesOutcome = request.hasCommit() || request.hasGetStatus() || request.hasAbort();
+    transferNanos = serializedRequest.size() * TRANSFER_NANOS_PER_BYTE;
     slot = Router.getSlot(request);
     this.timeoutNanos = timeoutNanos;
     deadlineNanos = nowNanos + timeoutNanos;
@@ -64,6 +67,6 @@ final class Call {
 
   /** Returns whether a send may have decided, or may yet decide, a transaction's outcome. */
   boolean hasUnknownOutcome() {
-    return inDoubt && (request.hasCommit() || request.hasGetStatus() || request.hasAbort());
+    return inDoubt && decidesOutcome;
   }
 }

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
@@ -9,6 +11,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.wire.RequestView;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -82,8 +85,11 @@ final class Dispatcher implements Transport.Listener {
   }
 
   CompletableFuture<Response> submit(Request request) {
+    ByteString serializedRequest;
     try {
-      RequestValidator.validateRequest(request);
+      RequestView view = RequestValidator.serializeRequest(request);
+      RequestValidator.validateRequest(view);
+      serializedRequest = UnsafeByteOperations.unsafeWrap(view.getBytes().getArray());
       // The remainder is for request_id, timeout_millis and the framing of the batch.
       Limits.checkLimit(
           "request size in bytes", request.getSerializedSize(), Limits.MAX_MESSAGE_BYTES - 64);
@@ -91,7 +97,7 @@ final class Dispatcher implements Transport.Listener {
       return CompletableFuture.completedFuture(
           Response.newBuilder().setRefusal(exception.toRefusal()).build());
     }
-    if (!limiter.tryAcquire(request)) {
+    if (!limiter.tryAcquire(serializedRequest)) {
       return CompletableFuture.completedFuture(
           Responses.createRefusal(
               RefusalCode.OVERLOADED,
@@ -104,7 +110,7 @@ final class Dispatcher implements Transport.Listener {
         request.getTimeoutMillis() == 0
             ? options.timeout().toNanos()
             : Integer.toUnsignedLong(request.getTimeoutMillis()) * 1_000_000;
-    var call = new Call(request, readClock(), timeoutNanos);
+    var call = new Call(request, serializedRequest, readClock(), timeoutNanos);
     submissions.add(call);
     scheduleDrain();
     return call.future;
@@ -282,7 +288,7 @@ final class Dispatcher implements Transport.Listener {
       Request query = route.startLeaderQuery(nowNanos);
       Node node = router.chooseNode(call, call.node);
       if (node != null) {
-        outbox.addRequest(node, query);
+        outbox.addRequest(node, query.toByteString());
       }
     }
   }
@@ -362,12 +368,13 @@ final class Dispatcher implements Transport.Listener {
             | (call.sendCount++ & ((1 << SEND_COUNT_BITS) - 1));
     long timeoutMillis =
         (remainingNanos - Math.min(MAX_REPLY_MARGIN_NANOS, remainingNanos / 5)) / 1_000_000;
-    outbox.addRequest(
-        node,
-        call.request.toBuilder()
+    Request sendFields =
+        Request.newBuilder()
             .setRequestId(call.requestId)
             .setTimeoutMillis((int) Math.max(1, Math.min(Limits.MAX_TIMEOUT_MILLIS, timeoutMillis)))
-            .build());
+            .build();
+    // A parser merges concatenated messages, and the later value of a field wins.
+    outbox.addRequest(node, call.serializedRequest.concat(sendFields.toByteString()));
   }
 
   private void handleResponse(Call call, Response response, Node node) {
@@ -424,7 +431,7 @@ final class Dispatcher implements Transport.Listener {
     if (call.firstNode != null) {
       call.firstNode.callCount--;
     }
-    limiter.release(call.request);
+    limiter.release(call.serializedRequest);
     call.future.complete(
         call.hasUnknownOutcome() ? Responses.convertToUnknownOutcome(response) : response);
   }

@@ -133,7 +133,8 @@ final class FailureDetector {
   private void requestMap(Node node) {
     // The request_id of 0 belongs to no call.
     var mapRequest = ClusterMapRequest.newBuilder().setKnownVersion(router.getMapVersion());
-    outbox.addRequest(node, Request.newBuilder().setGetClusterMap(mapRequest).build());
+    outbox.addRequest(
+        node, Request.newBuilder().setGetClusterMap(mapRequest).build().toByteString());
   }
 
   private boolean tryAcquireSearchProbe(long nowNanos) {

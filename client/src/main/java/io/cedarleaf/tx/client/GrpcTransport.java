@@ -1,6 +1,9 @@
 package io.cedarleaf.tx.client;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.Request;
@@ -87,6 +90,11 @@ final class GrpcTransport implements Transport {
 
   @Override
   public void send(String endpoint, List<Request> requests) {
+    sendSerialized(endpoint, Lists.transform(requests, Request::toByteString));
+  }
+
+  @Override
+  public void sendSerialized(String endpoint, List<ByteString> requests) {
     Connection connection = connections.get(endpoint);
     if (connection == null) {
       try {
@@ -123,7 +131,7 @@ final class GrpcTransport implements Transport {
     private final String endpoint;
     private final ManagedChannel channel;
     private final ClientCall<RequestBatch, ResponseBatch> call;
-    private final Queue<Request> queue = new ArrayDeque<>();
+    private final Queue<ByteString> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long receivedCount;
 
@@ -162,10 +170,10 @@ final class GrpcTransport implements Transport {
           });
     }
 
-    private void enqueueRequests(List<Request> requests) {
-      for (Request request : requests) {
+    private void enqueueRequests(List<ByteString> requests) {
+      for (ByteString request : requests) {
         queue.add(request);
-        addQueuedBytes(request.getSerializedSize());
+        addQueuedBytes(request.size());
       }
       writeBatches();
       if (totalQueuedBytes > MAX_QUEUED_BYTES) {
@@ -181,16 +189,20 @@ final class GrpcTransport implements Transport {
 
     private void writeBatches() {
       while (!queue.isEmpty() && call.isReady()) {
-        var batch = RequestBatch.newBuilder();
+        // As an unknown field, the requests are written without being parsed again.
+        var requests = UnknownFieldSet.Field.newBuilder();
         long batchBytes = 0;
         do {
-          Request request = queue.remove();
-          batch.addRequests(request);
-          batchBytes += request.getSerializedSize();
-        } while (!queue.isEmpty()
-            && batchBytes + queue.element().getSerializedSize() <= MAX_BATCH_BYTES);
+          ByteString request = queue.remove();
+          requests.addLengthDelimited(request);
+          batchBytes += request.size();
+        } while (!queue.isEmpty() && batchBytes + queue.element().size() <= MAX_BATCH_BYTES);
         addQueuedBytes(-batchBytes);
-        call.sendMessage(batch.build());
+        UnknownFieldSet fields =
+            UnknownFieldSet.newBuilder()
+                .addField(RequestBatch.REQUESTS_FIELD_NUMBER, requests.build())
+                .build();
+        call.sendMessage(RequestBatch.newBuilder().setUnknownFields(fields).build());
       }
     }
 

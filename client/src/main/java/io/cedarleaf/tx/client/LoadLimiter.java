@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.client;
 
-import io.cedarleaf.tx.api.proto.Request;
+import com.google.protobuf.ByteString;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -24,9 +24,9 @@ final class LoadLimiter {
   }
 
   /** Reserves capacity for request within the configured bounds. Thread-safe. */
-  boolean tryAcquire(Request request) {
+  boolean tryAcquire(ByteString request) {
     int newCount = requestCount.incrementAndGet();
-    long newBytes = sizeBytes.addAndGet(request.getSerializedSize());
+    long newBytes = sizeBytes.addAndGet(request.size());
     if (newCount > options.maxOutstandingRequests() || newBytes > options.maxOutstandingBytes()) {
       release(request);
       return false;
@@ -35,9 +35,9 @@ final class LoadLimiter {
   }
 
   /** Thread-safe. */
-  void release(Request request) {
+  void release(ByteString request) {
     requestCount.decrementAndGet();
-    sizeBytes.addAndGet(-request.getSerializedSize());
+    sizeBytes.addAndGet(-request.size());
   }
 
   void recordCompletion() {

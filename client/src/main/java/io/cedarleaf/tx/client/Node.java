@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.client;
 
-import io.cedarleaf.tx.api.proto.Request;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,7 +9,7 @@ final class Node {
   final String endpoint;
 
   /** Requests to send at the end of the current scheduler task. */
-  final List<Request> unsentRequests = new ArrayList<>();
+  final List<ByteString> unsentRequests = new ArrayList<>();
 
   /** Whether the node has shown that it belongs to the cluster. */
   boolean verified;

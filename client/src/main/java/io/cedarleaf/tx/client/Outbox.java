@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.client;
 
-import io.cedarleaf.tx.api.proto.Request;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Collects the requests of one scheduler task into one batch for each node. */
+/** Collects the serialized requests of one scheduler task into one batch for each node. */
 final class Outbox {
   private final Transport transport;
   private final List<Node> nodesToFlush = new ArrayList<>();
@@ -13,7 +13,7 @@ final class Outbox {
     this.transport = transport;
   }
 
-  void addRequest(Node node, Request request) {
+  void addRequest(Node node, ByteString request) {
     if (node.unsentRequests.isEmpty()) {
       nodesToFlush.add(node);
     }
@@ -22,7 +22,7 @@ final class Outbox {
 
   void flush() {
     for (Node node : nodesToFlush) {
-      transport.send(node.endpoint, List.copyOf(node.unsentRequests));
+      transport.sendSerialized(node.endpoint, List.copyOf(node.unsentRequests));
       node.unsentRequests.clear();
     }
     nodesToFlush.clear();

@@ -1,7 +1,11 @@
 package io.cedarleaf.tx.client;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,6 +31,21 @@ public interface Transport {
 
   /** Sends requests without blocking, and connects first if necessary. */
   void send(String endpoint, List<Request> requests);
+
+  /**
+   * Like send, which it calls by default. The client calls this, as it keeps requests serialized.
+   */
+  default void sendSerialized(String endpoint, List<ByteString> requests) {
+    List<Request> parsedRequests = new ArrayList<>();
+    for (ByteString request : requests) {
+      try {
+        parsedRequests.add(Request.parseFrom(request));
+      } catch (InvalidProtocolBufferException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    send(endpoint, parsedRequests);
+  }
 
   /** Discards the connection to endpoint, if any, without telling the listener. */
   default void disconnect(String endpoint) {}

@@ -105,8 +105,11 @@ final class Reader {
 
   private void observeNote(int userIndex, long snapshot, KeyRecord note) {
     int saveIndex = DataSet.parseSaveIndex(note.getValue());
+    // Unlike ByteString.equals, the comparison of buffers is vectorized.
     if (note.getKind() != RecordKind.ABSENT
-        && !note.getValue().equals(context.dataSet().generateNote(userIndex, saveIndex))) {
+        && !note.getValue()
+            .asReadOnlyByteBuffer()
+            .equals(context.dataSet().generateNote(userIndex, saveIndex).asReadOnlyByteBuffer())) {
       context
           .violations()
           .addViolation(

@@ -32,6 +32,9 @@ final class SaveDriver {
   private static final int RECENT_USER_COUNT = 64;
   private static final long IDLE_WAIT_NANOS = 1_000_000;
 
+  /** A wake-up costs about as much as a save. The lag that this adds counts as latency. */
+  private static final long MIN_SLEEP_NANOS = 250_000;
+
   private final RunContext context;
   private final WorkloadOptions options;
   private final Statistics statistics;
@@ -93,7 +96,8 @@ final class SaveDriver {
         }
       } else if (nowNanos >= endNanos) {
         return;
-      } else if (idleClients.tryAcquire(Math.min(nextDueNanos, endNanos) - nowNanos, NANOSECONDS)) {
+      } else if (idleClients.tryAcquire(
+          Math.max(MIN_SLEEP_NANOS, Math.min(nextDueNanos, endNanos) - nowNanos), NANOSECONDS)) {
         startClosedLoopSave(idleClients);
       }
     }

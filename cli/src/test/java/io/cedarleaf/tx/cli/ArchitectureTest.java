@@ -11,6 +11,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.GivenClassesConjunction;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -128,7 +130,7 @@ class ArchitectureTest {
                         SecureRandom.class,
                         Clock.class,
                         InstantSource.class))
-                .and(not(belongToAnyOf(TimeUnit.class))))
+                .and(not(belongToAnyOf(TimeUnit.class, ByteBuf.class, ByteBufAllocator.class))))
         .check(CLASSES);
   }
 

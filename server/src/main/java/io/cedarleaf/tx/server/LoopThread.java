@@ -17,6 +17,7 @@ import io.cedarleaf.tx.server.transport.PeerLink;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
+import io.cedarleaf.tx.server.transport.TurnEventLoop;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
@@ -56,16 +57,18 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final IntFunction<LoopThread> siblings;
   private final PeerSecurity security;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final EventLoop eventLoop;
+  private final TurnEventLoop eventLoop;
   private final ExecutorService diskThreads;
   private final RandomGenerator random = new SplittableRandom();
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
+  private final Function<Integer, PeerLink> linkFactory = this::createLink;
   private final AtomicInteger queuedSiblingFrameCount = new AtomicInteger();
   private final LongAdder droppedFrameCount = new LongAdder();
   private final LongAdder sentByteCount = new LongAdder();
   private final LongAdder receivedFrameCount = new LongAdder();
   private final LongAdder receivedByteCount = new LongAdder();
   private @Nullable NodeLoop loop;
+  private volatile int publishedRequestCount;
   private volatile boolean stopped;
 
   LoopThread(
@@ -81,7 +84,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     this.siblings = siblings;
     this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
-    eventLoop = Sockets.createEventLoop("loop-" + identity.loopIndex()).next();
+    eventLoop = Sockets.createTurnEventLoop("loop-" + identity.loopIndex());
     diskThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("disk-" + identity.loopIndex() + "-", 0).factory());
@@ -106,11 +109,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   /** Runs action on the loop's thread. Called from any thread. */
   void runOnLoop(Consumer<NodeLoop> action) {
-    try {
-      eventLoop.execute(() -> runGuarded(() -> action.accept(requireNonNull(loop))));
-    } catch (RejectedExecutionException e) {
-      reportFatalError(e);
-    }
+    execute(() -> action.accept(requireNonNull(loop)));
   }
 
   <T> CompletableFuture<T> queryLoop(Function<NodeLoop, T> query) {
@@ -178,7 +177,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public void adoptChannel(int nodeId, FrameChannel channel) {
     if (nodeId < maps.getMap().getNodesCount()) {
-      links.computeIfAbsent(nodeId, this::createLink).adoptChannel(channel);
+      links.computeIfAbsent(nodeId, linkFactory).adoptChannel(channel);
     }
   }
 
@@ -197,13 +196,33 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     return random;
   }
 
-  /**
-   * Netty drains its task queue, including tasks added meanwhile, before it polls sockets again,
-   * but collects due timers only after a poll. A timer thus cannot starve network input.
-   */
+  @Override
+  public void scheduleTurnEnd(Runnable task) {
+    eventLoop.scheduleTurnEnd(() -> runGuarded(task));
+  }
+
+  @Override
+  public void setTurnInterval(long intervalNanos) {
+    eventLoop.setTurnInterval(intervalNanos);
+  }
+
+  @Override
+  public int sumRequestCounts(int requestCount) {
+    publishedRequestCount = requestCount;
+    int sum = 0;
+    for (int loopIndex = 0; loopIndex < identity.loopCount(); loopIndex++) {
+      sum += siblings.apply(loopIndex).publishedRequestCount;
+    }
+    return sum;
+  }
+
   @Override
   public void execute(Runnable task) {
-    schedule(0, task);
+    try {
+      eventLoop.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException e) {
+      reportFatalError(e);
+    }
   }
 
   @Override
@@ -251,7 +270,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     if (nodeId >= maps.getMap().getNodesCount()) {
       // A node that joined after the stored map has no known address yet.
       dropFrame(frame);
-    } else if (links.computeIfAbsent(nodeId, this::createLink).sendFrame(frame)) {
+    } else if (links.computeIfAbsent(nodeId, linkFactory).sendFrame(frame)) {
       sentByteCount.add(sizeBytes);
     } else {
       droppedFrameCount.increment();
@@ -276,16 +295,12 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       return;
     }
     sibling.queuedSiblingFrameCount.incrementAndGet();
-    try {
-      sibling.eventLoop.execute(
-          () -> {
-            sibling.queuedSiblingFrameCount.decrementAndGet();
-            sibling.deliverFrame(frame);
-            frame.release();
-          });
-    } catch (RejectedExecutionException e) {
-      sibling.reportFatalError(e);
-    }
+    sibling.execute(
+        () -> {
+          sibling.queuedSiblingFrameCount.decrementAndGet();
+          sibling.deliverFrame(frame);
+          frame.release();
+        });
   }
 
   private void dropFrame(ByteBuf frame) {

@@ -202,6 +202,7 @@ public record ClusterConfig(
         chooseValue(random, 256, 4 << 10, 512 << 10),
         new LoopOptions.Batching(
             chooseValue(random, 200, 1 << 20, 1 << 20),
+            LoopOptions.DEFAULT.batching().turnInterval(),
             Duration.ofMillis(chooseValue(random, 0, 1, 1, 5)),
             chooseValue(random, 100, 50_000, 50_000)),
         new ScrubOptions(

@@ -141,6 +141,9 @@ final class SimulatedProcess {
   private final class Environment implements LoopEnvironment {
     private final RandomGenerator loopRandom;
     private long lastTaskNanos;
+    private long lastTurnNanos;
+    private long turnIntervalNanos;
+    private int publishedRequestCount;
 
     Environment(RandomGenerator loopRandom) {
       this.loopRandom = loopRandom;
@@ -159,6 +162,28 @@ final class SimulatedProcess {
     @Override
     public RandomGenerator getRandom() {
       return loopRandom;
+    }
+
+    @Override
+    public void scheduleTurnEnd(Runnable task) {
+      long nowNanos = events.getNowNanos();
+      lastTurnNanos = Math.max(nowNanos, lastTurnNanos + turnIntervalNanos);
+      if (lastTurnNanos == nowNanos) {
+        execute(task);
+      } else {
+        schedule(lastTurnNanos - nowNanos, task);
+      }
+    }
+
+    @Override
+    public void setTurnInterval(long intervalNanos) {
+      turnIntervalNanos = intervalNanos;
+    }
+
+    @Override
+    public int sumRequestCounts(int requestCount) {
+      publishedRequestCount = requestCount;
+      return environments.stream().mapToInt(each -> each.publishedRequestCount).sum();
     }
 
     /** Keeps the order of tasks. The delay lets input arrive in between, so that batches form. */

@@ -129,6 +129,11 @@ public final class TransactionService {
             && groupsWithDataLoss.get(group);
   }
 
+  /** Returns the number of client requests that have started and have no response yet. */
+  public int getRequestCount() {
+    return gateway.getRequestCount();
+  }
+
   /** Must be called every TICK_INTERVAL_NANOS. */
   public void tick() {
     gateway.tick();

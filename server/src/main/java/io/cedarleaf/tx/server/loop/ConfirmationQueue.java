@@ -2,51 +2,52 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.RaftReplica;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import org.agrona.collections.LongArrayQueue;
 
 /** The callbacks that wait for a majority to confirm one replica's leadership. */
 final class ConfirmationQueue {
-  private record Confirmation(long round, Runnable callback) {}
-
   private final RaftReplica raft;
-  private final List<Runnable> unsentCallbacks = new ArrayList<>();
-  private final ArrayDeque<Confirmation> sentConfirmations = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
+
+  /** The round of each of the first callbacks. The others wait for {@link #startRound}. */
+  private final LongArrayQueue rounds = new LongArrayQueue();
 
   ConfirmationQueue(RaftReplica raft) {
     this.raft = raft;
   }
 
   void addCallback(Runnable callback) {
-    unsentCallbacks.add(callback);
+    callbacks.add(callback);
   }
 
   /** Returns whether a callback waits for {@link #startRound}. */
   boolean needsRound() {
-    return !unsentCallbacks.isEmpty();
+    return rounds.size() < callbacks.size();
   }
 
   void startRound() {
-    for (Runnable callback : unsentCallbacks) {
-      sentConfirmations.add(new Confirmation(raft.requestConfirmation(), callback));
+    if (needsRound()) {
+      long round = raft.requestConfirmation();
+      while (needsRound()) {
+        rounds.addLong(round);
+      }
     }
-    unsentCallbacks.clear();
   }
 
   boolean hasConfirmedCallback() {
-    Confirmation oldest = sentConfirmations.peek();
-    return oldest != null && oldest.round() <= raft.getConfirmedRound();
+    return !rounds.isEmpty() && rounds.peekLong() <= raft.getConfirmedRound();
   }
 
   void runConfirmedCallbacks() {
     while (hasConfirmedCallback()) {
-      sentConfirmations.remove().callback().run();
+      rounds.removeLong();
+      callbacks.remove().run();
     }
   }
 
   /** Must be called when the leadership ends, because each term numbers its own rounds. */
   void clear() {
-    unsentCallbacks.clear();
-    sentConfirmations.clear();
+    callbacks.clear();
+    rounds.clear();
   }
 }

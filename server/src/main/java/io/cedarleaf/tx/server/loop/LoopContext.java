@@ -21,6 +21,7 @@ final class LoopContext implements StorageEnvironment {
   private final Map<LoopEvent, long[]> eventCounts = new EnumMap<>(LoopEvent.class);
   private final EntryPool entryPool;
   private ClusterMap map;
+  private long taskStartNanos;
   private boolean turnScheduled;
   private volatile boolean stopped;
 
@@ -32,6 +33,7 @@ final class LoopContext implements StorageEnvironment {
       Runnable endTurn) {
     this.identity = identity;
     this.map = map;
+    this.taskStartNanos = environment.getNowNanos();
     this.entryPool = environment.createEntryPool();
     this.options = options;
     this.environment = environment;
@@ -55,6 +57,11 @@ final class LoopContext implements StorageEnvironment {
     map = storedMap;
   }
 
+  /** Returns when the current task began, which is cheaper than reading the clock. */
+  long getTaskStartNanos() {
+    return taskStartNanos;
+  }
+
   long getEpochMicros() {
     return environment.getEpochMicros();
   }
@@ -75,7 +82,7 @@ final class LoopContext implements StorageEnvironment {
   void requestTurnEnd() {
     if (!turnScheduled) {
       turnScheduled = true;
-      environment.execute(turnTask);
+      environment.scheduleTurnEnd(turnTask);
     }
   }
 
@@ -138,6 +145,7 @@ final class LoopContext implements StorageEnvironment {
     if (stopped) {
       return;
     }
+    taskStartNanos = environment.getNowNanos();
     try {
       task.run();
     } catch (SupersededException error) {

@@ -17,7 +17,16 @@ public interface LoopEnvironment {
 
   RandomGenerator getRandom();
 
-  /** Runs task on this loop after the tasks and network input that are ready now. Thread-safe. */
+  /** Runs task after the tasks and network input that are ready now. At most one is pending. */
+  void scheduleTurnEnd(Runnable task);
+
+  /** Lets the loop leave input waiting, so that its turns are at least intervalNanos apart. */
+  void setTurnInterval(long intervalNanos);
+
+  /** Publishes this loop's requestCount, and returns the sum of the last counts of all loops. */
+  int sumRequestCounts(int requestCount);
+
+  /** Runs task on this loop after the tasks that are ready now. Thread-safe. */
   void execute(Runnable task);
 
   /** Runs a blocking storage task on a cached thread pool. Thread-safe. */

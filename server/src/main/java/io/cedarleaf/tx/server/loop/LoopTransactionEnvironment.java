@@ -10,7 +10,7 @@ final class LoopTransactionEnvironment implements Environment {
   private final LoopContext context;
   private final LoopEnvironment environment;
   private final Outbox outbox;
-  private final ReplicationPacer pacer;
+  private final LoadGauge load;
   private final LocalFrames localFrames;
 
   LoopTransactionEnvironment(
@@ -18,11 +18,11 @@ final class LoopTransactionEnvironment implements Environment {
       LoopEnvironment environment,
       Outbox outbox,
       LocalFrames localFrames,
-      ReplicationPacer pacer) {
+      LoadGauge load) {
     this.context = context;
     this.environment = environment;
     this.outbox = outbox;
-    this.pacer = pacer;
+    this.load = load;
     identity = context.getIdentity();
     this.localFrames = localFrames;
   }
@@ -54,7 +54,7 @@ final class LoopTransactionEnvironment implements Environment {
 
   @Override
   public long getNowNanos() {
-    return environment.getNowNanos();
+    return context.getTaskStartNanos();
   }
 
   @Override
@@ -69,7 +69,7 @@ final class LoopTransactionEnvironment implements Environment {
       return localFrames.reserveRecord(RecordKind.TRANSACTION, loopSelector, length);
     }
     Outbox.Urgency urgency = Outbox.Urgency.NORMAL;
-    if (isLazy && pacer.isBusy()) {
+    if (isLazy && load.isBusy()) {
       context.countEvent(LoopEvent.MESSAGE_DEFERRED);
       urgency = Outbox.Urgency.LAZY;
     }

@@ -48,9 +48,11 @@ public final class NodeLoop implements AutoCloseable {
 
   private final LoopIdentity identity;
   private final LoopContext context;
+  private final LoopEnvironment environment;
   private final LoopDisk disk;
   private final FrameBudget frameBudget;
   private final Outbox outbox;
+  private final LoadGauge load = new LoadGauge();
   private final ReplicaScheduler scheduler;
   private final LocalFrames localFrames;
   private final TransactionService transactions;
@@ -84,15 +86,16 @@ public final class NodeLoop implements AutoCloseable {
       LogDirectory markDirectory)
       throws IOException {
     this.identity = identity;
+    this.environment = environment;
     context = new LoopContext(identity, map, options, environment, this::endTurn);
     disk = new LoopDisk(context, logDirectory, store, markDirectory);
     frameBudget = new FrameBudget(context);
     outbox = new Outbox(context, environment, frameBudget);
-    var pacer = new ReplicationPacer(context, frameBudget);
+    var pacer = new ReplicationPacer(context, frameBudget, load);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
     var transactionEnvironment =
-        new LoopTransactionEnvironment(context, environment, outbox, localFrames, pacer);
+        new LoopTransactionEnvironment(context, environment, outbox, localFrames, load);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
     snapshotSender = new SnapshotSender(context, outbox);
     snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
@@ -271,6 +274,9 @@ public final class NodeLoop implements AutoCloseable {
     }
     transactions.tick();
     frameBudget.tick();
+    load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
+    environment.setTurnInterval(
+        load.computeIntervalNanos(context.getOptions().batching().turnInterval()));
     disk.tick();
     compactor.tick(tickNumber);
     comparator.tick();

@@ -64,7 +64,7 @@ final class Outbox {
     this.context = context;
     this.environment = environment;
     this.budget = budget;
-    this.nextTurnNanos = context.getNowNanos();
+    this.nextTurnNanos = context.getTaskStartNanos();
   }
 
   /** Adds a record, and returns its body, which the caller must fill before the next call. */
@@ -83,7 +83,7 @@ final class Outbox {
           case IMMEDIATE -> link.sentNanos;
           case NORMAL ->
               link.sentNanos + Math.max(budget.getIntervalNanos(), link.peerIntervalNanos);
-          case LAZY -> context.getNowNanos() + Environment.MAX_LAZY_DELAY_NANOS;
+          case LAZY -> context.getTaskStartNanos() + Environment.MAX_LAZY_DELAY_NANOS;
         };
     if (link.frame.isEmpty() || dueNanos - link.dueNanos < 0) {
       link.dueNanos = dueNanos;
@@ -118,7 +118,7 @@ final class Outbox {
 
   /** Sends the frames that are due, and ensures a turn for the next one. */
   void flush() {
-    long nowNanos = context.getNowNanos();
+    long nowNanos = context.getTaskStartNanos();
     long waitNanos = NodeLoop.TICK_NANOS;
     for (Link link : pendingLinks) {
       if (link.dueNanos - nowNanos < TIMER_SLACK_NANOS) {
@@ -142,7 +142,7 @@ final class Outbox {
           new Link(
               nodeId,
               new FrameWriter(environment.getFrameAllocator()),
-              context.getNowNanos() - FrameBudget.MAX_INTERVAL_NANOS);
+              context.getTaskStartNanos() - FrameBudget.MAX_INTERVAL_NANOS);
       linksByNodeId.put(nodeId, link);
     }
     return link;
@@ -154,6 +154,6 @@ final class Outbox {
     int intervalMicros = (int) NANOSECONDS.toMicros(budget.getIntervalNanos());
     environment.sendToNode(
         link.nodeId, link.frame.finishFrame(context.getNodeId(), intervalMicros));
-    link.sentNanos = context.getNowNanos();
+    link.sentNanos = context.getTaskStartNanos();
   }
 }

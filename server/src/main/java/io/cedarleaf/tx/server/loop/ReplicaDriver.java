@@ -82,6 +82,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private long durableIndex;
   private int demotedCount;
   private boolean proposalRequested;
+  private boolean awaitsRound;
   private boolean dirty;
   private boolean closed;
 
@@ -287,14 +288,21 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     return completed;
   }
 
-  /** Returns whether a proposal or a confirmation waits for {@link #startRound}. */
-  boolean needsRound() {
-    return leadingTerm != NOT_LEADING
-        && ((proposalRequested && raft.canPropose()) || confirmations.needsRound());
+  /**
+   * Returns true, once for each round, if a proposal or a confirmation waits for {@link
+   * #startRound}.
+   */
+  boolean pollRoundRequest() {
+    if (awaitsRound || leadingTerm == NOT_LEADING) {
+      return false;
+    }
+    awaitsRound = (proposalRequested && raft.canPropose()) || confirmations.needsRound();
+    return awaitsRound;
   }
 
   /** Passes the waiting proposals and confirmations to Raft. */
   void startRound() {
+    awaitsRound = false;
     markDirty();
     confirmations.startRound();
     while (proposalRequested && leadingTerm != NOT_LEADING && raft.canPropose()) {

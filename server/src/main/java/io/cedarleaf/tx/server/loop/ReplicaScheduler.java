@@ -1,18 +1,17 @@
 package io.cedarleaf.tx.server.loop;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Tracks which replicas of a loop have work, so that the end of a turn visits only those. */
 final class ReplicaScheduler {
   private final LoopDisk disk;
   private final ReplicationPacer pacer;
-  private final List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
+  private List<ReplicaDriver> dirtyReplicas = new ArrayList<>();
+  private List<ReplicaDriver> spareList = new ArrayList<>();
 
   /** These have proposals or confirmations for the next replication round. */
-  private final Set<ReplicaDriver> waitingLeaders = new LinkedHashSet<>();
+  private final List<ReplicaDriver> waitingLeaders = new ArrayList<>();
 
   /** These have committed entries that wait for the store's backlog to shrink. */
   private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
@@ -49,7 +48,7 @@ final class ReplicaScheduler {
 
   void startRoundIfDue() {
     for (ReplicaDriver replica : dirtyReplicas) {
-      if (replica.needsRound()) {
+      if (replica.pollRoundRequest()) {
         waitingLeaders.add(replica);
       }
     }
@@ -60,8 +59,11 @@ final class ReplicaScheduler {
   }
 
   void flushReplicas() {
-    List<ReplicaDriver> flushedReplicas = List.copyOf(dirtyReplicas);
-    dirtyReplicas.clear();
+    // A flush may mark its replica dirty again.
+    List<ReplicaDriver> flushedReplicas = dirtyReplicas;
+    dirtyReplicas = spareList;
     flushedReplicas.forEach(ReplicaDriver::flush);
+    flushedReplicas.clear();
+    spareList = flushedReplicas;
   }
 }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -21,6 +22,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Creates Netty's event loops and sockets, with epoll where it is available. */
@@ -32,6 +34,19 @@ public final class Sockets {
   public static EventLoopGroup createEventLoop(String threadName) {
     return new MultiThreadIoEventLoopGroup(
         1, new DefaultThreadFactory(threadName, /* daemon= */ true), createIoHandlerFactory());
+  }
+
+  public static TurnEventLoop createTurnEventLoop(String threadName) {
+    var group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(threadName, /* daemon= */ true), createIoHandlerFactory()) {
+          @Override
+          protected IoEventLoop newChild(
+              Executor executor, IoHandlerFactory factory, Object... arguments) {
+            return new TurnEventLoop(this, executor, factory);
+          }
+        };
+    return (TurnEventLoop) group.next();
   }
 
   public static IoHandlerFactory createIoHandlerFactory() {

@@ -33,7 +33,8 @@ final class BatchingTest {
           () -> {});
   private final FrameBudget budget = new FrameBudget(context);
   private final Outbox outbox = new Outbox(context, environment, budget);
-  private final ReplicationPacer pacer = new ReplicationPacer(context, budget);
+  private final LoadGauge load = new LoadGauge();
+  private final ReplicationPacer pacer = new ReplicationPacer(context, budget, load);
 
   @Test
   void sendsLazyMessageWithTheNextFrame() {
@@ -84,15 +85,34 @@ final class BatchingTest {
   }
 
   @Test
-  void allowsBurstAndThenOneRoundPerInterval() {
+  void neverDelaysTheRoundsOfALoneClient() {
+    sampleLoad(1);
+    for (int roundCount = 0; roundCount < 1_000; roundCount++) {
+      nowNanos += 100_000;
+      context.runTask(() -> {});
+      assertThat(pacer.tryStartRound()).isTrue();
+    }
+    assertThat(load.isBusy()).isFalse();
+  }
+
+  @Test
+  void startsOneRoundPerIntervalUnderLoad() {
+    sampleLoad(1_000);
     advanceTime(100);
-    assertThat(startRounds()).isEqualTo(4);
-    assertThat(pacer.isBusy()).isTrue();
+
+    assertThat(startRounds()).isEqualTo(2);
+    assertThat(load.isBusy()).isTrue();
     assertThat(timerNanos).containsExactly(MILLISECONDS.toNanos(101));
     advanceTime(1);
     assertThat(startRounds()).isEqualTo(1);
-    advanceTime(100);
-    assertThat(pacer.isBusy()).isFalse();
+    sampleLoad(0);
+    assertThat(load.isBusy()).isFalse();
+  }
+
+  private void sampleLoad(int requestCount) {
+    for (int tick = 0; tick < 40; tick++) {
+      load.addSample(requestCount);
+    }
   }
 
   private void sendRecord(int nodeId, Outbox.Urgency urgency) {
@@ -122,7 +142,7 @@ final class BatchingTest {
     if (nowNanos % NodeLoop.TICK_NANOS == 0) {
       budget.tick();
     }
-    outbox.flush();
+    context.runTask(outbox::flush);
   }
 
   private final class FakeEnvironment implements LoopEnvironment {
@@ -139,6 +159,17 @@ final class BatchingTest {
     @Override
     public RandomGenerator getRandom() {
       return new SplittableRandom(1);
+    }
+
+    @Override
+    public void scheduleTurnEnd(Runnable task) {}
+
+    @Override
+    public void setTurnInterval(long intervalNanos) {}
+
+    @Override
+    public int sumRequestCounts(int requestCount) {
+      return requestCount;
     }
 
     @Override

@@ -137,6 +137,10 @@ public final class Gateway {
     readSender.finishTurn();
   }
 
+  public int getRequestCount() {
+    return requests.size();
+  }
+
   public void tick() {
     admission.tick();
     if (!context.hasPassed(earliestDeadlineNanos)) {

@@ -16,6 +16,7 @@ import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.LogEntry;
@@ -24,6 +25,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,29 @@ class OperationTest extends Scenario {
 
   OperationTest(int shard) {
     this.key = createKey(shard, "key");
+  }
+
+  @Test
+  void commandsOfOneTurnSpanSeveralEntries() {
+    ByteString value = ByteString.copyFrom(new byte[600 << 10]);
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    List<Key> keys =
+        IntStream.range(0, 3).mapToObj(index -> createKey(PARTICIPANT, "key" + index)).toList();
+    participant.holdCommits();
+    List<PendingResponse> commits =
+        keys.stream()
+            .map(key -> createCommit(createId(HOME), put(key, value, ANY)).build())
+            .map(request -> new PendingResponse(cluster, gateway, request))
+            .toList();
+    cluster.runUntilIdle();
+    assertThat(participant.getLeader().uncommittedEntries)
+        .extracting(entry -> entry.size() / value.size())
+        .containsExactly(2, 1);
+    participant.releaseCommits();
+
+    commits.forEach(PendingResponse::awaitCommit);
+    participant.replaceLeader();
+    assertThat(keys).allMatch(key -> read(key).getValue().equals(value));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +64,13 @@ public final class IdTable<V> {
   }
 
   public void clear() {
-    if (size > 0) {
+    if (values.length > RETAINED_CAPACITY) {
       ids = new long[2 * MIN_CAPACITY];
       values = new Object[MIN_CAPACITY];
-      size = 0;
+    } else if (size > 0) {
+      Arrays.fill(values, null);
     }
+    size = 0;
   }
 
   public void forEach(Visitor<V> visitor) {

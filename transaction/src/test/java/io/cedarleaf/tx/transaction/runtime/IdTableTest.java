@@ -33,5 +33,10 @@ class IdTableTest {
       table.forEach((high, low, value) -> actual.put(new UUID(high, low), value));
       assertThat(actual).isEqualTo(expected).hasSize(table.size());
     }
+    table.clear();
+    assertThat(table.isEmpty()).isTrue();
+    assertThat(expected.keySet())
+        .allMatch(
+            id -> table.get(id.getMostSignificantBits(), id.getLeastSignificantBits()) == null);
   }
 }

@@ -1,83 +1,96 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.primitives.Ints;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies each group that target lacks, and that reads cleanly, from source. With freesSource, it
- * deletes source's files as their groups become durable in target, and so needs little free space.
+ * Copies each group that target lacks, and that reads cleanly, from source. Each step adds one
+ * compressed file to target's last level, which causes no compaction. With freesSource, it then
+ * deletes source's files below that key, and so needs little free space however large a group is.
  */
 record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean freesSource) {
-  private static final int BATCH_BYTES = 256 << 10;
-  private static final int FLUSH_BYTES = 16 << 20;
-
   /** Can be repeated after a crash. Neither generation may be written meanwhile. */
   void copyGroups() throws IOException {
-    var copiedGroups = new ArrayList<Integer>();
-    long unflushedBytes = 0;
     for (int group : List.copyOf(target.getMissingGroups())) {
-      OptionalLong sizeBytes = copyGroup(group);
-      if (sizeBytes.isPresent()) {
-        copiedGroups.add(group);
-        unflushedBytes += sizeBytes.getAsLong();
-      }
-      if (unflushedBytes >= FLUSH_BYTES) {
-        completeGroups(copiedGroups);
-        unflushedBytes = 0;
+      try {
+        copyGroup(group);
+      } catch (DamageException damage) {
+        // The group stays missing.
       }
     }
-    completeGroups(copiedGroups);
   }
 
-  /** Returns the size of the rows, or nothing if they are damaged. */
-  private OptionalLong copyGroup(int group) {
+  private void copyGroup(int group) throws IOException {
     byte[] startKey = Ints.toByteArray(group);
     byte[] endKey = Ints.toByteArray(group + 1);
-    try (View view = source.getRows().openSnapshot(endKey)) {
-      source.checkGroups(startKey, group + 1);
+    source.checkGroups(startKey, group + 1);
+    Map<Table, byte[]> lastKeys = Map.of();
+    if (target.isPartlyMoved(group)) {
+      lastKeys = findLastKeys(startKey, endKey);
+      if (lastKeys.isEmpty()) {
+        // A deletion of the group was interrupted, and source no longer has the first rows.
+        return;
+      }
+    } else {
       // An interrupted copy may have left rows that source had not flushed.
+      target.getRows().deleteFiles(startKey, endKey);
       target.getRows().deleteRows(startKey, endKey);
-      long sizeBytes = 0;
-      for (Table table : Table.values()) {
-        sizeBytes += copyRows(table, view.getCursor(table), startKey);
-      }
-      return OptionalLong.of(sizeBytes);
-    } catch (DamageException damage) {
-      return OptionalLong.empty();
+      target.getRows().flush();
     }
-  }
-
-  private long copyRows(Table table, Cursor cursor, byte[] startKey) {
-    var batch = new WriteBatch();
-    long writtenBytes = 0;
-    for (byte[] key = cursor.seek(startKey); key != null; key = cursor.next()) {
-      batch.addPut(table, key, UnsafeByteOperations.unsafeWrap(cursor.getValue()));
-      if (batch.getSizeBytes() >= BATCH_BYTES) {
-        target.getRows().write(batch);
-        writtenBytes += batch.getSizeBytes();
-        batch.clear();
-      }
+    for (Table table : Table.values()) {
+      byte[] lastKey = lastKeys.get(table);
+      do {
+        lastKey = copyFile(group, table, lastKey);
+      } while (lastKey != null);
     }
-    target.getRows().write(batch);
-    return writtenBytes + batch.getSizeBytes();
-  }
-
-  private void completeGroups(List<Integer> groups) throws IOException {
-    target.completeGroups(groups);
+    target.completeGroup(group);
     if (freesSource) {
-      for (int group : groups) {
-        // A file may span several groups, so the range starts after the previous missing one.
-        Integer missingGroup = target.getMissingGroups().lower(group);
-        byte[] startKey = Ints.toByteArray(missingGroup == null ? 0 : missingGroup + 1);
-        source.getRows().deleteFiles(startKey, Ints.toByteArray(group + 1));
+      source.getRows().deleteFiles(findFirstCopiedKey(group), endKey);
+    }
+  }
+
+  /** Copies rows of group after previousKey. Returns the last one's key, or null without any. */
+  byte @Nullable [] copyFile(int group, Table table, byte @Nullable [] previousKey)
+      throws IOException {
+    byte[] startKey =
+        previousKey == null
+            ? Ints.toByteArray(group)
+            : Arrays.copyOf(previousKey, previousKey.length + 1);
+    byte[] lastKey;
+    // An open view would keep the deleted files on disk.
+    try (View view = source.getRows().openSnapshot(Ints.toByteArray(group + 1))) {
+      lastKey = target.getRows().ingestFile(table, view.getCursor(table), startKey);
+    }
+    if (freesSource && lastKey != null) {
+      target.markPartlyMoved(group);
+      source.getRows().deleteFiles(table, findFirstCopiedKey(group), lastKey);
+    }
+    return lastKey;
+  }
+
+  /** A file may span several groups, so the range starts after the previous missing one. */
+  private byte[] findFirstCopiedKey(int group) {
+    Integer missingGroup = target.getMissingGroups().lower(group);
+    return Ints.toByteArray(missingGroup == null ? 0 : missingGroup + 1);
+  }
+
+  private Map<Table, byte[]> findLastKeys(byte[] startKey, byte[] endKey) {
+    var lastKeys = new EnumMap<Table, byte[]>(Table.class);
+    try (View view = target.getRows().openSnapshot(endKey)) {
+      for (Table table : Table.values()) {
+        Cursor cursor = view.getCursor(table);
+        for (byte[] key = cursor.seek(startKey); key != null; key = cursor.next()) {
+          lastKeys.put(table, key);
+        }
       }
     }
-    groups.clear();
+    return lastKeys;
   }
 }

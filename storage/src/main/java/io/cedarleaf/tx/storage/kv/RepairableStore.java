@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * until then.
  */
 public final class RepairableStore implements KeyValueStore {
-  /** A copy is uncompressed at first, and compacts. */
+  /** Room for the copy, and for the snapshots and compactions until the old files are gone. */
   private static final int COPY_SPACE_FACTOR = 3;
 
   private final Path directory;
@@ -115,7 +115,7 @@ public final class RepairableStore implements KeyValueStore {
 
   @Override
   public long getWriteBufferBytes() {
-    return resources.getWriteBufferBytes();
+    return current.getRows().getWriteBufferBytes();
   }
 
   @Override
@@ -230,7 +230,7 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   private void finishGroupDeletion(byte[] startKey, byte[] endKey) throws IOException {
-    current.completeGroups(List.of(Ints.fromByteArray(startKey)));
+    current.completeGroup(Ints.fromByteArray(startKey));
     current.getRows().deleteFiles(startKey, endKey);
   }
 

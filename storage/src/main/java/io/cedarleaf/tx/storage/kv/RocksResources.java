@@ -15,7 +15,11 @@ public final class RocksResources implements AutoCloseable {
   public static final Duration DEFAULT_MAX_FILE_AGE = Duration.ofDays(12);
 
   private static final long MIN_MEMORY_BYTES = 16 << 20;
-  private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
+  private static final long MIN_FILE_BYTES = 256 << 10;
+  private static final long MAX_FILE_BYTES = 64 << 20;
+
+  /** A compaction or a repair needs room for up to about 50 files, a tenth of a small disk. */
+  private static final int MIN_FILES_PER_DISK = 512;
 
   /** Two write buffers and a blob table of that size on the heap, and the memtables of a drain. */
   private static final int BUFFERS_PER_STORE = 4;
@@ -24,6 +28,7 @@ public final class RocksResources implements AutoCloseable {
   final Duration maxFileAge;
   final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
   private final long memoryBytes;
+  private final long maxDiskBytes;
 
   /**
    * Write buffers take up to half of memoryBytes, and the block cache and the record indexes a
@@ -35,7 +40,13 @@ public final class RocksResources implements AutoCloseable {
 
   /** A table file is compacted once it is older than maxFileAge. */
   public RocksResources(long memoryBytes, Duration maxFileAge) {
+    this(memoryBytes, maxFileAge, Long.MAX_VALUE);
+  }
+
+  /** Sizes the table files as if no disk were larger than maxDiskBytes. */
+  RocksResources(long memoryBytes, Duration maxFileAge, long maxDiskBytes) {
     this.maxFileAge = maxFileAge;
+    this.maxDiskBytes = maxDiskBytes;
     checkArgument(
         memoryBytes >= MIN_MEMORY_BYTES,
         "memoryBytes=%s is below the minimum of %s",
@@ -46,11 +57,17 @@ public final class RocksResources implements AutoCloseable {
     this.memoryBytes = memoryBytes;
   }
 
+  /** Returns the size limit of a table file, and so of a flush, on a disk of capacityBytes. */
+  long getMaxFileBytes(long capacityBytes) {
+    long diskBytes = Math.min(capacityBytes, maxDiskBytes);
+    return Math.clamp(diskBytes / MIN_FILES_PER_DISK, MIN_FILE_BYTES, MAX_FILE_BYTES);
+  }
+
   long getWriteBufferBytes() {
     long bufferCount = (long) BUFFERS_PER_STORE * Math.max(1, stores.size());
     // Those on the heap take up to a quarter of it.
     long totalBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 3);
-    return Math.min(MAX_WRITE_BUFFER_BYTES, totalBytes / bufferCount);
+    return totalBytes / bufferCount;
   }
 
   long getRecordIndexBytes() {

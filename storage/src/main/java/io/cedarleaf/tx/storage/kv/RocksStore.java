@@ -7,6 +7,7 @@ import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -29,15 +30,19 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -49,6 +54,7 @@ public final class RocksStore implements KeyValueStore {
   private static final byte[] VERSION_KEY = {-1, -1, -1, -1, 0, 0, 0, 0};
 
   private static final int AGE_CHECKS_PER_MAX_FILE_AGE = 100;
+  private static final String INGESTED_FILE_NAME = "copy.tmp";
   private static final int MIN_BLOB_BYTES = 256;
   private static final int BLOB_FILE_BYTES = 64 << 20;
   private static final Pattern FILE_NAME =
@@ -60,6 +66,9 @@ public final class RocksStore implements KeyValueStore {
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final List<IteratorPool> iteratorPools = new ArrayList<>();
   private final Set<SnapshotView> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final List<Options> fileOptions = new ArrayList<>();
+  private final Path directory;
+  private final long maxFileBytes;
   private final RocksResources resources;
   private final BlobOptions blobOptions;
   private final RocksDB database;
@@ -78,6 +87,8 @@ public final class RocksStore implements KeyValueStore {
     this.resources = resources;
     this.damaged = damaged;
     blobOptions = createBlobOptions(directory);
+    this.directory = directory;
+    maxFileBytes = resources.getMaxFileBytes(blobOptions.directory().getCapacityBytes());
     boolean hasRows =
         blobOptions.directory().listFiles().stream().anyMatch(name -> name.endsWith(".sst"));
     this.nativeObjects = nativeObjects;
@@ -115,6 +126,7 @@ public final class RocksStore implements KeyValueStore {
           new ColumnFamilyDescriptor(
               name.getBytes(UTF_8),
               createTableOptions(table, resources).setDisableAutoCompactions(damaged)));
+      fileOptions.add(register(new Options(options, descriptors.getLast().getOptions())));
     }
     database = register(RocksDB.open(options, directory.toString(), descriptors, columnFamilies));
     nativeObjects.addAll(columnFamilies);
@@ -181,12 +193,51 @@ public final class RocksStore implements KeyValueStore {
 
   /** Deletes the files above level 0 that lie within the range. Snapshots lose those rows too. */
   void deleteFiles(byte[] startKey, byte[] endKey) {
+    for (Table table : Table.values()) {
+      deleteFiles(table, startKey, endKey);
+    }
+  }
+
+  void deleteFiles(Table table, byte[] startKey, byte[] endKey) {
     try {
-      for (ColumnFamilyHandle columnFamily : columnFamilies) {
-        database.deleteFilesInRanges(columnFamily, List.of(startKey, endKey), false);
-      }
+      database.deleteFilesInRanges(
+          columnFamilies.get(table.getId()), List.of(startKey, endKey), false);
       iteratorPools.forEach(IteratorPool::invalidateIterators);
     } catch (RocksDBException error) {
+      throw wrapError(error);
+    }
+  }
+
+  /**
+   * Atomically and durably adds one file with the rows of cursor from startKey on. Returns its last
+   * key, or null if cursor has no such row.
+   */
+  byte @Nullable [] ingestFile(Table table, Cursor cursor, byte[] startKey) {
+    byte[] key = cursor.seek(startKey);
+    if (key == null) {
+      return null;
+    }
+    Path file = directory.resolve(INGESTED_FILE_NAME);
+    try (var envOptions = new EnvOptions();
+        var writer = new SstFileWriter(envOptions, fileOptions.get(table.getId()));
+        var ingestOptions = new IngestExternalFileOptions()) {
+      // After a crash, it can be a hard link to a file that is already in the database.
+      Files.deleteIfExists(file);
+      writer.open(file.toString());
+      byte[] lastKey;
+      do {
+        writer.put(key, cursor.getValue());
+        lastKey = key;
+        key = cursor.next();
+      } while (key != null && writer.fileSize() < maxFileBytes);
+      writer.finish();
+      database.ingestExternalFile(
+          columnFamilies.get(table.getId()),
+          List.of(file.toString()),
+          ingestOptions.setMoveFiles(true));
+      iteratorPools.forEach(IteratorPool::invalidateIterators);
+      return lastKey;
+    } catch (RocksDBException | IOException error) {
       throw wrapError(error);
     }
   }
@@ -226,7 +277,7 @@ public final class RocksStore implements KeyValueStore {
 
   @Override
   public long getWriteBufferBytes() {
-    return resources.getWriteBufferBytes();
+    return Math.min(maxFileBytes, resources.getWriteBufferBytes());
   }
 
   @Override
@@ -284,6 +335,8 @@ public final class RocksStore implements KeyValueStore {
             .setLevel0FileNumCompactionTrigger(table == Table.METADATA ? 4 : 12)
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
+            .setTargetFileSizeBase(maxFileBytes)
+            .setMaxBytesForLevelBase(4 * maxFileBytes)
             .setMaxBytesForLevelMultiplier(5)
             // The first moves old deletions down to the last level. The second rewrites that level.
             .setTtl(resources.maxFileAge.toSeconds())
@@ -291,7 +344,8 @@ public final class RocksStore implements KeyValueStore {
             // Above the size of a drain, which ends with a flush of its own.
             .setWriteBufferSize(256 << 20);
     return pointLookups
-        ? options.setCompactionStyle(CompactionStyle.UNIVERSAL)
+        // With a level for each sorted run, no large run is one file in level 0.
+        ? options.setCompactionStyle(CompactionStyle.UNIVERSAL).setNumLevels(16)
         : options.useFixedLengthPrefixExtractor(Table.PREFIX_BYTES);
   }
 

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -14,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One RocksDB instance of a {@link RepairableStore}. Generation 0 is the store's directory, and
- * each later one a subdirectory. An empty file marks each group whose rows a generation lacks.
+ * each later one a subdirectory. A file marks each group whose rows a generation lacks.
  */
 final class StoreGeneration {
   private static final String DIRECTORY_PREFIX = "rows-";
@@ -95,14 +96,25 @@ final class StoreGeneration {
     }
   }
 
-  /** Makes the rows durable, and then declares groups complete. */
-  void completeGroups(List<Integer> groups) throws IOException {
+  /** Returns whether the first rows of the missing group may exist only in this generation. */
+  boolean isPartlyMoved(int group) throws IOException {
+    return Files.size(directory.resolve(group + MISSING_SUFFIX)) > 0;
+  }
+
+  void markPartlyMoved(int group) throws IOException {
+    Files.write(
+        directory.resolve(group + MISSING_SUFFIX),
+        new byte[1],
+        StandardOpenOption.WRITE,
+        StandardOpenOption.SYNC);
+  }
+
+  /** Makes the rows durable, and then declares group complete. */
+  void completeGroup(int group) throws IOException {
     rows.flush();
-    for (int group : groups) {
-      Files.deleteIfExists(directory.resolve(group + MISSING_SUFFIX));
-    }
+    Files.deleteIfExists(directory.resolve(group + MISSING_SUFFIX));
     new DiskDirectory(directory).sync();
-    groups.forEach(missingGroups::remove);
+    missingGroups.remove(group);
   }
 
   /** Returns false if the generation is closed. */

@@ -2,13 +2,17 @@
 // Arguments select files, such as "client".
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readdir, rm } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm } from "node:fs/promises";
+import type { IncomingMessage } from "node:http";
+import { get } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { runCedartx } from "./commands.js";
 import { findBasePort } from "./ports.js";
 
+const TOKEN_TIMEOUT_MILLIS = 60_000;
 const testDirectory = fileURLToPath(new URL(".", import.meta.url));
 const selection = process.argv.slice(2);
 const files = (await readdir(testDirectory))
@@ -17,6 +21,24 @@ const files = (await readdir(testDirectory))
 if (files.length === 0) throw new Error(`no test file matches ${selection.join(", ")}`);
 const directory = await mkdtemp(join(tmpdir(), "cedartx-test-"));
 const basePort = await findBasePort();
+
+/** A node rereads its tokens once a second, and refuses a new one until then. */
+async function waitForReaderToken(port: number): Promise<void> {
+  const token = (await readFile(`${directory}/security/clients/reader/token`, "utf8")).trim();
+  const options = {
+    ca: await readFile(`${directory}/security/ca.crt`),
+    headers: { authorization: `Bearer ${token}` },
+    signal: AbortSignal.timeout(TOKEN_TIMEOUT_MILLIS),
+  };
+  for (;;) {
+    const request = get(`https://127.0.0.1:${port}/metrics`, options);
+    const [response] = (await once(request, "response")) as [IncomingMessage];
+    response.resume();
+    if (response.statusCode !== 401) return;
+    await sleep(100);
+  }
+}
+
 // The usual default, so that file-modes.test.ts cannot pass by inheriting a stricter mask.
 process.umask(0o022);
 // Ctrl-C ends the child processes; this one continues, to stop the cluster.
@@ -40,6 +62,7 @@ try {
     "--right=read",
     `--directory=${directory}/security`,
   );
+  await Promise.all([0, 1, 2].map((nodeId) => waitForReaderToken(basePort + nodeId)));
   const tests = spawn(
     process.execPath,
     [

@@ -72,7 +72,7 @@ final class ByteFlipRun implements AutoCloseable {
     random = new SplittableRandom(seed);
     mode = Mode.values()[seed % Mode.values().length];
     Collections.shuffle(damagedNodeIds, random);
-    damagedNodeIds.subList(0, seed % NODE_IDS.size()).clear();
+    damagedNodeIds.subList(0, NODE_IDS.size() - getDamagedNodeCount(seed)).clear();
     cluster = new InProcessCluster(directory, firstPort, /* loopCount= */ random.nextInt(1, 4));
     var options = ClientOptions.create(cluster.getEndpoints());
     writer = CedartxClient.connect(options.withTimeout(TIMEOUT));
@@ -80,8 +80,8 @@ final class ByteFlipRun implements AutoCloseable {
     data = new ExpectedData(writer.asBlocking(), random.split());
   }
 
-  int getDamagedNodeCount() {
-    return damagedNodeIds.size();
+  static int getDamagedNodeCount(int seed) {
+    return NODE_IDS.size() - seed % NODE_IDS.size();
   }
 
   /** Returns whether every group kept two intact replicas, so that all had to be repaired. */

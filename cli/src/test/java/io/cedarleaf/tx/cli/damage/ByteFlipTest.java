@@ -31,6 +31,12 @@ class ByteFlipTest {
   private static final int FIRST_SEED = Integer.getInteger("flip.firstSeed", 0);
   private static final int SEED_COUNT = Integer.getInteger("flip.seedCount", 204);
 
+  /** For each number of damaged nodes. */
+  private static final int MIN_REPAIR_COUNT = SEED_COUNT / 12;
+
+  /** Timing decides whether a seed leaves two intact replicas, so further seeds may be needed. */
+  private static final int MAX_SEED_COUNT = 4 * SEED_COUNT;
+
   /** A seed mostly waits for elections and timers. */
   private static final int WORKER_COUNT =
       Math.min(16, 2 * Runtime.getRuntime().availableProcessors());
@@ -61,14 +67,18 @@ class ByteFlipTest {
     System.out.println("Complete repairs, by the number of damaged nodes: " + repairedNodeCounts);
     assertThat(String.join("\n", failuresBySeed.values())).isEmpty();
     for (int nodeCount = 1; nodeCount <= 3; nodeCount++) {
-      assertThat(repairedNodeCounts.count(nodeCount)).isGreaterThanOrEqualTo(SEED_COUNT / 12);
+      assertThat(repairedNodeCounts.count(nodeCount)).isGreaterThanOrEqualTo(MIN_REPAIR_COUNT);
     }
   }
 
   private void runSeeds(int firstPort) {
     for (int seed = nextSeed.getAndIncrement();
-        seed < FIRST_SEED + SEED_COUNT && failuresBySeed.size() < 5;
+        seed < FIRST_SEED + MAX_SEED_COUNT && failuresBySeed.size() < 5;
         seed = nextSeed.getAndIncrement()) {
+      if (seed >= FIRST_SEED + SEED_COUNT
+          && repairedNodeCounts.count(ByteFlipRun.getDamagedNodeCount(seed)) >= MIN_REPAIR_COUNT) {
+        continue;
+      }
       Path seedDirectory = directory.resolve("seed-" + seed);
       try {
         runSeed(seed, seedDirectory, firstPort);
@@ -84,7 +94,7 @@ class ByteFlipTest {
     try (var run = new ByteFlipRun(seed, seedDirectory, firstPort)) {
       try {
         if (run.runScenario()) {
-          repairedNodeCounts.add(run.getDamagedNodeCount());
+          repairedNodeCounts.add(ByteFlipRun.getDamagedNodeCount(seed));
         }
       } catch (Exception | AssertionError error) {
         throw new AssertionError(run.toString(), error);

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import io.cedarleaf.tx.api.Sharding;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +24,10 @@ import tools.jackson.databind.JsonNode;
 class DamagedBlockTest {
   private static final int NOTE_COUNT = 600;
   private static final int SHARD_COUNT = 12;
+  private static final int SMALL_NOTE_SHARD = 10;
+
+  /** The only note that is in a table file, and not in a blob file. */
+  private static final int SMALL_NOTE_INDEX = findNote(SMALL_NOTE_SHARD);
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -31,8 +38,8 @@ class DamagedBlockTest {
     cluster.processes.kill();
   }
 
-  @Test
-  void repairsABlobOnEveryNodeWithoutAnExitAndThenTheFilesOfRocksDb() throws Exception {
+  @BeforeEach
+  void saveAndFlushNotes() throws Exception {
     cluster = new TestCluster(directory, 3, SHARD_COUNT);
     cluster.start();
     String[] puts =
@@ -44,6 +51,23 @@ class DamagedBlockTest {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       getFiles(nodeId).waitForFlush(0);
     }
+  }
+
+  @Test
+  void repairsABlobWithin15PercentOfTheDiskAndThenATableBlock() throws Exception {
+    ClusterStatus status = cluster.processes.fetchStatus();
+    int leaderId = status.shards().getFirst().leaderId();
+    long initialBytes = getBlobBytes(leaderId);
+    getFiles(leaderId).damageText(".values", createValue(findNote(0)));
+    waitForRepair();
+    assertThat(getBlobBytes(leaderId)).isLessThan(initialBytes * 100 / 85);
+    assertThat(readLog(leaderId)).contains("group 0 is damaged");
+
+    repairTableBlock(status.shards().get(SMALL_NOTE_SHARD).nodeIds().getFirst());
+  }
+
+  @Test
+  void repairsABlobOnEveryNodeWithoutAnExitAndThenTheFilesOfRocksDb() throws Exception {
     // Loop 0 holds the even shards. Each node gets another one, if possible one that it leads.
     ClusterStatus status = cluster.processes.fetchStatus();
     int firstLeaderId = status.shards().getFirst().leaderId();
@@ -58,9 +82,7 @@ class DamagedBlockTest {
     waitForRepair();
     // A disk that was 85% full has not run out of space.
     assertThat(85 * getBlobBytes(firstLeaderId)).isLessThan(100 * blobBytes);
-    assertThat(cluster.processes.getNode(firstLeaderId).getLogFile())
-        .content()
-        .contains("group 0 is damaged");
+    assertThat(readLog(firstLeaderId)).contains("group 0 is damaged");
     assertThat(restartCount).isZero();
 
     cluster.processes.kill();
@@ -70,9 +92,31 @@ class DamagedBlockTest {
         .contains("COMMITTED");
   }
 
-  private void waitForRepair() throws Exception {
+  /** Only a leader serves reads, so nodeId must lead both to find the damage and afterward. */
+  private void repairTableBlock(int nodeId) throws Exception {
+    cluster.processes.getNode(nodeId).kill();
+    getFiles(nodeId).damageText(".sst", createValue(SMALL_NOTE_INDEX).substring(8, 20));
+    while (!readLog(nodeId).contains("group " + SMALL_NOTE_SHARD + " is damaged")) {
+      assertNotesAreIntact();
+    }
+    waitForRepair();
+    cluster.processes.waitUntil(
+        status -> Objects.equals(status.shards().get(SMALL_NOTE_SHARD).leaderId(), nodeId),
+        LocalCluster.START_TIMEOUT);
     assertNotesAreIntact();
-    cluster.processes.waitUntil(status -> status.problems().isEmpty(), LocalCluster.START_TIMEOUT);
+    assertThat(restartCount).isOne();
+  }
+
+  private String readLog(int nodeId) throws IOException {
+    return Files.readString(cluster.processes.getNode(nodeId).getLogFile());
+  }
+
+  private void waitForRepair() throws Exception {
+    long deadlineNanos = System.nanoTime() + LocalCluster.START_TIMEOUT.toNanos();
+    do {
+      assertThat(System.nanoTime() - deadlineNanos).as("timeout of the repair").isNegative();
+      assertNotesAreIntact();
+    } while (!cluster.processes.fetchStatus().problems().isEmpty());
     assertNotesAreIntact();
   }
 
@@ -121,6 +165,6 @@ class DamagedBlockTest {
   }
 
   private static String createValue(int index) {
-    return Hashing.sha512().hashInt(index).toString().repeat(16);
+    return Hashing.sha512().hashInt(index).toString().repeat(index == SMALL_NOTE_INDEX ? 1 : 16);
   }
 }

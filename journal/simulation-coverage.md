@@ -34,14 +34,23 @@ pins, pages, cursors and loads are the production code.
 
 ## Failures without a mutation
 
-The first 1,300 seeds had 12 failures, and the next 4,000 had one. Those examined had four causes, all in the simulator's expectations.
+The first 1,300 seeds had 12 failures, and the next 4,000 had one. Those examined had four causes. Two were in the simulator's expectations.
 
 | Failure | Cause | Change |
 |---|---|---|
 | A backup never ended | Every node that its idle client knew had been replaced | Clients also list the spare nodes |
 | A join or a move timed out | One of two voters was destroyed during growth | A node is destroyed only when every group has three voters |
-| No leader after a restart 30 s into an outage | The silent voter was not yet demoted. The run had packets up to 10 s late, which presumably restarted the 25 s | The restart comes 13 s after the demotion timeout |
-| A node was not ready after two minutes | With 200-byte messages, its demoted replica was 2,200 entries behind the load. Admitting it would delay commits | The load stops after 20 s for a demoted voter with reduced messages, as it already did for learners |
+
+The other two were at first also taken for that, and the checks were relaxed. With the strict checks restored,
+8 of 5,300 seeds failed, and the system was at fault in all of them:
+
+| Seeds | Failure | Cause | Fix |
+|---|---|---|---|
+| 5 | A node was not ready after two minutes | With 200-byte messages, a demoted voter stayed 300 to 3,600 entries behind the load, so its group tolerated no failure. The wrong guess was that admitting it would delay commits: two of three is no more than two of two | It returns to an even number of voters without catching up, and is not demoted again while it advances |
+| 1 | No leader after a restart 30 s into an outage | The dead voter was not demoted. Any response restarted the 25 s, and that run's duplicates were up to 10 s late | A response that a newer one has overtaken does not count. The epoch now rises with each idle heartbeat, which orders those responses |
+| 2 | A group stalled after a node's destruction, despite `trust-disk` | The destruction interrupted a snapshot install on another voter, and the command treated its erased store as data loss | That voter has its log and votes, and is trusted |
+
+A delay of the voter's very last response still delays its demotion. Only an echoed send time would reveal that.
 
 ## Does it detect bugs?
 

@@ -64,6 +64,18 @@ final class Admission {
     }
   }
 
+  /**
+   * A process is admitted only once it durably holds a membership that lists its node. So if the
+   * candidate, whose log is no older, names one and this log lacks that entry, the disk was
+   * replaced.
+   */
+  void detectLostLog(VoteRequest request) {
+    lost |=
+        request.getTargetNonce() != Memberships.VACANT
+            && !process.trusted()
+            && !Memberships.getMemberIds(log.getMembership()).contains(nodeId);
+  }
+
   /** Follows the memberships in the log. */
   void update() {
     if (!isAdmittedBy(log.getMembership())) {

@@ -188,6 +188,7 @@ final class Elector {
       // This replica may have been removed and added again, and then holds less than it once did.
       return;
     }
+    state.admission.detectLostLog(request);
     if (request.getPreVote()) {
       boolean isRecovering = state.admission.isRecovering();
       boolean candidateHasPriority =

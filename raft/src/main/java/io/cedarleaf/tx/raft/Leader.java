@@ -98,10 +98,9 @@ final class Leader {
     if (!replicator.acceptSender(message)) {
       return;
     }
+    replicator.recordPresence(
+        message.getAppendResponse(), peers.isAwaitingAdmission(message.getSourceId()));
     replicator.handleResponse(message.getAppendResponse());
-    if (!peers.isAwaitingAdmission(message.getSourceId())) {
-      replicator.setAbsentTicks(0);
-    }
     updateQuorumState();
   }
 

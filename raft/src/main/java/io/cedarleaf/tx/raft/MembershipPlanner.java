@@ -66,7 +66,10 @@ final class MembershipPlanner {
     for (int voterId : target.getVoterIdsList()) {
       if (!current.getVoterIdsList().contains(voterId)) {
         Replicator replicator = peers.getReplicator(voterId);
-        if (replicator == null || !replicator.isCaughtUp() || !canAdmit(voterId)) {
+        // A slot that leaves the quorum size unchanged delays no commit. Under sustained load a
+        // demoted voter may never catch up, and the group would tolerate one failure fewer.
+        boolean mayLag = !isOdd && current.getDemotedIdsList().contains(voterId);
+        if (replicator == null || !(mayLag || replicator.isCaughtUp()) || !canAdmit(voterId)) {
           return null;
         }
         return isOdd ? admitProcess(next, voterId) : next;

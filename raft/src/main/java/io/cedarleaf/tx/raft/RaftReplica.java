@@ -259,14 +259,18 @@ public final class RaftReplica {
   /**
    * Declares that this replica's disk is current and that no other process has its node ID, so that
    * it counts before it is admitted. That has no effect while it has a leader, which admits it.
-   * Returns false, and changes nothing, if the replica is lost or its store is erased, unless
-   * acceptDataLoss is set.
+   * Returns false, and changes nothing, if the replica is lost, damaged, or an erased sole voter,
+   * unless acceptDataLoss is set.
    */
   public boolean trustDisk(boolean acceptDataLoss) {
     if (!isRecovering() || getLeaderId() != NO_NODE) {
       return true;
     }
-    if ((isLost() || applier.isStoreErased()) && !acceptDataLoss) {
+    // An interrupted snapshot install costs neither entries nor votes, and a leader repeats it.
+    boolean lacksData =
+        applier.isStoreDamaged()
+            || (applier.isStoreErased() && state.getVoterIds().equals(List.of(state.nodeId)));
+    if ((isLost() || lacksData) && !acceptDataLoss) {
       return false;
     }
     admission.markTrusted();

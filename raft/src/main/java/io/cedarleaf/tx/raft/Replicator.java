@@ -38,6 +38,7 @@ final class Replicator {
   private Set<Long> earlierNonces = Set.of();
   private long adoptionEpoch;
   private long epoch;
+  private long echoedEpoch;
   private long inflightBytes;
   private long nextIndex;
   private long matchIndex;
@@ -97,13 +98,26 @@ final class Replicator {
     return state.nowTick - contactTick < options.minElectionTicks();
   }
 
-  /** Returns for how long the peer has been silent, or a voter that does not count. */
+  /** Returns for how long the peer has been silent, or a voter that neither counts nor advances. */
   long getAbsentTicks() {
     return state.nowTick - presenceTick;
   }
 
   void setAbsentTicks(long tickCount) {
     presenceTick = state.nowTick - tickCount;
+  }
+
+  /**
+   * Ends the peer's absence, unless a newer response has overtaken this one: the peer may have died
+   * since. A voter that awaits admission must also make progress. Call it before handleResponse.
+   */
+  void recordPresence(AppendResponseDecoder response, boolean awaitsAdmission) {
+    long index = response.matchIndex();
+    boolean isLate = response.epoch() < echoedEpoch || (0 < index && index < matchIndex);
+    echoedEpoch = Math.max(echoedEpoch, response.epoch());
+    if (awaitsAdmission ? 0 < matchIndex && matchIndex < index : !isLate) {
+      presenceTick = state.nowTick;
+    }
   }
 
   /** Returns whether the peer is healthy and has been sent the whole committed log. */
@@ -117,6 +131,10 @@ final class Replicator {
 
   /** Requests the periodic heartbeat, unless recent traffic in both directions replaces it. */
   void requestPeriodicHeartbeat() {
+    if (matchIndex == log.getLastIndex()) {
+      // Nothing else would order the responses of an idle peer.
+      epoch = epochSource.getAsLong();
+    }
     heartbeatDue |=
         state.nowTick - sendTick > options.heartbeatTicks() / 2
             || state.nowTick - contactTick > options.heartbeatTicks();

@@ -66,6 +66,26 @@ final class DataLossTest {
   }
 
   @Test
+  void trustsAnInterruptedInstallButNotADamagedStore() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    long index = cluster.commitValue();
+    cluster.runTicks(20);
+    cluster.nodes.forEach(each -> each.writeCheckpoint(0));
+    cluster.getNode(2).stop();
+    TestNode node = cluster.getNode(1);
+    node.damageStore();
+    node.restartWith(node.disk);
+    node.runTurn(raft -> assertThat(raft.trustDisk(/* acceptDataLoss= */ false)).isFalse());
+
+    node.stop();
+    cluster.runTicks(200);
+    node.disk.markedDamaged = false;
+    node.start();
+    node.runTurn(raft -> assertThat(raft.trustDisk(/* acceptDataLoss= */ false)).isTrue());
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+  }
+
+  @Test
   void repairsADamagedLeaderWithTheNewestLogAfterAPowerCut() {
     TestCluster cluster = TestCluster.startCluster(3);
     long index = cluster.commitValue();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.raft.proto.Membership;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Demotion and readmission of an absent voter. Node 0 leads at the start of each test. */
@@ -139,6 +140,46 @@ final class DemotionTest {
     nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
     assertThat(cluster.commitValue()).isGreaterThan(index);
     cluster.runUntil(() -> !nodeC.replica.isRecovering());
+  }
+
+  @Test
+  void keepsTheDemotionDeadlineDespiteALateDuplicate() {
+    cluster.runTicks(20);
+    RaftMessage duplicate =
+        cluster.deliveredMessages.stream()
+            .filter(message -> message.hasAppendResponse() && message.getSourceId() == nodeC.id)
+            .toList()
+            .getLast();
+    cluster.runTicks(20);
+    nodeC.stop();
+    cluster.runTicks(DEMOTION_TICKS / 2);
+    cluster.deliverMessage(duplicate);
+    cluster.runTicks(DEMOTION_TICKS / 2);
+    assertThat(nodeA.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
+  }
+
+  /** One entry is in flight at a time, and node 2 acknowledges one for each two proposals. */
+  @Test
+  void readmitsAVoterThatIsSlowerThanTheLoad() {
+    var options = new RaftOptions(10, 50, 80, 100, 50, 1, 1, 4 << 20, 16 << 20, 2 << 20);
+    var slowCluster = new TestCluster(3, 3, options, 1);
+    slowCluster.runTicks(20);
+    slowCluster.isolateNode(2);
+    slowCluster.runTicks(100);
+    TestNode leader = slowCluster.getLeader();
+    assertThat(leader.replica.getMembership().getDemotedIdsList()).containsExactly(2);
+
+    slowCluster.healNetwork();
+    TestNode slowNode = slowCluster.getNode(2);
+    slowNode.diskStalled = true;
+    IntStream.range(0, 100).forEach(_ -> leader.propose());
+    for (int tick = 0; tick < 500; tick++) {
+      leader.propose();
+      leader.propose();
+      slowCluster.runTicks(1);
+      slowNode.completeWrite();
+    }
+    assertThat(leader.getNamedNonce(2)).isEqualTo(slowNode.replica.getNonce());
   }
 
   private void demoteNodeC() {

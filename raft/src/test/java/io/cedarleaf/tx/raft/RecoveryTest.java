@@ -142,6 +142,17 @@ final class RecoveryTest {
 
   @Test
   void ignoresALateAcknowledgmentOfAnEarlierStart() {
+    assertLateAcknowledgmentCommitsNothing();
+  }
+
+  @Test
+  void ignoresALateAcknowledgmentOfAProcessThatCannotBeRetired() {
+    nodeC.stop();
+    cluster.runTicks(RaftOptions.DEFAULT.minElectionTicks());
+    assertLateAcknowledgmentCommitsNothing();
+  }
+
+  private void assertLateAcknowledgmentCommitsNothing() {
     cluster.blockedMessages = RaftMessage::hasAppendResponse;
     long index = nodeA.propose();
     cluster.drainIo();

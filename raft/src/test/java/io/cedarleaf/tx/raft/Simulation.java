@@ -46,7 +46,8 @@ final class Simulation {
   private boolean exceededLostDiskCount;
   private boolean faulty = true;
 
-  Simulation(long seed) {
+  /** Only a run without twins and demotions trusts disks; forcesTrust makes this one such a run. */
+  Simulation(long seed, boolean forcesTrust) {
     random = new SplittableRandom(seed);
     changesMembership = random.nextInt(4) == 0;
     int voterCount =
@@ -54,9 +55,9 @@ final class Simulation {
             ? chooseFrom(List.of(1, 3, 3, 3))
             : chooseFrom(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
     int nodeCount = changesMembership ? 5 : voterCount;
-    demotesVoters = random.nextBoolean();
-    marksLostDisks = random.nextInt(6) == 0;
-    startsTwins = !marksLostDisks && random.nextBoolean();
+    demotesVoters = random.nextBoolean() && !forcesTrust;
+    marksLostDisks = random.nextInt(6) == 0 && !forcesTrust;
+    startsTwins = !marksLostDisks && random.nextBoolean() && !forcesTrust;
     maxLostDiskCount = Math.min(voterCount / 2, demotesVoters ? 1 : 2);
     lossRate = chooseFrom(List.of(0.0, 0.02, 0.2));
     lateRate = chooseFrom(List.of(0.0, 0.02, 0.2));

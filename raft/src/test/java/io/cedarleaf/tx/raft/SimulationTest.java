@@ -2,6 +2,7 @@ package io.cedarleaf.tx.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,8 +18,12 @@ final class SimulationTest {
     LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 2_000))
         .parallel()
         .forEach(
-            seed ->
-                runSeed(seed).forEach((name, count) -> eventCounts.merge(name, count, Long::sum)));
+            seed -> {
+              for (boolean forcesTrust : List.of(false, true)) {
+                runSeed(seed, forcesTrust)
+                    .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
+              }
+            });
 
     System.out.println(new TreeMap<>(eventCounts));
     assertThat(eventCounts)
@@ -42,15 +47,17 @@ final class SimulationTest {
   @Test
   void repeatsTheSameRunForTheSameSeed() {
     for (long seed = 0; seed < 20; seed++) {
-      assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
+      assertThat(runSeed(seed, /* forcesTrust= */ false))
+          .isEqualTo(runSeed(seed, /* forcesTrust= */ false));
     }
   }
 
-  private static Map<String, Long> runSeed(long seed) {
+  private static Map<String, Long> runSeed(long seed, boolean forcesTrust) {
     try {
-      return new Simulation(seed).runPhases();
+      return new Simulation(seed, forcesTrust).runPhases();
     } catch (RuntimeException e) {
-      throw new AssertionError("seed=" + seed + ": " + e.getMessage(), e);
+      throw new AssertionError(
+          "seed=%d forcesTrust=%s: %s".formatted(seed, forcesTrust, e.getMessage()), e);
     }
   }
 }

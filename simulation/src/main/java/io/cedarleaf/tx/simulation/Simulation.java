@@ -41,10 +41,8 @@ public final class Simulation {
   /** In a run whose seed is a multiple of this, groups lose more data than they tolerate. */
   private static final int SEEDS_PER_UNBOUNDED_LOSS_RUN = 7;
 
-  private static final Duration LOADED_READMISSION_TIMEOUT = Duration.ofSeconds(20);
-
-  /** Covers late packets from the silent voter, an election and the entries of a demotion. */
-  private static final Duration DEMOTION_MARGIN = Duration.ofSeconds(13);
+  /** With the default demotion timeout, the restart comes 30 s into the outage. */
+  private static final Duration DEMOTION_MARGIN = Duration.ofSeconds(5);
 
   /** Replaces the default of ten minutes, so that abandoned transactions expire within a run. */
   private static final int STAGING_LIFETIME_SECONDS = 4;
@@ -213,9 +211,6 @@ public final class Simulation {
     if (withMoves) {
       membershipFaults.finishFaults(workload::stop);
     }
-    cluster
-        .getEvents()
-        .schedule(LOADED_READMISSION_TIMEOUT, () -> stopLoadForDemotedVoter(workload));
     cluster.waitUntilReady();
     cluster.runFor(faultGap);
     workload.stop();
@@ -224,17 +219,6 @@ public final class Simulation {
       backupWorkload.scheduleBackups(1, faultGap);
     }
     return sessions;
-  }
-
-  /**
-   * With small messages a voter can catch up more slowly than the load writes, and stays demoted.
-   */
-  private void stopLoadForDemotedVoter(RandomWorkload workload) {
-    if (cluster.getConfig().options().raft().maxMessageBytes()
-            < RaftOptions.DEFAULT.maxMessageBytes()
-        && getAllStatuses().anyMatch(status -> status.getDemotedIdsCount() > 0)) {
-      workload.stop();
-    }
   }
 
   private ClientOptions customizeClient(ClientOptions options) {

@@ -144,8 +144,7 @@ final class ReplicaSet {
   void trustDisk(boolean acceptDataLoss) {
     for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
       int group = replica.getGroup();
-      if (!acceptDataLoss
-          && (replica.isDamaged() || replica.isErased() || replica.getRaft().isLost())) {
+      if (!acceptDataLoss && (replica.isDamaged() || replica.getRaft().isLost())) {
         continue;
       }
       if (!replica.isDamaged()) {

@@ -53,8 +53,23 @@ One run each, with one of three real nodes on a tmpfs that was 85% full:
 The 83 MiB that were free are about one SST file. On the store alone, with 5.7 GiB of SST files in 60
 groups, the copy took 33 to 36 s and lost only the damaged group. It needed 1.1 GiB more space when the
 store had been idle for 20 s, and 2.8 GiB after 8 s. I attribute that to level 0 files, which cannot be
-freed early, and to the new instance's compactions, but did not measure the shares. Compacting each group
-right after its copy might lower the second; that is untried.
+freed early, and to the new instance's compactions, but did not measure the shares.
+
+### Making the copy fit
+
+Four things took space: the copy was uncompressed until it compacted, it compacted, a group's old files were freed only
+after the whole group, and level 0 is freed last. The first three grow with the data, so a large disk would not have helped.
+
+| Option | Result |
+|---|---|
+| Drop the damaged file from the manifest | Depends on the file format, and a level 0 file holds deletions of every group. Not built |
+| Punch holes into the copied part of level 0 files | Needs each key's offset, which the Java API lacks. Not built |
+| Stop copying when the disk is full, and fetch the rest from peers | Three full nodes with one bad block each would lose every group's service. Not built |
+| Ingest one compressed file at a time, and delete the old files below its last key | Chosen. Nothing compacts. After a crash the copy resumes at the new instance's last key |
+| Limit files and flushes to 1/512 of the disk | Chosen, for level 0. It changes nothing from 32 GiB up |
+
+With 115 MB of SST files in three groups, sized for a disk of 128 MiB, the copy and the rewrite of the damaged group
+peaked 1.1 MB above the start (`GenerationCopierTest`, one run). TMPFS
 
 ## The log
 

@@ -270,6 +270,7 @@ class MovePlannerTest {
   private void assertDistinct(Function<NodeDescriptor, String> attribute) {
     List<NodeDescriptor> metadataNodes =
         listGroups().getLast().stream().map(map::getNodes).toList();
+    assertThat(metadataNodes.size()).isIn(3, 5);
     assertThat(metadataNodes).extracting(NodeDescriptor::getMachineId).doesNotHaveDuplicates();
     List<String> zones = metadataNodes.stream().map(NodeDescriptor::getZone).toList();
     assertThat(zones).allMatch(zone -> 2 * Collections.frequency(zones, zone) < zones.size());

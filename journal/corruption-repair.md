@@ -69,7 +69,8 @@ after the whole group, and level 0 is freed last. The first three grow with the 
 | Limit files and flushes to 1/512 of the disk | Chosen, for level 0. It changes nothing from 32 GiB up |
 
 With 115 MB of SST files in three groups, sized for a disk of 128 MiB, the copy and the rewrite of the damaged group
-peaked 1.1 MB above the start (`GenerationCopierTest`, one run). TMPFS
+peaked 1.1 MB above the start (`GenerationCopierTest`, one run). A real node with 210 MiB of SST files in three shards,
+on a tmpfs of 417 MiB that was 85% full, repaired a damaged footer at its start. Its peak use was 89% (one run).
 
 ## The log
 

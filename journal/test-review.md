@@ -9,6 +9,7 @@ wrote none of it compared each with its predecessor: does every fault still occu
 |---|---|---|
 | Simulation: all nodes become ready under load | The load stopped for a demoted voter | The load continues. The system was at fault ([simulation-coverage.md](simulation-coverage.md)) |
 | Simulation: a restart during an outage | It came after 38 s, and not 30 s | 30 s. The system was at fault |
+| Simulation: the operator after a destruction | It accepted data loss, although no data was lost | It does not. The system was at fault |
 | Raft simulation | Only 29% of the seeds trusted a disk, and only half lost two of five disks | Each seed also runs without twins, demotions and lost marks |
 | `DamagedBlockTest` | Damage to an SST block of a real process, and reads from the repaired replica | Both are back |
 | `DamagedBlockTest`: the space of a repair | An earlier assertion failed first at 4b2d922 | A test of its own. At 4b2d922 the blob files grow to 1,866,833 bytes; the limit is 1,464,987 |

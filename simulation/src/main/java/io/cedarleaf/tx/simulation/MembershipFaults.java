@@ -146,9 +146,7 @@ final class MembershipFaults {
 
   /**
    * A group with a destroyed voter stalls if another voter restarts, until an operator trusts that
-   * disk. Doing so is safe here, because the destroyed node is the only one that has lost data. A
-   * voter whose snapshot install was interrupted is trusted only if data loss is accepted; the
-   * history must still be complete.
+   * disk. Doing so is safe here, because the destroyed node is the only one that has lost data.
    */
   private void scheduleTrust() {
     cluster.getEvents().schedule(TRUST_INTERVAL, this::scheduleTrust);
@@ -168,7 +166,7 @@ final class MembershipFaults {
           .anyMatch(replica -> replica.getGroup() == group && replica.getRecovering())) {
         cluster.logEvent("the disk of node " + nodeId + " is trusted");
         cluster.countEvent("disk_trusted");
-        node.trustDisk(/* acceptDataLoss= */ true);
+        node.trustDisk(/* acceptDataLoss= */ false);
       }
     }
   }

@@ -12,6 +12,7 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
+import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.VALIDATE;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -141,8 +142,29 @@ class ReadTest extends Scenario {
   }
 
   @Test
-  void readWaitsForProposedIntent() {
+  void proposedIntentCommitsAboveRead() {
     assertReadIsRepeatable(participant, KEY);
+  }
+
+  @Test
+  void inheritedIntentCommitsAboveReadThatPassedIt() {
+    participant.holdCommits();
+    PendingResponse write = startCommit(id, add(KEY, 1));
+    ReadResult first = startRead(KEY).awaitRead();
+    participant.replaceLeaderKeepingEntries();
+
+    assertThat(write.awaitCommit()).isGreaterThan(first.getSnapshot());
+  }
+
+  @Test
+  void repeatedValidationReplyHidesNoCommit() {
+    Filter validations = network.duplicate(isCall(VALIDATE, PARTICIPANT));
+    holdResolutions(PARTICIPANT);
+    long timestamp = commit(HOME, add(KEY, 1));
+    read(createKey(PARTICIPANT, "other"));
+    validations.release();
+
+    assertThat(readAt(timestamp, KEY).getCounter()).isEqualTo(1);
   }
 
   @Test

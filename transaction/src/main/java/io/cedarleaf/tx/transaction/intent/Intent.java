@@ -38,6 +38,9 @@ public final class Intent extends Claim implements Proposer {
   /** The highest timestamp at which a read has waited for this intent. */
   long readTimestamp;
 
+  /** Set until the first reply of this or any leader, without which the home cannot commit. */
+  public boolean unreported;
+
   boolean blocksWriter;
   boolean blocksOlderWriter;
 
@@ -72,9 +75,18 @@ public final class Intent extends Claim implements Proposer {
     this.createdNanos = createdNanos;
   }
 
-  /** Returns the lowest timestamp at which this intent may still become a write. */
+  /** Returns the lowest snapshot, up to the floor, in which this intent may become a write. */
   public long getBlockedTimestamp() {
-    return Math.max(minCommitTimestamp, pushedTimestamp + 1);
+    return unreported ? Long.MAX_VALUE : Math.max(minCommitTimestamp, pushedTimestamp + 1);
+  }
+
+  /** Takes note of a reply to the home, and returns the least commit timestamp for it to name. */
+  public long recordReport(long floor) {
+    if (unreported) {
+      unreported = false;
+      pushedTimestamp = floor;
+    }
+    return floor + 1;
   }
 
   /** Returns whether this intent has outlasted a failover of its home. */

@@ -52,12 +52,13 @@ public final class Participant {
     public void onPassed(EffectList effects) {
       passed = true;
       finish();
-      // A recent floor spares older reads from waiting for the intent.
+      // A recent minimum lets counters fold past the intent.
       leadership.raiseFloor(leadership.ticks.getNewestTick());
       long minTimestamp = leadership.getFloor() + 1;
       Intent intent =
           validator.claims.addIntent(
               idHigh, idLow, attemptTerm, attemptSequence, priority, minTimestamp, effects);
+      intent.unreported = true;
       leadership
           .proposals
           .propose(intent)
@@ -139,10 +140,17 @@ public final class Participant {
                 Reply.newBuilder()
                     .setValidated(
                         Validated.newBuilder()
-                            .setMinCommitTimestamp(intent.minCommitTimestamp)
+                            .setMinCommitTimestamp(reportMinTimestamp(intent))
                             .setLogIndex(intent.logIndex)
                             .setWatermark(validator.claims.getWatermark(intent.homeShard))
                             .setIsContended(intent.isContended()))));
+  }
+
+  /** Reads have passed over an unreported intent, so it must commit above the present floor. */
+  private long reportMinTimestamp(Intent intent) {
+    // A recent floor spares older reads from waiting for the intent.
+    leadership.raiseFloor(leadership.ticks.getNewestTick());
+    return intent.recordReport(leadership.getFloor());
   }
 
   /** Drops whatever this shard holds of a transaction whose record is ABORTED. */

@@ -173,6 +173,21 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  void readOfContendedKeyAsksHomeOnlyWhenResolutionIsOverdue() {
+    participant.holdCommits();
+    startCommit(HOME, add(KEY, 1));
+    startCommit(OTHER, add(KEY, 10));
+    holdResolutions(PARTICIPANT);
+    participant.releaseCommits();
+    PendingResponse read = startRead(KEY);
+    assertThat(cluster.getEventCount(Event.SETTLE_REQUEST)).isZero();
+    cluster.advanceMillis(10);
+
+    assertThat(read.isDone()).isTrue();
+    assertThat(read.awaitRecord().getCounter()).isEqualTo(11);
+  }
+
+  @Test
   void readOvertakenByHorizonExpires() {
     long snapshot = commit(PARTICIPANT, put(KEY, OLD, ABSENT));
     commit(PARTICIPANT, put(KEY, NEW, ANY));

@@ -153,6 +153,7 @@ class SettlementTest extends Scenario {
   void settleRequestsDoNotGrowWithReaders() {
     holdResolutions(PARTICIPANT);
     IntStream.range(0, 20).forEach(_ -> commit(HOME, add(KEY, 1)));
+    cluster.advanceMillis(10);
     Filter settlement = network.hold(isCall(SETTLE, HOME));
     List<PendingResponse> reads = Stream.generate(() -> startRead(KEY)).limit(100).toList();
     settlement.release();

@@ -41,6 +41,9 @@ public final class Intent extends Claim implements Proposer {
   /** Set until the first reply of this or any leader, without which the home cannot commit. */
   public boolean unreported;
 
+  /** The home was asked to send the outcome at once. */
+  boolean reportedContended;
+
   boolean blocksWriter;
   boolean blocksOlderWriter;
 
@@ -85,6 +88,7 @@ public final class Intent extends Claim implements Proposer {
     if (unreported) {
       unreported = false;
       pushedTimestamp = floor;
+      reportedContended = isContended();
     }
     return floor + 1;
   }

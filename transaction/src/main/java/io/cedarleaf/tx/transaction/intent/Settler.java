@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.intent;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.proto.Settle;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Settler {
   private static final int MAX_QUERY_COUNT = 4_096;
 
+  /** The age from which a read asks about an intent whose resolution it expects. */
+  private static final long RESOLUTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
+
   private static final class HomeQueue {
     final ArrayDeque<Intent> intents = new ArrayDeque<>();
     boolean inFlight;
@@ -39,14 +44,22 @@ public final class Settler {
    */
   private final List<Intent> delayedIntents = new ArrayList<>();
 
+  /** Intents that block a read, and whose resolution would arrive before the reply to a request. */
+  private final List<Intent> awaitedIntents = new ArrayList<>();
+
   public Settler(Leadership leadership, ClaimTable claims) {
     this.leadership = leadership;
     this.claims = claims;
   }
 
   public void settleForReader(Intent intent, long snapshot) {
+    boolean isFirstReader = intent.readTimestamp == 0;
     intent.readTimestamp = Math.max(intent.readTimestamp, snapshot);
-    settleUrgently(intent);
+    if (intent.resolving || !expectsResolution(intent)) {
+      settleUrgently(intent);
+    } else if (isFirstReader) {
+      awaitedIntents.add(intent);
+    }
   }
 
   public void settleForWriter(Intent intent, boolean writerIsOlder) {
@@ -73,8 +86,24 @@ public final class Settler {
   }
 
   public void tick() {
+    if (!awaitedIntents.isEmpty()) {
+      awaitedIntents.removeIf(this::settleIfOverdue);
+    }
     delayedIntents.forEach(this::settleIntent);
     delayedIntents.clear();
+  }
+
+  private boolean expectsResolution(Intent intent) {
+    return intent.reportedContended
+        && !leadership.context.hasPassed(intent.createdNanos + RESOLUTION_TIMEOUT_NANOS);
+  }
+
+  private boolean settleIfOverdue(Intent intent) {
+    if (expectsResolution(intent)) {
+      return false;
+    }
+    settleIntent(intent);
+    return true;
   }
 
   public void finishTurn() {

@@ -25,6 +25,8 @@
  *   <li>Everything in {@link io.cedarleaf.tx.raft.StoredState} is durable before the start.
  *   <li>Log entries are deleted only up to the index of a durable checkpoint, after {@code
  *       compactLog}.
+ *   <li>It keeps no {@link io.cedarleaf.tx.raft.LogEntry}, because the replica reuses them. The
+ *       replica likewise keeps no buffer of a message or a proposal.
  *   <li>Each start gets a random generator with a different seed, because it draws the nonce.
  * </ul>
  */

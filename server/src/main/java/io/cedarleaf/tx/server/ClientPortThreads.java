@@ -2,12 +2,11 @@ package io.cedarleaf.tx.server;
 
 import com.linecorp.armeria.common.util.ThreadFactories;
 import io.cedarleaf.tx.server.transport.Sockets;
+import io.cedarleaf.tx.server.transport.TurnEventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,17 +35,7 @@ final class ClientPortThreads extends MultiThreadIoEventLoopGroup {
 
   @Override
   protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-    return new SingleThreadIoEventLoop(this, executor, factory) {
-      private long lastPollNanos = System.nanoTime();
-
-      @Override
-      protected int runIo() {
-        LockSupport.parkNanos(lastPollNanos + getPollIntervalNanos() - System.nanoTime());
-        int eventCount = super.runIo();
-        lastPollNanos = System.nanoTime();
-        return eventCount;
-      }
-    };
+    return new TurnEventLoop(this, executor, factory, this::getPollIntervalNanos);
   }
 
   private long getPollIntervalNanos() {

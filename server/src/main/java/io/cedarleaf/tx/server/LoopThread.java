@@ -68,6 +68,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final LongAdder receivedFrameCount = new LongAdder();
   private final LongAdder receivedByteCount = new LongAdder();
   private @Nullable NodeLoop loop;
+  private long turnIntervalNanos;
   private volatile int publishedRequestCount;
   private volatile boolean stopped;
 
@@ -84,7 +85,8 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     this.siblings = siblings;
     this.security = security;
     this.fatalErrorHandler = fatalErrorHandler;
-    eventLoop = Sockets.createTurnEventLoop("loop-" + identity.loopIndex());
+    eventLoop =
+        Sockets.createTurnEventLoop("loop-" + identity.loopIndex(), () -> turnIntervalNanos);
     diskThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("disk-" + identity.loopIndex() + "-", 0).factory());
@@ -203,7 +205,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   @Override
   public void setTurnInterval(long intervalNanos) {
-    eventLoop.setTurnInterval(intervalNanos);
+    turnIntervalNanos = intervalNanos;
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Creates Netty's event loops and sockets, with epoll where it is available. */
 public final class Sockets {
@@ -36,14 +37,15 @@ public final class Sockets {
         1, new DefaultThreadFactory(threadName, /* daemon= */ true), createIoHandlerFactory());
   }
 
-  public static TurnEventLoop createTurnEventLoop(String threadName) {
+  public static TurnEventLoop createTurnEventLoop(
+      String threadName, LongSupplier turnIntervalNanos) {
     var group =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(threadName, /* daemon= */ true), createIoHandlerFactory()) {
           @Override
           protected IoEventLoop newChild(
               Executor executor, IoHandlerFactory factory, Object... arguments) {
-            return new TurnEventLoop(this, executor, factory);
+            return new TurnEventLoop(this, executor, factory, turnIntervalNanos);
           }
         };
     return (TurnEventLoop) group.next();

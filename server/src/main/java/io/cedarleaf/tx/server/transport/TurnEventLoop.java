@@ -8,6 +8,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,19 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
   /** The kernel's default timer slack. A shorter sleep would take this long too. */
   private static final long MIN_SLEEP_NANOS = 50_000;
 
+  private final LongSupplier turnIntervalNanos;
   private @Nullable Runnable turnEndTask;
-  private long turnIntervalNanos;
+
   private long pollNanos = System.nanoTime();
 
-  TurnEventLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlerFactory) {
+  /**
+   * turnIntervalNanos gives the least time between two polls. No input wakes the thread meanwhile.
+   */
+  public TurnEventLoop(
+      IoEventLoopGroup parent,
+      Executor executor,
+      IoHandlerFactory handlerFactory,
+      LongSupplier turnIntervalNanos) {
     super(
         parent,
         executor,
@@ -33,18 +42,12 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
+    this.turnIntervalNanos = turnIntervalNanos;
   }
 
   /** Runs task before the next poll or, if called by such a task, after it. Not thread-safe. */
   public void scheduleTurnEnd(Runnable task) {
     turnEndTask = task;
-  }
-
-  /**
-   * Sets the least time between two polls. No input wakes the thread meanwhile. Not thread-safe.
-   */
-  public void setTurnInterval(long intervalNanos) {
-    turnIntervalNanos = intervalNanos;
   }
 
   @Override
@@ -55,9 +58,7 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
       task.run();
       runAllTasks(MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS));
     }
-    if (turnIntervalNanos > 0) {
-      waitForNextTurn();
-    }
+    waitForNextTurn();
     return super.runIo();
   }
 
@@ -69,7 +70,7 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
 
   private void waitForNextTurn() {
     long nowNanos = System.nanoTime();
-    long sleepNanos = pollNanos + turnIntervalNanos - nowNanos;
+    long sleepNanos = pollNanos + turnIntervalNanos.getAsLong() - nowNanos;
     pollNanos = nowNanos;
     if (sleepNanos > MIN_SLEEP_NANOS) {
       pollNanos += sleepNanos;

@@ -13,16 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects writes in a {@link WriteBuffer}, and drains each full buffer to a base store in key
- * order, which spares RocksDB its skip-list search. Reads merge the buffers with the base store.
+ * order, as one table file for each table. Reads merge the buffers with the base store.
  *
  * <p>A drain ends with a flush. If a crash keeps only a part of it, then the metadata table is at
- * the point before the drain, and the rows of each key prefix of the other tables are all at the
- * point before it or all at the point after it. Replay from the checkpoints completes them.
+ * the point before the drain, and each other table is at the point before or after it. Replay from
+ * the checkpoints completes them.
  */
 public final class BufferedStore implements KeyValueStore {
-  /** Small enough that the copies on the way to the base store stay in the processor's cache. */
-  private static final int DRAIN_BATCH_BYTES = 64 << 10;
-
   /** The writes of buffer below limit. */
   private record Layer(WriteBuffer buffer, int limit) {}
 
@@ -35,7 +32,6 @@ public final class BufferedStore implements KeyValueStore {
   private final Object drainLock = new Object();
 
   private final IntArrayList drainPositions = new IntArrayList();
-  private final WriteBatch drainBatch = new WriteBatch();
 
   private WriteBuffer active = new WriteBuffer();
   private @Nullable WriteBuffer frozen;
@@ -164,10 +160,10 @@ public final class BufferedStore implements KeyValueStore {
     beforeDrain.run();
     for (Table table : Table.values()) {
       if (table != Table.METADATA) {
-        drainTable(buffer, table, DRAIN_BATCH_BYTES);
+        drainTable(buffer, table);
       }
     }
-    drainTable(buffer, Table.METADATA, Long.MAX_VALUE);
+    drainTable(buffer, Table.METADATA);
     base.flush();
     synchronized (this) {
       frozen = null;
@@ -175,20 +171,10 @@ public final class BufferedStore implements KeyValueStore {
     }
   }
 
-  /** Ends a batch at the first change of the prefix after batchBytes. */
-  private void drainTable(WriteBuffer buffer, Table table, long batchBytes) {
-    WriteBatch writes = buffer.getWrites();
+  private void drainTable(WriteBuffer buffer, Table table) {
     buffer.listPositions(table, drainPositions);
-    for (int index = 0; index < drainPositions.size(); index++) {
-      int position = drainPositions.getInt(index);
-      drainBatch.addWrite(writes, position);
-      if (index + 1 == drainPositions.size()
-          || (drainBatch.getSizeBytes() >= batchBytes
-              && writes.getKeyPrefix(position)
-                  != writes.getKeyPrefix(drainPositions.getInt(index + 1)))) {
-        base.write(drainBatch);
-        drainBatch.clear();
-      }
+    if (!drainPositions.isEmpty()) {
+      base.writeSorted(table, buffer.getWrites(), drainPositions);
     }
   }
 

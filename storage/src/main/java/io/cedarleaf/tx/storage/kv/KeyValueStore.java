@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.kv;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.List;
 import java.util.Set;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,13 @@ public interface KeyValueStore extends AutoCloseable {
 
   /** Applies batch atomically. One call at a time. The caller may then reuse it. */
   void write(WriteBatch batch);
+
+  /** Like write, for the puts and deletes at positions, which have ascending keys of table. */
+  default void writeSorted(Table table, WriteBatch writes, IntArrayList positions) {
+    var batch = new WriteBatch();
+    positions.forEachInt(position -> batch.addWrite(writes, position));
+    write(batch);
+  }
 
   /** Deletes a key range from all tables, as one call of write. */
   default void deleteRows(byte[] startKey, byte[] endKey) {

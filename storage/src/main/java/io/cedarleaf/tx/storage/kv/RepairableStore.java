@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,11 @@ public final class RepairableStore implements KeyValueStore {
         changeRows(_ -> finishGroupDeletion(startKey, endKey));
       }
     }
+  }
+
+  @Override
+  public synchronized void writeSorted(Table table, WriteBatch writes, IntArrayList positions) {
+    changeRows(rows -> rows.writeSorted(table, writes, positions));
   }
 
   @Override

@@ -18,8 +18,10 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -67,8 +69,11 @@ public final class RocksStore implements KeyValueStore {
   private final List<IteratorPool> iteratorPools = new ArrayList<>();
   private final Set<SnapshotView> openSnapshots = ConcurrentHashMap.newKeySet();
   private final List<Options> fileOptions = new ArrayList<>();
-  private final Path directory;
+
   private final long maxFileBytes;
+  private final List<Options> drainOptions = new ArrayList<>();
+  private final Path directory;
+  private final TableFileBuilder fileBuilder = new TableFileBuilder();
   private final RocksResources resources;
   private final BlobOptions blobOptions;
   private final RocksDB database;
@@ -85,6 +90,7 @@ public final class RocksStore implements KeyValueStore {
       List<AbstractNativeReference> nativeObjects)
       throws IOException, RocksDBException {
     this.resources = resources;
+
     this.damaged = damaged;
     blobOptions = createBlobOptions(directory);
     this.directory = directory;
@@ -127,6 +133,9 @@ public final class RocksStore implements KeyValueStore {
               name.getBytes(UTF_8),
               createTableOptions(table, resources).setDisableAutoCompactions(damaged)));
       fileOptions.add(register(new Options(options, descriptors.getLast().getOptions())));
+      drainOptions.add(
+          register(new Options(options, descriptors.getLast().getOptions()))
+              .setBottommostCompressionType(CompressionType.NO_COMPRESSION));
     }
     database = register(RocksDB.open(options, directory.toString(), descriptors, columnFamilies));
     nativeObjects.addAll(columnFamilies);
@@ -213,30 +222,44 @@ public final class RocksStore implements KeyValueStore {
    * key, or null if cursor has no such row.
    */
   byte @Nullable [] ingestFile(Table table, Cursor cursor, byte[] startKey) {
-    byte[] key = cursor.seek(startKey);
-    if (key == null) {
+    byte[] firstKey = cursor.seek(startKey);
+    if (firstKey == null) {
       return null;
     }
+    var lastKey = new AtomicReference<byte[]>();
+    addFile(
+        table,
+        fileOptions.get(table.getId()),
+        writer -> {
+          byte[] key = firstKey;
+          do {
+            writer.put(key, cursor.getValue());
+            lastKey.set(key);
+            key = cursor.next();
+          } while (key != null && writer.fileSize() < maxFileBytes);
+        });
+    return lastKey.get();
+  }
+
+  private interface FileContent {
+    void writeTo(SstFileWriter writer) throws RocksDBException;
+  }
+
+  private void addFile(Table table, Options options, FileContent content) {
     Path file = directory.resolve(INGESTED_FILE_NAME);
-    try (var envOptions = new EnvOptions();
-        var writer = new SstFileWriter(envOptions, fileOptions.get(table.getId()));
+    try (var envOptions = new EnvOptions().setBytesPerSync(1 << 20);
+        var writer = new SstFileWriter(envOptions, options);
         var ingestOptions = new IngestExternalFileOptions()) {
       // After a crash, it can be a hard link to a file that is already in the database.
       Files.deleteIfExists(file);
       writer.open(file.toString());
-      byte[] lastKey;
-      do {
-        writer.put(key, cursor.getValue());
-        lastKey = key;
-        key = cursor.next();
-      } while (key != null && writer.fileSize() < maxFileBytes);
+      content.writeTo(writer);
       writer.finish();
       database.ingestExternalFile(
           columnFamilies.get(table.getId()),
           List.of(file.toString()),
           ingestOptions.setMoveFiles(true));
       iteratorPools.forEach(IteratorPool::invalidateIterators);
-      return lastKey;
     } catch (RocksDBException | IOException error) {
       throw wrapError(error);
     }
@@ -262,6 +285,14 @@ public final class RocksStore implements KeyValueStore {
     } catch (RocksDBException | IOException error) {
       throw wrapError(error);
     }
+  }
+
+  @Override
+  public void writeSorted(Table table, WriteBatch writes, IntArrayList positions) {
+    addFile(
+        table,
+        drainOptions.get(table.getId()),
+        writer -> fileBuilder.addWrites(writer, writes, positions));
   }
 
   @Override

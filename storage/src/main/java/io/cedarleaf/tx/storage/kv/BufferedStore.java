@@ -31,7 +31,7 @@ public final class BufferedStore implements KeyValueStore {
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
 
-  private final IntArrayList drainPositions = new IntArrayList();
+  private final IntArrayList drainAddresses = new IntArrayList();
 
   private WriteBuffer active = new WriteBuffer();
   private @Nullable WriteBuffer frozen;
@@ -172,9 +172,9 @@ public final class BufferedStore implements KeyValueStore {
   }
 
   private void drainTable(WriteBuffer buffer, Table table) {
-    buffer.listPositions(table, drainPositions);
-    if (!drainPositions.isEmpty()) {
-      base.writeSorted(table, buffer.getWrites(), drainPositions);
+    buffer.listAddresses(table, drainAddresses);
+    if (!drainAddresses.isEmpty()) {
+      base.writeSorted(table, buffer.getWrites(), drainAddresses);
     }
   }
 
@@ -246,9 +246,7 @@ public final class BufferedStore implements KeyValueStore {
         WriteBuffer.Cursor newer =
             endKey == null
                 ? layer.buffer().openPrefixCursor(table, layer.limit())
-                : layer
-                    .buffer()
-                    .openOrderedCursor(table, layer.limit(), WriteBuffer.getPrefix(endKey));
+                : layer.buffer().openOrderedCursor(table, layer.limit());
         cursor = new MergedCursor(newer, cursor, endKey);
       }
       return cursor;

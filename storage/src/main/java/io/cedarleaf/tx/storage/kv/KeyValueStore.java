@@ -52,10 +52,15 @@ public interface KeyValueStore extends AutoCloseable {
   /** Applies batch atomically. One call at a time. The caller may then reuse it. */
   void write(WriteBatch batch);
 
-  /** Like write, for the puts and deletes at positions, which have ascending keys of table. */
-  default void writeSorted(Table table, WriteBatch writes, IntArrayList positions) {
+  /**
+   * Like write, for the puts and deletes at addresses, which have ascending keys of table. Of equal
+   * keys, the first counts.
+   */
+  default void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
     var batch = new WriteBatch();
-    positions.forEachInt(position -> batch.addWrite(writes, position));
+    for (int end = addresses.size(); end > 0; end--) {
+      writes.copyWrites(addresses, end - 1, end, batch);
+    }
     write(batch);
   }
 

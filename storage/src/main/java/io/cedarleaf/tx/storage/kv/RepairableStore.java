@@ -71,8 +71,8 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
-  public synchronized void writeSorted(Table table, WriteBatch writes, IntArrayList positions) {
-    changeRows(rows -> rows.writeSorted(table, writes, positions));
+  public synchronized void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
+    changeRows(rows -> rows.writeSorted(table, writes, addresses));
   }
 
   @Override

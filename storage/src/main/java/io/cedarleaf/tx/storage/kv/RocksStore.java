@@ -288,11 +288,11 @@ public final class RocksStore implements KeyValueStore {
   }
 
   @Override
-  public void writeSorted(Table table, WriteBatch writes, IntArrayList positions) {
+  public void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
     addFile(
         table,
         drainOptions.get(table.getId()),
-        writer -> fileBuilder.addWrites(writer, writes, positions));
+        writer -> fileBuilder.addWrites(writer, writes, addresses));
   }
 
   @Override

@@ -19,18 +19,24 @@ final class TableFileBuilder {
   /** A deletion takes only a whole array. */
   private final Int2ObjectHashMap<byte[]> keysByLength = new Int2ObjectHashMap<>();
 
-  void addWrites(SstFileWriter file, WriteBatch writes, IntArrayList positions)
+  void addWrites(SstFileWriter file, WriteArena writes, IntArrayList addresses)
       throws RocksDBException {
-    for (int start = 0; start < positions.size(); start += GATHERED_WRITE_COUNT) {
+    for (int start = 0; start < addresses.size(); start += GATHERED_WRITE_COUNT) {
+      // A repetition of the previous write reveals whether the first one has the same key.
       gatheredWrites.clear();
-      int end = Math.min(positions.size(), start + GATHERED_WRITE_COUNT);
-      for (int index = start; index < end; index++) {
-        gatheredWrites.addWrite(writes, positions.getInt(index));
+      int end = Math.min(addresses.size(), start + GATHERED_WRITE_COUNT);
+      writes.copyWrites(addresses, Math.max(0, start - 1), end, gatheredWrites);
+      if (start == 0) {
+        addWrite(file, 0);
       }
-      for (int position = 0;
+      int previous = 0;
+      for (int position = gatheredWrites.getNextPosition(0);
           position < gatheredWrites.getSizeBytes();
           position = gatheredWrites.getNextPosition(position)) {
-        addWrite(file, position);
+        if (!gatheredWrites.hasSameKey(position, previous)) {
+          addWrite(file, position);
+        }
+        previous = position;
       }
     }
   }

@@ -35,9 +35,17 @@ public final class WriteBatch {
   private static final int VALUE_LENGTH = 4;
   private static final int HEADER_BYTES = 8;
 
-  private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+  private final ExpandableArrayBuffer buffer;
   private int sizeBytes;
   private boolean hasRangeDeletion;
+
+  public WriteBatch() {
+    this(ExpandableArrayBuffer.INITIAL_CAPACITY);
+  }
+
+  WriteBatch(int initialCapacityBytes) {
+    buffer = new ExpandableArrayBuffer(initialCapacityBytes);
+  }
 
   /** Returns deletions of two keys that no row has, below and above all rows of each table. */
   public static WriteBatch createNoOpBatch() {
@@ -187,6 +195,12 @@ public final class WriteBatch {
         getArray(), getKeyOffset(position), getValueOffset(position), bytes, start, end);
   }
 
+  boolean hasSameKey(int position, int otherPosition) {
+    return compareKey(
+            position, getArray(), getKeyOffset(otherPosition), getValueOffset(otherPosition))
+        == 0;
+  }
+
   /** Returns the offset of the value, for which it reserves valueLength bytes. */
   @SuppressWarnings("EnumOrdinal") // A batch never leaves the process.
   private int addKey(
@@ -202,7 +216,8 @@ public final class WriteBatch {
     return sizeBytes - valueLength;
   }
 
-  private void addBytes(WriteBatch source, int start, int end) {
+  /** Copies the writes from start up to end, none of which may be a range deletion. */
+  void addBytes(WriteBatch source, int start, int end) {
     buffer.putBytes(sizeBytes, source.getArray(), start, end - start);
     sizeBytes += end - start;
   }

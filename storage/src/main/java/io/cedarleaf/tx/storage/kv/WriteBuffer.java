@@ -5,15 +5,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts and deletes in the order of their arrival, and a hash table from the table and key prefix to
- * a skip list of them. Most prefixes have one row, so an insertion costs about one cache miss.
- * Thread-safe.
+ * Puts and deletes in the order of their arrival, and a skip list of them for each table and key
+ * prefix. Most prefixes have one row, so an insertion costs about one cache miss. Thread-safe.
  *
- * <p>A node is an index into nodes, and 0 is null. Its links start at that index, and the position
+ * <p>A node is an index into nodes, and 0 is null. Its links start at that index, and the address
  * of its write precedes them; the head of a list has only links. Nodes are only appended, and the
  * newest of equal keys comes first, so a cursor reads at one point by ignoring the nodes above a
  * limit.
@@ -21,36 +23,54 @@ import org.jspecify.annotations.Nullable;
 final class WriteBuffer {
   private static final int MAX_HEIGHT = 9;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int PREFIX_TABLE_BYTES_PER_LIST = 24;
 
-  private final WriteBatch writes = new WriteBatch();
+  /** The lists of one table and group. */
+  private static final class Section {
+    final PrefixTable heads = new PrefixTable();
+
+    /**
+     * For each level, the last node up to the latest insertion, which was into the list of
+     * fingerHead. A search starts there, since final records and garbage arrive almost in order. In
+     * another list it starts at the front, where a key's newest row belongs.
+     */
+    final int[] finger = new int[MAX_HEIGHT];
+
+    int fingerHead;
+  }
+
+  private final WriteArena writes = new WriteArena();
+  private final Long2ObjectHashMap<Section> sectionsById = new Long2ObjectHashMap<>();
+  private final NavigableMap<Long, Section> orderedSections = new TreeMap<>();
   private int[] nodes = new int[256];
   private int nodeLimit = 1;
-
-  /** Open addressing. A slot is two elements: the prefix, then the table ID and the head node. */
-  private long[] slots = new long[64];
-
   private int listCount;
 
-  // Reused by addWrites and listPositions, which work in passes. The cache misses of a pass do not
-  // depend on each other, so the processor overlaps them.
-  private final IntArrayList heads = new IntArrayList();
-  private long[] sortedPrefixes = {};
+  /** Reused by addWrites and listAddresses. */
+  private final IntArrayList batchHeads = new IntArrayList();
+
+  private long[] sortedHeads = {};
 
   /** Open cursors and views, which prevent reuse. Guarded by the {@link BufferedStore}. */
   int readerCount;
 
   synchronized void addWrites(WriteBatch batch) {
     checkArgument(!batch.hasRangeDeletion(), "cannot buffer a range deletion");
-    int position = writes.getSizeBytes();
-    writes.addWrites(batch);
-    heads.clear();
-    for (int next = position; next < writes.getSizeBytes(); next = writes.getNextPosition(next)) {
-      long prefix = writes.getKeyPrefix(next) ^ Long.MIN_VALUE;
-      heads.addInt(getOrCreateHead(writes.getTable(next).getId(), prefix));
+    // The cache misses of this first pass do not depend on each other, so they overlap.
+    batchHeads.clear();
+    for (int next = 0; next < batch.getSizeBytes(); next = batch.getNextPosition(next)) {
+      batchHeads.addInt(getSection(batch, next).heads.findHead((int) batch.getKeyPrefix(next)));
     }
-    for (int index = 0; index < heads.size(); index++) {
-      insertNode(heads.getInt(index), position);
-      position = writes.getNextPosition(position);
+    int position = 0;
+    for (int index = 0; index < batchHeads.size(); index++) {
+      Section section = getSection(batch, position);
+      int head = batchHeads.getInt(index);
+      if (head == 0) {
+        head = getOrCreateHead(section, (int) batch.getKeyPrefix(position));
+      }
+      moveFinger(section, head, batch, position);
+      insertNode(section.finger, writes.addWrite(batch, position));
+      position = batch.getNextPosition(position);
     }
   }
 
@@ -59,7 +79,7 @@ final class WriteBuffer {
   }
 
   synchronized long getSizeBytes() {
-    return writes.getSizeBytes() + 4L * nodeLimit + 32L * listCount;
+    return writes.getSizeBytes() + 4L * nodeLimit + (long) PREFIX_TABLE_BYTES_PER_LIST * listCount;
   }
 
   /** Returns the limit at which a cursor sees exactly the writes made so far. */
@@ -69,36 +89,40 @@ final class WriteBuffer {
 
   synchronized void clear() {
     writes.clear();
-    Arrays.fill(slots, 0);
-    Arrays.fill(nodes, 0, nodeLimit, 0);
+    for (Section section : orderedSections.values()) {
+      section.heads.clear();
+      section.fingerHead = 0;
+    }
     nodeLimit = 1;
     listCount = 0;
   }
 
-  /** Returns what listPositions refers to. */
-  WriteBatch getWrites() {
+  /** Returns what listAddresses refers to. */
+  WriteArena getWrites() {
     return writes;
   }
 
   /**
-   * Sets positions to those of the newest write of each key of table, in key order. For one thread,
+   * Sets addresses to those of the writes to table, in key order and newest first. For one thread,
    * after the last write; it takes no lock, so that cursors need not wait for it.
    */
-  void listPositions(Table table, IntArrayList positions) {
-    sortedPrefixes = Longs.ensureCapacity(sortedPrefixes, listCount, listCount / 4);
-    int prefixCount = copyPrefixes(table, Long.MIN_VALUE, Long.MAX_VALUE, sortedPrefixes);
-    Arrays.sort(sortedPrefixes, 0, prefixCount);
-    heads.clear();
-    for (int index = 0; index < prefixCount; index++) {
-      heads.addInt(findHead(table, sortedPrefixes[index]));
-    }
-    positions.clear();
-    for (int index = 0; index < prefixCount; index++) {
-      int node = nodes[heads.getInt(index)];
-      positions.addInt(getPosition(node));
-      for (; nodes[node] != 0; node = nodes[node]) {
-        if (compareKeys(nodes[node], getPosition(node)) != 0) {
-          positions.addInt(getPosition(nodes[node]));
+  void listAddresses(Table table, IntArrayList addresses) {
+    addresses.clear();
+    for (Section section :
+        orderedSections
+            .subMap(getSectionId(table, 0), true, getSectionId(table, -1), true)
+            .values()) {
+      int headCount = section.heads.getEntryCount();
+      sortedHeads = Longs.ensureCapacity(sortedHeads, headCount, headCount / 4);
+      section.heads.copyEntries(sortedHeads);
+      Arrays.sort(sortedHeads, 0, headCount);
+      // Replaces each entry by the list's first node, in a pass whose cache misses overlap.
+      for (int index = 0; index < headCount; index++) {
+        sortedHeads[index] = nodes[PrefixTable.getHead(sortedHeads[index])];
+      }
+      for (int index = 0; index < headCount; index++) {
+        for (int node = (int) sortedHeads[index]; node != 0; node = nodes[node]) {
+          addresses.addInt(getAddress(node));
         }
       }
     }
@@ -106,63 +130,94 @@ final class WriteBuffer {
 
   /** Opens a cursor that ends with the prefix of the seek key. */
   Cursor openPrefixCursor(Table table, int limit) {
-    return new Cursor(table, limit, Long.MIN_VALUE);
+    return new Cursor(table, limit, /* crossesPrefixes= */ false);
   }
 
-  /** Opens a cursor that continues through lastPrefix. Its first seek sorts those prefixes. */
-  Cursor openOrderedCursor(Table table, int limit, long lastPrefix) {
-    return new Cursor(table, limit, lastPrefix);
+  /** Opens a cursor over the whole table. It sorts the prefixes of each group that it reaches. */
+  Cursor openOrderedCursor(Table table, int limit) {
+    return new Cursor(table, limit, /* crossesPrefixes= */ true);
   }
 
-  /** Returns the first bytes of key, padded with zeros, as a number that sorts like them. */
-  static long getPrefix(byte[] key) {
-    byte[] padded = key.length >= Table.PREFIX_BYTES ? key : Arrays.copyOf(key, Table.PREFIX_BYTES);
-    return Longs.fromByteArray(padded) ^ Long.MIN_VALUE;
+  private static long getSectionId(Table table, long prefix) {
+    return ((long) table.getId() << Integer.SIZE) | (prefix >>> Integer.SIZE);
   }
 
-  private void insertNode(int head, int position) {
-    int height = Math.min(MAX_HEIGHT, 1 + Long.numberOfLeadingZeros(mixBits(nodeLimit)) / 2);
-    int node = allocateNode(1 + height) + 1;
-    nodes[node - 1] = position;
-    // A key's newer rows sort first, so most writes belong at the front and need no search.
-    boolean isFirst = nodes[head] == 0 || compareKeys(nodes[head], position) >= 0;
-    int previous = head;
-    for (int level = (isFirst ? height : MAX_HEIGHT) - 1; level >= 0; level--) {
-      while (!isFirst
-          && nodes[previous + level] != 0
-          && compareKeys(nodes[previous + level], position) < 0) {
-        previous = nodes[previous + level];
-      }
-      if (level < height) {
-        nodes[node + level] = nodes[previous + level];
-        nodes[previous + level] = node;
-      }
+  private Section getSection(WriteBatch batch, int position) {
+    long id = getSectionId(batch.getTable(position), batch.getKeyPrefix(position));
+    Section section = sectionsById.get(id);
+    if (section == null) {
+      section = new Section();
+      sectionsById.put(id, section);
+      orderedSections.put(id, section);
+    }
+    return section;
+  }
+
+  private int getOrCreateHead(Section section, int prefix) {
+    int head = section.heads.findHead(prefix);
+    if (head == 0) {
+      head = allocateNode(MAX_HEIGHT);
+      Arrays.fill(nodes, head, nodeLimit, 0);
+      section.heads.addHead(prefix, head);
+      listCount++;
+    }
+    return head;
+  }
+
+  /** Sets the finger to the last nodes below the key at position. */
+  private void moveFinger(Section section, int head, WriteBatch batch, int position) {
+    int[] finger = section.finger;
+    if (section.fingerHead != head) {
+      section.fingerHead = head;
+      Arrays.fill(finger, head);
+    }
+    byte[] bytes = batch.getArray();
+    int start = batch.getKeyOffset(position);
+    int end = batch.getValueOffset(position);
+    int level = 0;
+    while (level < MAX_HEIGHT
+        && ((finger[level] != head && !isBelow(finger[level], bytes, start, end))
+            || isBelow(nodes[finger[level] + level], bytes, start, end))) {
+      level++;
+    }
+    int node = level == MAX_HEIGHT ? head : finger[level];
+    while (--level >= 0) {
+      node = findLastBelow(node, level, bytes, start, end);
+      finger[level] = node;
     }
   }
 
-  /** Returns the last node below key in the list of head, or head itself. */
-  private int findPrevious(int head, byte[] key) {
-    int node = head;
-    for (int level = MAX_HEIGHT - 1; head != 0 && level >= 0; level--) {
-      while (nodes[node + level] != 0 && compareKey(nodes[node + level], key) < 0) {
-        node = nodes[node + level];
-      }
+  private void insertNode(int[] finger, int address) {
+    int height = Math.min(MAX_HEIGHT, 1 + Long.numberOfLeadingZeros(mixBits(nodeLimit)) / 2);
+    int node = allocateNode(1 + height) + 1;
+    nodes[node - 1] = address;
+    for (int level = 0; level < height; level++) {
+      nodes[node + level] = nodes[finger[level] + level];
+      nodes[finger[level] + level] = node;
+      finger[level] = node;
+    }
+  }
+
+  /** Follows the links of level from firstNode to the last node below the key in bytes. */
+  private int findLastBelow(int firstNode, int level, byte[] bytes, int start, int end) {
+    int node = firstNode;
+    while (isBelow(nodes[node + level], bytes, start, end)) {
+      node = nodes[node + level];
     }
     return node;
   }
 
-  private int getPosition(int node) {
+  private boolean isBelow(int node, byte[] bytes, int start, int end) {
+    return node != 0 && compareKey(node, bytes, start, end) < 0;
+  }
+
+  private int compareKey(int node, byte[] bytes, int start, int end) {
+    int address = getAddress(node);
+    return writes.getChunk(address).compareKey(WriteArena.getPosition(address), bytes, start, end);
+  }
+
+  private int getAddress(int node) {
     return nodes[node - 1];
-  }
-
-  private int compareKey(int node, byte[] key) {
-    return writes.compareKey(getPosition(node), key, 0, key.length);
-  }
-
-  private int compareKeys(int node, int position) {
-    int start = writes.getKeyOffset(position);
-    int end = writes.getValueOffset(position);
-    return writes.compareKey(getPosition(node), writes.getArray(), start, end);
   }
 
   private int allocateNode(int length) {
@@ -171,68 +226,6 @@ final class WriteBuffer {
     }
     nodeLimit += length;
     return nodeLimit - length;
-  }
-
-  private int findHead(Table table, long prefix) {
-    return (int) slots[findSlot(table.getId(), prefix) + 1];
-  }
-
-  private int getOrCreateHead(int tableId, long prefix) {
-    int slot = findSlot(tableId, prefix);
-    int head = (int) slots[slot + 1];
-    if (head == 0) {
-      head = allocateNode(MAX_HEIGHT);
-      slots[slot] = prefix;
-      slots[slot + 1] = ((long) tableId << Integer.SIZE) | head;
-      if (++listCount * 3 > slots.length) {
-        growSlots();
-      }
-    }
-    return head;
-  }
-
-  /** Returns the slot of a list, or the empty slot that it would take. */
-  private int findSlot(int tableId, long prefix) {
-    int mask = slots.length - 2;
-    int slot = (int) (mixBits(prefix) >>> Integer.SIZE) & mask;
-    while (slots[slot + 1] != 0 && (slots[slot] != prefix || getTableId(slots, slot) != tableId)) {
-      slot = (slot + 2) & mask;
-    }
-    return slot;
-  }
-
-  private void growSlots() {
-    long[] oldSlots = slots;
-    slots = new long[2 * oldSlots.length];
-    for (int slot = 0; slot < oldSlots.length; slot += 2) {
-      if (oldSlots[slot + 1] != 0) {
-        int newSlot = findSlot(getTableId(oldSlots, slot), oldSlots[slot]);
-        System.arraycopy(oldSlots, slot, slots, newSlot, 2);
-      }
-    }
-  }
-
-  /** Copies the prefixes from first through last to output, and returns their number. */
-  private int copyPrefixes(Table table, long first, long last, long[] output) {
-    int count = 0;
-    for (int slot = 0; slot < slots.length; slot += 2) {
-      if (slots[slot + 1] != 0
-          && getTableId(slots, slot) == table.getId()
-          && first <= slots[slot]
-          && slots[slot] <= last) {
-        output[count++] = slots[slot];
-      }
-    }
-    return count;
-  }
-
-  private synchronized long[] listPrefixes(Table table, long first, long last) {
-    long[] prefixes = new long[listCount];
-    return Arrays.copyOf(prefixes, copyPrefixes(table, first, last, prefixes));
-  }
-
-  private static int getTableId(long[] slots, int slot) {
-    return (int) (slots[slot + 1] >>> Integer.SIZE);
   }
 
   private static long mixBits(long bits) {
@@ -244,37 +237,40 @@ final class WriteBuffer {
   final class Cursor {
     private final Table table;
     private final int limit;
-    private final long lastPrefix;
+    private final boolean crossesPrefixes;
 
-    /** The sorted prefixes above coveredPrefix, through lastPrefix. */
-    private long[] prefixes = {};
+    /** The sorted entries of the prefix table of listedSectionId. */
+    private long[] listedHeads = {};
 
-    private long coveredPrefix;
-    private int nextPrefixIndex;
+    private long listedSectionId = -1;
+    private int nextHeadIndex;
     private int node;
     private byte @Nullable [] key;
     private boolean deleted;
 
-    private Cursor(Table table, int limit, long lastPrefix) {
+    private Cursor(Table table, int limit, boolean crossesPrefixes) {
       this.table = table;
       this.limit = limit;
-      this.lastPrefix = lastPrefix;
-      this.coveredPrefix = lastPrefix;
+      this.crossesPrefixes = crossesPrefixes;
     }
 
     /** Moves to the first key at or after seekKey and returns it, or null at the end. */
     byte @Nullable [] seek(byte[] seekKey) {
-      long prefix = getPrefix(seekKey);
-      if (prefix < coveredPrefix) {
-        coveredPrefix = prefix;
-        prefixes = listPrefixes(table, prefix + 1, lastPrefix);
-        Arrays.sort(prefixes);
-      }
-      int index = Arrays.binarySearch(prefixes, prefix);
-      nextPrefixIndex = index >= 0 ? index + 1 : -index - 1;
+      long prefix = Longs.fromByteArray(Arrays.copyOf(seekKey, Table.PREFIX_BYTES));
+      long sectionId = getSectionId(table, prefix);
       synchronized (WriteBuffer.this) {
+        if (crossesPrefixes) {
+          listSection(sectionId);
+          long bound = PrefixTable.createEntry((int) prefix, /* head= */ Integer.MAX_VALUE);
+          nextHeadIndex = -Arrays.binarySearch(listedHeads, bound) - 1;
+        }
+        Section section = sectionsById.get(sectionId);
+        int previous = section == null ? 0 : section.heads.findHead((int) prefix);
+        for (int level = MAX_HEIGHT - 1; previous != 0 && level >= 0; level--) {
+          previous = findLastBelow(previous, level, seekKey, 0, seekKey.length);
+        }
         key = null;
-        return moveAfter(findPrevious(findHead(table, prefix), seekKey));
+        return moveAfter(previous);
       }
     }
 
@@ -290,25 +286,51 @@ final class WriteBuffer {
 
     byte[] getValue() {
       synchronized (WriteBuffer.this) {
-        return writes.copyValue(getPosition(node));
+        int address = getAddress(node);
+        return writes.getChunk(address).copyValue(WriteArena.getPosition(address));
       }
     }
 
     private byte @Nullable [] moveAfter(int previous) {
       // nodes[0] is 0, so a missing list is empty.
       node = nodes[previous];
-      while (node == 0 || node >= limit || (key != null && compareKey(node, key) == 0)) {
+      while (node == 0
+          || node >= limit
+          || (key != null && compareKey(node, key, 0, key.length) == 0)) {
         if (node != 0) {
           node = nodes[node];
-        } else if (nextPrefixIndex < prefixes.length) {
-          node = nodes[findHead(table, prefixes[nextPrefixIndex++])];
-        } else {
+        } else if (nextHeadIndex < listedHeads.length) {
+          node = nodes[PrefixTable.getHead(listedHeads[nextHeadIndex++])];
+        } else if (!crossesPrefixes || !tryListNextSection()) {
           return null;
         }
       }
-      key = writes.copyKey(getPosition(node));
-      deleted = writes.getOperation(getPosition(node)) == Operation.DELETE;
+      WriteBatch chunk = writes.getChunk(getAddress(node));
+      int position = WriteArena.getPosition(getAddress(node));
+      key = chunk.copyKey(position);
+      deleted = chunk.getOperation(position) == Operation.DELETE;
       return key;
+    }
+
+    private boolean tryListNextSection() {
+      Long sectionId = orderedSections.higherKey(listedSectionId);
+      if (sectionId == null || sectionId > getSectionId(table, -1)) {
+        return false;
+      }
+      listSection(sectionId);
+      nextHeadIndex = 0;
+      return true;
+    }
+
+    private void listSection(long sectionId) {
+      if (sectionId != listedSectionId) {
+        listedSectionId = sectionId;
+        Section section = sectionsById.get(sectionId);
+        PrefixTable heads = section == null ? new PrefixTable() : section.heads;
+        listedHeads = new long[heads.getEntryCount()];
+        heads.copyEntries(listedHeads);
+        Arrays.sort(listedHeads);
+      }
     }
   }
 }

@@ -1,0 +1,70 @@
+package io.cedarleaf.tx.storage.kv;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Append-only writes in reused chunks, so that growth never copies more than one chunk. A write's
+ * address is the index of its chunk and its position there.
+ */
+public final class WriteArena {
+  private static final int POSITION_BITS = 22;
+
+  /** Just below 4 MiB, so that G1 gives a chunk whole regions and never copies it. */
+  private static final int CHUNK_BYTES = (1 << POSITION_BITS) - 64;
+
+  /** The first chunk starts small and grows. */
+  private final List<WriteBatch> chunks = new ArrayList<>(List.of(new WriteBatch()));
+
+  private final IntArrayList endPositions = new IntArrayList();
+  private int chunkIndex;
+
+  WriteArena() {}
+
+  /** Adds the writes at the addresses from index start up to end to batch. */
+  void copyWrites(IntArrayList addresses, int start, int end, WriteBatch batch) {
+    // The cache misses of this first pass do not depend on each other, so they overlap.
+    endPositions.clear();
+    for (int index = start; index < end; index++) {
+      int address = addresses.getInt(index);
+      endPositions.addInt(getChunk(address).getNextPosition(getPosition(address)));
+    }
+    for (int index = start; index < end; index++) {
+      int address = addresses.getInt(index);
+      batch.addBytes(getChunk(address), getPosition(address), endPositions.getInt(index - start));
+    }
+  }
+
+  /** Returns the address of the copy. A write above the chunk size enlarges its chunk. */
+  int addWrite(WriteBatch source, int position) {
+    WriteBatch chunk = chunks.get(chunkIndex);
+    if (chunk.getSizeBytes() + source.getNextPosition(position) - position > CHUNK_BYTES) {
+      if (++chunkIndex == chunks.size()) {
+        chunks.add(new WriteBatch(CHUNK_BYTES));
+      }
+      chunk = chunks.get(chunkIndex);
+    }
+    int address = getSizeBytes();
+    chunk.addWrite(source, position);
+    return address;
+  }
+
+  int getSizeBytes() {
+    return Math.multiplyExact(chunkIndex, 1 << POSITION_BITS)
+        + chunks.get(chunkIndex).getSizeBytes();
+  }
+
+  WriteBatch getChunk(int address) {
+    return chunks.get(address >>> POSITION_BITS);
+  }
+
+  static int getPosition(int address) {
+    return address & ((1 << POSITION_BITS) - 1);
+  }
+
+  void clear() {
+    chunks.forEach(WriteBatch::clear);
+    chunkIndex = 0;
+  }
+}

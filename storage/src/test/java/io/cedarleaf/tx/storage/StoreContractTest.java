@@ -150,6 +150,7 @@ abstract class StoreContractTest {
     var checkpoint = SnapshotMetadata.newBuilder().setIndex(200).build();
     environment.<Boolean>awaitResult(
         done -> store.finishInstall(checkpoint, () -> done.accept(true)));
+    checkSnapshot(200);
     assertThat(restartStore()).isEqualTo(200);
     checkSnapshot(200);
     assertThat(environment.awaitResult(store::loadStateRows)).containsExactly(stateRow);

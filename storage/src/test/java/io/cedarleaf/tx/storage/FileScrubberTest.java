@@ -125,7 +125,7 @@ class FileScrubberTest {
     ".*[.]values, 0.1, [0]",
     ".*[.]values, 0.9, [1]",
     ".*[.]values, 0.999, []",
-    ".*[.]sst, 0.1, [0]",
+    ".*[.]sst, 0.3, [0]",
     "MANIFEST.*, 0.9, []",
     "CURRENT, 0.9, []",
     ".*[.]wal, 0, []",

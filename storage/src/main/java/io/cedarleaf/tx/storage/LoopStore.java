@@ -63,6 +63,13 @@ public final class LoopStore implements AutoCloseable {
     store.openWrites().addWrites(WriteBatch.createNoOpBatch());
   }
 
+  /**
+   * Returns whether a drain is due soon. A flush now takes its place, and so costs no extra file.
+   */
+  public boolean isWriteBufferAlmostFull() {
+    return store.isWriteBufferAlmostFull();
+  }
+
   /** Returns whether a flush may free disk space, even if nothing was written since the last. */
   public boolean isCollectionPending() {
     return store.isCollectionPending();

@@ -3,10 +3,12 @@ package io.cedarleaf.tx.storage;
 import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class MemoryStoreTest extends StoreContractTest {
@@ -20,9 +22,7 @@ class MemoryStoreTest extends StoreContractTest {
 
   @Test
   void treatsFailedWriteAsFatal() {
-    var environment = new TestEnvironment(random);
-    var loopStore = new LoopStore(disk, environment);
-    ReplicaStore store = loopStore.openReplica(0);
+
     var results = new ArrayList<Object>();
     disk.setFull(true);
     store.foldCounter(encodeKey(Steps.key("p", "")), 1, 1);
@@ -36,5 +36,37 @@ class MemoryStoreTest extends StoreContractTest {
     assertThat(results).isEmpty();
     assertThat(environment.getFatalErrors()).hasSize(1);
     assertThat(loopStore.getBacklogBytes()).isPositive();
+  }
+
+  @Test
+  void loadedHeadIncludesExactlyTheWritesBeforeItsCallback() {
+    EncodedKey key = encodeKey(KEY);
+    var addCount = new AtomicLong();
+    for (int round = 0; round < 200; round++) {
+      store.invalidateHeads();
+      long missedAddCount =
+          environment.awaitResult(
+              done -> {
+                store.loadHead(key, head -> done.accept(addCount.get() - head.total()));
+                environment.runTasks(random.nextInt(5));
+                store.putDelta(key, addCount.incrementAndGet(), 1, 2, /* amount= */ 1);
+              });
+      assertThat(missedAddCount).isZero();
+      assertThat(store.findHead(key).total()).isEqualTo(addCount.get());
+    }
+  }
+
+  @Test
+  void installedKeyIsNotReportedAbsent() {
+    store.putDelta(encodeKey(KEY), 5, 1, 2, /* amount= */ 1);
+    ReplicaStore.Export export = store.openExport();
+    ByteString chunk = environment.awaitResult(done -> export.readChunk(1 << 20, done));
+    export.close();
+    store.deleteAllRows();
+    assertThat(store.findHead(encodeKey(KEY))).isEqualTo(ShardStore.Head.NEVER_WRITTEN);
+
+    store.installChunk(chunk);
+
+    assertThat(store.findHead(encodeKey(KEY))).isNull();
   }
 }

@@ -33,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -45,7 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The behavior of a replica's store over any key-value store. */
 abstract class StoreContractTest {
   private static final int GROUP = 1;
-  private static final Key KEY = Steps.key("p", "k");
+  static final Key KEY = Steps.key("p", "k");
   private static final TransactionId ID = createId(1, 2);
 
   /** In UTF-8 order, which differs from UTF-16 order for the last two. */
@@ -61,10 +60,10 @@ abstract class StoreContractTest {
   /** The entry at position n has index and timestamp n + 1. */
   private final List<Consumer<ReplicaStore>> log = new ArrayList<>();
 
-  private TestEnvironment environment;
+  TestEnvironment environment;
   private KeyValueStore keyValueStore;
-  private LoopStore loopStore;
-  private ReplicaStore store;
+  LoopStore loopStore;
+  ReplicaStore store;
 
   /** Opens the store as a crash of its previous user left it. */
   abstract KeyValueStore openAfterCrash() throws IOException;
@@ -197,24 +196,6 @@ abstract class StoreContractTest {
     assertThat(loadHead(KEY).version()).isEqualTo(5);
     store.deleteAllRows();
     assertThat(loadHead(KEY).kind()).isEqualTo(RecordKind.ABSENT);
-  }
-
-  @Test
-  void loadedHeadIncludesExactlyTheWritesBeforeItsCallback() {
-    EncodedKey key = encodeKey(KEY);
-    var addCount = new AtomicLong();
-    for (int round = 0; round < 200; round++) {
-      store.invalidateHeads();
-      long missedAddCount =
-          environment.awaitResult(
-              done -> {
-                store.loadHead(key, head -> done.accept(addCount.get() - head.total()));
-                environment.runTasks(random.nextInt(5));
-                store.putDelta(key, addCount.incrementAndGet(), 1, 2, /* amount= */ 1);
-              });
-      assertThat(missedAddCount).isZero();
-      assertThat(store.findHead(key).total()).isEqualTo(addCount.get());
-    }
   }
 
   @Test

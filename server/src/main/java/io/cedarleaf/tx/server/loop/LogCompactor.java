@@ -69,7 +69,8 @@ final class LogCompactor {
   private boolean isFlushDue() {
     long flushBytes = Math.min(options.flushBytes(), disk.getMaxLogBytes());
     return (context.getNowNanos() - lastFlushNanos >= options.flushInterval().toNanos()
-            || disk.getAppendedBytes() - lastFlushAppendedBytes >= flushBytes)
+            || disk.getAppendedBytes() - lastFlushAppendedBytes >= flushBytes
+            || disk.getStore().isWriteBufferAlmostFull())
         && (disk.getStore().isCollectionPending()
             || replicas.stream().anyMatch(LogCompactor::hasUnflushedEntries));
   }

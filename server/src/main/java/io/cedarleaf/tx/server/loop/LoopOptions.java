@@ -29,7 +29,7 @@ public record LoopOptions(
           RaftOptions.DEFAULT,
           WriteAheadLog.Options.DEFAULT,
           new Retention(
-              Duration.ofSeconds(30), 256L << 20, Duration.ofMinutes(2), 4L << 30, Erasure.DEFAULT),
+              Duration.ofSeconds(30), 1L << 30, Duration.ofMinutes(2), 4L << 30, Erasure.DEFAULT),
           32 << 20,
           512 << 10,
           new Batching(1 << 20, Duration.ofNanos(500_000), Duration.ofMillis(1), 24_000),

@@ -16,13 +16,16 @@ public final class RocksResources implements AutoCloseable {
 
   private static final long MIN_MEMORY_BYTES = 16 << 20;
   private static final long MIN_FILE_BYTES = 256 << 10;
-  private static final long MAX_FILE_BYTES = 64 << 20;
+  private static final long MAX_FILE_BYTES = 256 << 20;
 
   /** A compaction or a repair needs room for up to about 50 files, a tenth of a small disk. */
   private static final int MIN_FILES_PER_DISK = 512;
 
-  /** Two write buffers and a blob table of that size on the heap, and the memtables of a drain. */
-  private static final int BUFFERS_PER_STORE = 4;
+  /** One fills while the other is drained. */
+  private static final int BUFFERS_PER_STORE = 2;
+
+  /** The write buffers, and the record indexes, each take at most this fraction of the heap. */
+  private static final int HEAP_DIVISOR = 5;
 
   final Cache cache;
   final Duration maxFileAge;
@@ -65,13 +68,13 @@ public final class RocksResources implements AutoCloseable {
 
   long getWriteBufferBytes() {
     long bufferCount = (long) BUFFERS_PER_STORE * Math.max(1, stores.size());
-    // Those on the heap take up to a quarter of it.
-    long totalBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 3);
+    long totalBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
     return totalBytes / bufferCount;
   }
 
   long getRecordIndexBytes() {
-    return Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / Math.max(1, stores.size());
+    long totalBytes = Math.min(memoryBytes / 4, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+    return totalBytes / Math.max(1, stores.size());
   }
 
   @Override

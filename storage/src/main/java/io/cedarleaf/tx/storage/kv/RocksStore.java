@@ -57,6 +57,7 @@ public final class RocksStore implements KeyValueStore {
 
   private static final int AGE_CHECKS_PER_MAX_FILE_AGE = 100;
   private static final String INGESTED_FILE_NAME = "copy.tmp";
+  private static final long MAX_COMPACTED_FILE_BYTES = 64 << 20;
   private static final int MIN_BLOB_BYTES = 256;
   private static final int BLOB_FILE_BYTES = 64 << 20;
   private static final Pattern FILE_NAME =
@@ -70,6 +71,7 @@ public final class RocksStore implements KeyValueStore {
   private final Set<SnapshotView> openSnapshots = ConcurrentHashMap.newKeySet();
   private final List<Options> fileOptions = new ArrayList<>();
 
+  private final long maxDrainBytes;
   private final long maxFileBytes;
   private final List<Options> drainOptions = new ArrayList<>();
   private final Path directory;
@@ -94,7 +96,8 @@ public final class RocksStore implements KeyValueStore {
     this.damaged = damaged;
     blobOptions = createBlobOptions(directory);
     this.directory = directory;
-    maxFileBytes = resources.getMaxFileBytes(blobOptions.directory().getCapacityBytes());
+    maxDrainBytes = resources.getMaxFileBytes(blobOptions.directory().getCapacityBytes());
+    maxFileBytes = Math.min(maxDrainBytes, MAX_COMPACTED_FILE_BYTES);
     boolean hasRows =
         blobOptions.directory().listFiles().stream().anyMatch(name -> name.endsWith(".sst"));
     this.nativeObjects = nativeObjects;
@@ -133,8 +136,9 @@ public final class RocksStore implements KeyValueStore {
               name.getBytes(UTF_8),
               createTableOptions(table, resources).setDisableAutoCompactions(damaged)));
       fileOptions.add(register(new Options(options, descriptors.getLast().getOptions())));
+      // Ingestion computes the file's checksum, which the database's options would do twice.
       drainOptions.add(
-          register(new Options(options, descriptors.getLast().getOptions()))
+          register(new Options(register(new DBOptions()), descriptors.getLast().getOptions()))
               .setBottommostCompressionType(CompressionType.NO_COMPRESSION));
     }
     database = register(RocksDB.open(options, directory.toString(), descriptors, columnFamilies));
@@ -308,7 +312,7 @@ public final class RocksStore implements KeyValueStore {
 
   @Override
   public long getWriteBufferBytes() {
-    return Math.min(maxFileBytes, resources.getWriteBufferBytes());
+    return Math.min(maxDrainBytes, resources.getWriteBufferBytes());
   }
 
   @Override
@@ -363,17 +367,17 @@ public final class RocksStore implements KeyValueStore {
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
             // 12 files cost seeks little, and compactions a third of what 4 do. Metadata rows,
             // which include staged values, die young and should not wait for so many.
-            .setLevel0FileNumCompactionTrigger(table == Table.METADATA ? 4 : 12)
+            .setLevel0FileNumCompactionTrigger(table == Table.METADATA ? 8 : 12)
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
             .setTargetFileSizeBase(maxFileBytes)
-            .setMaxBytesForLevelBase(4 * maxFileBytes)
+
+            // Above the size of 12 drains, or the size of level 0 would trigger its compaction.
+            .setMaxBytesForLevelBase(16 * getWriteBufferBytes())
             .setMaxBytesForLevelMultiplier(5)
             // The first moves old deletions down to the last level. The second rewrites that level.
             .setTtl(resources.maxFileAge.toSeconds())
-            .setPeriodicCompactionSeconds(resources.maxFileAge.toSeconds())
-            // Above the size of a drain, which ends with a flush of its own.
-            .setWriteBufferSize(256 << 20);
+            .setPeriodicCompactionSeconds(resources.maxFileAge.toSeconds());
     return pointLookups
         // With a level for each sorted run, no large run is one file in level 0.
         ? options.setCompactionStyle(CompactionStyle.UNIVERSAL).setNumLevels(16)

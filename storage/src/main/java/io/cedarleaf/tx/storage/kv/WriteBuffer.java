@@ -40,7 +40,10 @@ final class WriteBuffer {
   }
 
   private final WriteArena writes = new WriteArena();
+
+  /** Keyed by mixBits of the ID, which is one-to-one; plain IDs would collide. */
   private final Long2ObjectHashMap<Section> sectionsById = new Long2ObjectHashMap<>();
+
   private final NavigableMap<Long, Section> orderedSections = new TreeMap<>();
   private int[] nodes = new int[256];
   private int nodeLimit = 1;
@@ -142,12 +145,16 @@ final class WriteBuffer {
     return ((long) table.getId() << Integer.SIZE) | (prefix >>> Integer.SIZE);
   }
 
+  private @Nullable Section findSection(long id) {
+    return sectionsById.get(mixBits(id));
+  }
+
   private Section getSection(WriteBatch batch, int position) {
     long id = getSectionId(batch.getTable(position), batch.getKeyPrefix(position));
-    Section section = sectionsById.get(id);
+    Section section = findSection(id);
     if (section == null) {
       section = new Section();
-      sectionsById.put(id, section);
+      sectionsById.put(mixBits(id), section);
       orderedSections.put(id, section);
     }
     return section;
@@ -264,7 +271,7 @@ final class WriteBuffer {
           long bound = PrefixTable.createEntry((int) prefix, /* head= */ Integer.MAX_VALUE);
           nextHeadIndex = -Arrays.binarySearch(listedHeads, bound) - 1;
         }
-        Section section = sectionsById.get(sectionId);
+        Section section = findSection(sectionId);
         int previous = section == null ? 0 : section.heads.findHead((int) prefix);
         for (int level = MAX_HEIGHT - 1; previous != 0 && level >= 0; level--) {
           previous = findLastBelow(previous, level, seekKey, 0, seekKey.length);
@@ -325,7 +332,7 @@ final class WriteBuffer {
     private void listSection(long sectionId) {
       if (sectionId != listedSectionId) {
         listedSectionId = sectionId;
-        Section section = sectionsById.get(sectionId);
+        Section section = findSection(sectionId);
         PrefixTable heads = section == null ? new PrefixTable() : section.heads;
         listedHeads = new long[heads.getEntryCount()];
         heads.copyEntries(listedHeads);

@@ -134,7 +134,7 @@ class RecordIndexTest {
     }
     if (expected.kind() == RecordKind.LOG) {
       assertThat(row.getIdLow()).isEqualTo(expected.id());
-      assertThat(row.hasOlderEntry()).isEqualTo(record.size() > 1);
+      assertThat(row.hasOlderEntry).isEqualTo(record.size() > 1);
     }
   }
 

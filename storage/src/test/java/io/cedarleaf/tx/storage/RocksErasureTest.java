@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.kv.BufferedStore;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
@@ -33,11 +35,11 @@ class RocksErasureTest {
 
   private final RocksResources resources = new RocksResources(16 << 20, Duration.ofSeconds(1));
   private final byte[] key = ("\0".repeat(Table.PREFIX_BYTES) + MARKER).getBytes(ISO_8859_1);
-  private RocksStore store;
+  private KeyValueStore store;
 
   @BeforeEach
   void storeKey() throws IOException {
-    store = RocksStore.open(directory, resources);
+    store = new BufferedStore(RocksStore.open(directory, resources), Runnable::run, () -> {});
     writeToAllTables(table -> new WriteBatch().addPut(table, key, ByteString.EMPTY));
     assertThat(hasMarkedFile("*.sst")).isTrue();
     assertThat(hasMarkedFile("MANIFEST-*")).isTrue();

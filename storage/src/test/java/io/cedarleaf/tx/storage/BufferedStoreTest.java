@@ -46,6 +46,11 @@ class BufferedStoreTest {
           WriteBatch batch = generateBatch(random.nextInt(50) == 0 ? 200_000 : 1000);
           store.write(batch);
           model.write(batch);
+          if (random.nextInt(30) == 0) {
+            int prefix = random.nextInt(PREFIX_COUNT - 3);
+            store.deleteRows(createKey(prefix, 0), createKey(prefix + 2, 0));
+            model.deleteRows(createKey(prefix, 0), createKey(prefix + 2, 0));
+          }
           if (!drains.isEmpty() && random.nextInt(8) == 0) {
             drains.remove().run();
           }

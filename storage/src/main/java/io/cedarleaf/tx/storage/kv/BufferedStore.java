@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.storage.kv;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,17 +47,14 @@ public final class BufferedStore implements KeyValueStore {
     this.backgroundExecutor = backgroundExecutor;
   }
 
-  /** Blocks while both buffers are full. A batch with a range deletion costs a flush. */
+  /**
+   * Blocks while both buffers are full. A batch with a range deletion, which must have no other
+   * kind of write, is durable at once.
+   */
   @Override
   public void write(WriteBatch batch) {
     if (batch.hasRangeDeletion()) {
-      flush();
-      changeBase(
-          () -> {
-            beforeDrain.run();
-            base.write(batch);
-            base.flush();
-          });
+      changeBase(() -> deleteRanges(batch));
     } else if (addWrites(batch) >= getWriteBufferBytes()) {
       freezeActiveBuffer();
       backgroundExecutor.execute(this::drainFrozenBuffer);
@@ -117,6 +117,38 @@ public final class BufferedStore implements KeyValueStore {
   private synchronized long addWrites(WriteBatch batch) {
     active.addWrites(batch);
     return active.getSizeBytes();
+  }
+
+  /** Drains no active buffer, which would block the writes of all groups for too long. */
+  private void deleteRanges(WriteBatch ranges) {
+    while (!tryDeleteBufferedRows(ranges)) {
+      writeFrozenBuffer();
+    }
+    base.write(ranges);
+    base.flush();
+  }
+
+  private synchronized boolean tryDeleteBufferedRows(WriteBatch ranges) {
+    if (frozen != null) {
+      return false;
+    }
+    var deletes = new WriteBatch();
+    for (int range = 0; range < ranges.getSizeBytes(); range = ranges.getNextPosition(range)) {
+      Operation operation = ranges.getOperation(range);
+      checkArgument(
+          operation == Operation.DELETE_RANGE,
+          "operation=%s shares a batch with a range deletion",
+          operation);
+      Table table = ranges.getTable(range);
+      byte[] endKey = ranges.copyValue(range);
+      WriteBuffer.Cursor cursor = active.openOrderedCursor(table, active.getLimit());
+      byte[] key = cursor.seek(ranges.copyKey(range));
+      for (; key != null && Arrays.compareUnsigned(key, endKey) < 0; key = cursor.next()) {
+        deletes.addDelete(table, key);
+      }
+    }
+    active.addWrites(deletes);
+    return true;
   }
 
   private void freezeActiveBuffer() {

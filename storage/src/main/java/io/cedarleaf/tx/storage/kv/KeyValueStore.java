@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking store of keys in unsigned byte order. After a crash it holds a prefix of the batches
- * that includes all those before the last flush. Failures are thrown as UncheckedIOException, and
- * damage that a read finds as {@link DamageException}.
+ * that includes all those before the last flush; only a range deletion may become durable ahead of
+ * them. Failures are thrown as UncheckedIOException, and damage that a read finds as {@link
+ * DamageException}.
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The version of the row layout, on disk and in exports. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.rocksdb.Cache;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.RocksDB;
@@ -27,6 +28,14 @@ public final class RocksResources implements AutoCloseable {
   /** The write buffers, and the record indexes, each take at most this fraction of the heap. */
   private static final int HEAP_DIVISOR = 5;
 
+  /**
+   * The limit of a node's concurrent drains, and of its compactions. Its loops fill their buffers
+   * in step, so without one their background work would take most cores at the same moment.
+   */
+  static final int BACKGROUND_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 6);
+
+  final Semaphore drainPermits = new Semaphore(BACKGROUND_THREAD_COUNT, /* fair= */ true);
   final Cache cache;
   final Duration maxFileAge;
   final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();

@@ -79,7 +79,7 @@ public final class RocksStore implements KeyValueStore {
   private final RocksResources resources;
   private final BlobOptions blobOptions;
   private final RocksDB database;
-  private final int[] columnFamilyIds;
+
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
   private final ReadOptions prefixOptions;
@@ -120,7 +120,8 @@ public final class RocksStore implements KeyValueStore {
             .setAvoidFlushDuringShutdown(true)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowConcurrentMemtableWrite(false)
-            .setMaxBackgroundJobs(8)
+            // One job is for flushes. All databases of a process share the threads.
+            .setMaxBackgroundJobs(1 + RocksResources.BACKGROUND_THREAD_COUNT)
             // An idle database must also notice that a file has reached maxFileAge.
             .setMaxCompactionTriggerWakeupSeconds(
                 Math.ceilDiv(resources.maxFileAge.toSeconds(), AGE_CHECKS_PER_MAX_FILE_AGE))
@@ -143,7 +144,6 @@ public final class RocksStore implements KeyValueStore {
     }
     database = register(RocksDB.open(options, directory.toString(), descriptors, columnFamilies));
     nativeObjects.addAll(columnFamilies);
-    columnFamilyIds = columnFamilies.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     for (ColumnFamilyHandle columnFamily : columnFamilies) {
       iteratorPools.add(new IteratorPool(() -> database.newIterator(columnFamily, prefixOptions)));
     }
@@ -282,21 +282,40 @@ public final class RocksStore implements KeyValueStore {
 
   @Override
   public void write(WriteBatch batch) {
-    try (var rocksBatch =
-        new org.rocksdb.WriteBatch(RocksBatchEncoder.encodeBatch(batch, columnFamilyIds))) {
+    try (var rocksBatch = new org.rocksdb.WriteBatch()) {
+      for (int position = 0;
+          position < batch.getSizeBytes();
+          position = batch.getNextPosition(position)) {
+        ColumnFamilyHandle columnFamily = columnFamilies.get(batch.getTable(position).getId());
+        byte[] key = batch.copyKey(position);
+        switch (batch.getOperation(position)) {
+          case PUT -> rocksBatch.put(columnFamily, key, batch.copyValue(position));
+          case DELETE -> rocksBatch.delete(columnFamily, key);
+          case DELETE_RANGE -> rocksBatch.deleteRange(columnFamily, key, batch.copyValue(position));
+          case PUT_REFERENCE ->
+              throw new IllegalArgumentException("operation=PUT_REFERENCE needs a BlobStore");
+        }
+      }
       database.write(writeOptions, rocksBatch);
       iteratorPools.forEach(IteratorPool::invalidateIterators);
-    } catch (RocksDBException | IOException error) {
+    } catch (RocksDBException error) {
       throw wrapError(error);
     }
   }
 
   @Override
   public void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
-    addFile(
-        table,
-        drainOptions.get(table.getId()),
-        writer -> fileBuilder.addWrites(writer, writes, addresses));
+    // A write waits while compaction is too far behind, and an ingestion does not.
+    write(new WriteBatch());
+    resources.drainPermits.acquireUninterruptibly();
+    try {
+      addFile(
+          table,
+          drainOptions.get(table.getId()),
+          writer -> fileBuilder.addWrites(writer, writes, addresses));
+    } finally {
+      resources.drainPermits.release();
+    }
   }
 
   @Override

@@ -131,6 +131,12 @@
       <validValue name="CALL" description="A cedartx.transaction.Call.">1</validValue>
       <validValue name="REPLY" description="A cedartx.transaction.Reply.">2</validValue>
       <validValue name="RESOLVE" description="A ResolveCall. It has no reply.">3</validValue>
+      <validValue name="COMMIT" description="A CommitCall and a step list. Answered by COMMITTED or a response.">4</validValue>
+      <validValue name="COMMITTED" description="A CommittedReply.">5</validValue>
+      <validValue name="VALIDATE" description="A ValidateCall and a step list. Answered by VALIDATED, a failure or a response (STEP_MISSING).">6</validValue>
+      <validValue name="VALIDATED" description="A ValidatedReply.">7</validValue>
+      <validValue name="SETTLE" description="A SettleCall.">8</validValue>
+      <validValue name="SETTLED" description="A SettledReply.">9</validValue>
     </enum>
   </types>
 
@@ -183,5 +189,65 @@
     <field name="attemptSequence" id="4" type="int64"/>
     <field name="logIndex" id="5" type="int64"/>
     <field name="commitTimestamp" id="6" type="int64"/>
+  </sbe:message>
+
+  <types>
+    <set name="ValidateFlags" encodingType="uint8">
+      <choice name="isRerun" description="The client reruns the transaction after a conflict.">0</choice>
+    </set>
+    <set name="ValidatedFlags" encodingType="uint8">
+      <choice name="isContended" description="Others are likely to wait for the intent, so its resolution should not be delayed.">0</choice>
+    </set>
+    <set name="SettleFlags" encodingType="uint8">
+      <choice name="blocksWriter">0</choice>
+      <choice name="blocksOlderWriter" description="A validation of an older transaction waits for the intent.">1</choice>
+    </set>
+  </types>
+
+  <sbe:message name="CommitCall" id="34">
+    <field name="idHigh" id="1" type="int64"/>
+    <field name="idLow" id="2" type="int64"/>
+    <field name="priority" id="3" type="int64"/>
+    <field name="timeoutMillis" id="4" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="CommittedReply" id="35">
+    <field name="commitTimestamp" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="ValidateCall" id="36">
+    <field name="idHigh" id="1" type="int64"/>
+    <field name="idLow" id="2" type="int64"/>
+    <field name="attemptTerm" id="3" type="int64"/>
+    <field name="attemptSequence" id="4" type="int64"/>
+    <field name="priority" id="5" type="int64"/>
+    <field name="timeoutMillis" id="6" type="int32"/>
+    <field name="flags" id="7" type="ValidateFlags"/>
+  </sbe:message>
+
+  <sbe:message name="ValidatedReply" id="37">
+    <field name="minCommitTimestamp" id="1" type="int64"/>
+    <field name="logIndex" id="2" type="int64"/>
+    <field name="watermark" id="3" type="int64" description="The caller's intents up to this log index are resolved."/>
+    <field name="flags" id="4" type="ValidatedFlags"/>
+  </sbe:message>
+
+  <sbe:message name="SettleCall" id="38">
+    <field name="readTimestamp" id="1" type="int64" description="The highest timestamp at which a read waits for one of the intents."/>
+    <field name="shard" id="2" type="int32" description="The shard that holds the intents."/>
+    <group name="queries" id="3">
+      <field name="idHigh" id="4" type="int64"/>
+      <field name="idLow" id="5" type="int64"/>
+      <field name="attemptTerm" id="6" type="int64"/>
+      <field name="attemptSequence" id="7" type="int64"/>
+      <field name="logIndex" id="8" type="int64"/>
+      <field name="flags" id="9" type="SettleFlags"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="SettledReply" id="39" description="One result for each query, in order.">
+    <group name="results" id="1">
+      <field name="commitTimestamp" id="2" type="int64" description="0 if the intent is dead, and -1 if its attempt can still commit, above readTimestamp."/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -108,7 +108,8 @@ final class NetworkFaults {
           case 10 -> Envelope.matching(MembershipMessage.class, _ -> true);
           case 4, 5 -> Envelope.matching(TransactionMessage.class, _ -> true);
           case 6 ->
-              Envelope.matching(TransactionMessage.class, each -> each.getCall().hasValidate());
+              Envelope.matching(
+                  TransactionMessage.class, each -> each.hasType(MessageType.VALIDATE));
           case 7 ->
               Envelope.matching(
                   TransactionMessage.class, each -> each.hasType(MessageType.RESOLVE));

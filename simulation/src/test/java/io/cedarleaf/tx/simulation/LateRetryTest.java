@@ -32,9 +32,9 @@ class LateRetryTest extends ScriptedTest {
     Predicate<Envelope> getFilter() {
       return switch (this) {
         case CLIENT_REQUEST -> Envelope.matching(Request.class, Request::hasCommit);
-        case FORWARDED_REQUEST -> matchInternal(m -> m.getCall().getRequest().hasCommit());
-        case VALIDATION -> matchInternal(m -> m.getCall().hasValidate());
-        case VALIDATION_REPLY -> matchInternal(m -> m.getReply().hasValidated());
+        case FORWARDED_REQUEST -> matchInternal(m -> m.hasType(MessageType.COMMIT));
+        case VALIDATION -> matchInternal(m -> m.hasType(MessageType.VALIDATE));
+        case VALIDATION_REPLY -> matchInternal(m -> m.hasType(MessageType.VALIDATED));
         case RESOLUTION -> matchInternal(m -> m.hasType(MessageType.RESOLVE));
       };
     }

@@ -88,11 +88,11 @@ class StrandedIntentsTest {
             message ->
                 message.hasType(MessageType.RESOLVE)
                     || message.getCall().hasDropIntents()
-                    || message.getCall().hasSettle());
+                    || message.hasType(MessageType.SETTLE));
     firstDeadlineNanos = getNowNanos() + STAGED_LIFETIME.toNanos();
     saves.sendSaves(client, STAGED_LIFETIME, cluster::waitFor);
     lastDeadlineNanos = getNowNanos() + STAGED_LIFETIME.toNanos();
-    MessageRule validations = dropMessages(message -> message.getReply().hasValidated());
+    MessageRule validations = dropMessages(message -> message.hasType(MessageType.VALIDATED));
     saves.startUndecidedSaves(client);
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(countIntents(ReplicaStatus::getValidatedIntentCount))

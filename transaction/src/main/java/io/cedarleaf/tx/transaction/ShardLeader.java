@@ -6,7 +6,7 @@ import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.coordinator.ParticipantResolver;
-import io.cedarleaf.tx.transaction.coordinator.SettleAnswer;
+import io.cedarleaf.tx.transaction.coordinator.SettleRequestHandler;
 import io.cedarleaf.tx.transaction.coordinator.Stager;
 import io.cedarleaf.tx.transaction.coordinator.StatusTable;
 import io.cedarleaf.tx.transaction.intent.Intent;
@@ -14,7 +14,6 @@ import io.cedarleaf.tx.transaction.maintenance.AbortDetailEraser;
 import io.cedarleaf.tx.transaction.maintenance.Maintainer;
 import io.cedarleaf.tx.transaction.maintenance.OutcomePurger;
 import io.cedarleaf.tx.transaction.participant.Participant;
-import io.cedarleaf.tx.transaction.participant.ValidationRequest;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -37,6 +36,7 @@ final class ShardLeader {
   private final StatusTable records;
   private final Coordinator coordinator;
   private final ParticipantResolver resolver;
+  private final SettleRequestHandler settleHandler;
   private final Stager stager;
   private final Participant participant;
   private final Reader reader;
@@ -56,11 +56,13 @@ final class ShardLeader {
     this.validator = new Validator(leadership);
     this.records = new StatusTable(leadership);
     this.resolver = new ParticipantResolver(leadership);
-    this.coordinator = new Coordinator(validator, records, resolver);
+    this.coordinator =
+        new Coordinator(leadership, records, validator, validator.keys, validator.claims, resolver);
+    this.settleHandler = new SettleRequestHandler(leadership, records);
     this.stager = new Stager(leadership, records);
     this.participant = new Participant(validator);
     this.reader = new Reader(validator);
-    this.sweeper = new Sweeper(coordinator, participant);
+    this.sweeper = new Sweeper(validator, coordinator, participant);
     this.maintainer = new Maintainer(leadership);
     this.purger = new OutcomePurger(leadership);
     this.detailEraser = new AbortDetailEraser(leadership);
@@ -144,22 +146,23 @@ final class ShardLeader {
   }
 
   void handleCall(TransactionMessage message, Responder responder) {
-    Call call = message.getCall();
     if (maintainer.refuseIfRestoring(message, responder)) {
       return;
     }
     switch (message.getType()) {
+      case COMMIT ->
+          coordinator.commit(message.getCommit(), message.getCommitTimeoutMillis(), responder);
+      case VALIDATE -> participant.validate(message, responder);
+      case SETTLE -> settleHandler.handleRequest(message, responder);
       case RESOLVE -> validator.settler.receiveResolution(message);
       case READ -> reader.startRead(message, responder);
-      default -> handleProtobufCall(call, responder);
+      default -> handleProtobufCall(message.getCall(), responder);
     }
   }
 
   private void handleProtobufCall(Call call, Responder responder) {
     switch (call.getBodyCase()) {
       case REQUEST -> handleRequest(call.getRequest(), responder);
-      case VALIDATE ->
-          participant.validate(ValidationRequest.convert(call.getValidate()), responder);
       case DROP_INTENTS -> {
         participant.resolveAbort(call.getDropIntents());
         responder.sendDone();
@@ -168,7 +171,6 @@ final class ShardLeader {
           responder.sendReply(
               Reply.newBuilder()
                   .setWatermark(validator.claims.getWatermark(call.getGetWatermark())));
-      case SETTLE -> new SettleAnswer(leadership, records, call.getSettle(), responder).start();
       case STAGE -> participant.stage(call.getStage(), responder);
       case GET_STAGED_STEPS -> participant.getStagedSteps(call.getGetStagedSteps(), responder);
       case EXPIRE ->
@@ -186,7 +188,6 @@ final class ShardLeader {
   private void handleRequest(Request request, Responder responder) {
     int timeoutMillis = request.getTimeoutMillis();
     switch (request.getBodyCase()) {
-      case COMMIT -> coordinator.commit(request, responder);
       case STAGE -> stager.stage(request.getStage(), timeoutMillis, responder);
       case GET_STATUS -> coordinator.getStatus(request.getGetStatus(), timeoutMillis, responder);
       case ABORT ->
@@ -199,7 +200,7 @@ final class ShardLeader {
       case SCAN -> reader.startScan(request.getScan(), timeoutMillis, responder);
       case MAINTENANCE ->
           maintainer.handleRequest(request.getMaintenance(), timeoutMillis, responder);
-      case READ, GET_CLUSTER_MAP, BODY_NOT_SET ->
+      case COMMIT, READ, GET_CLUSTER_MAP, BODY_NOT_SET ->
           throw new VerifyException("a shard got a request of type " + request.getBodyCase());
     }
   }

@@ -38,9 +38,9 @@ final class Sweeper {
   private long nextSweepNanos;
   private long sweepCount;
 
-  Sweeper(Coordinator coordinator, Participant participant) {
-    this.leadership = coordinator.leadership;
-    this.validator = coordinator.validator;
+  Sweeper(Validator validator, Coordinator coordinator, Participant participant) {
+    this.leadership = validator.leadership;
+    this.validator = validator;
     this.coordinator = coordinator;
     this.participant = participant;
     this.nextSweepNanos = leadership.context.getNowNanos();

@@ -13,7 +13,7 @@ import static io.cedarleaf.tx.api.Versions.ofTimestamp;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_COUNTER_OVERFLOW;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_WRONG_KIND;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;

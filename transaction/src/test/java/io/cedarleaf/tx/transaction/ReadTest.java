@@ -12,8 +12,8 @@ import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.VALIDATE;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;

@@ -4,8 +4,8 @@ import static io.cedarleaf.tx.api.Steps.key;
 import static io.cedarleaf.tx.api.Steps.staged;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
-import static io.cedarleaf.tx.transaction.proto.Reply.BodyCase.VALIDATED;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.RESOLVE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;

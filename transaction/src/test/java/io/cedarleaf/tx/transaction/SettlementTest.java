@@ -8,9 +8,9 @@ import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
 import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
 import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
-import static io.cedarleaf.tx.transaction.proto.Reply.BodyCase.SETTLED;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.RESOLVE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReadResult;

@@ -7,20 +7,20 @@ import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.UNKNOWN;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import org.junit.jupiter.api.Test;
 
 /** get_status, abort, inspect and deadlines. */
 class StatusTest extends Scenario {
   @Test
   void statusOfUnknownIdFencesDelayedCommit() {
-    Filter request = network.hold(isCall(REQUEST, HOME));
+    Filter request = network.hold(isCall(MessageType.COMMIT, HOME));
     PendingResponse write = startCommit(id, add(KEY, 1));
     request.remove();
     startGetStatus().awaitAbort(ABORT_REASON_REQUESTED);

@@ -9,8 +9,8 @@ import static io.cedarleaf.tx.api.Versions.ofTimestamp;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_UNAVAILABLE;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.VALIDATE;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReadResult;

@@ -15,7 +15,7 @@ import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_REQUESTED;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_WRONG_KIND;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.VALIDATE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Step;

@@ -4,7 +4,7 @@ import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_WATERMARK;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.SETTLE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;

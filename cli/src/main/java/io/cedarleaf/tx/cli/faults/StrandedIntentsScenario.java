@@ -79,11 +79,11 @@ final class StrandedIntentsScenario {
         message ->
             message.hasType(MessageType.RESOLVE)
                 || message.getCall().hasDropIntents()
-                || message.getCall().hasSettle();
+                || message.hasType(MessageType.SETTLE);
     try (CedartxClient client = run.connectClient()) {
       run.proxies.dropMessages(isSettlement);
       saves.sendSaves(client, Duration.ofMinutes(10), CompletableFuture::join);
-      run.proxies.dropMessages(isSettlement.or(message -> message.getReply().hasValidated()));
+      run.proxies.dropMessages(isSettlement.or(message -> message.hasType(MessageType.VALIDATED)));
       saves.startUndecidedSaves(client);
       Thread.sleep(Duration.ofSeconds(1));
     }

@@ -1,45 +1,43 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Sets;
-import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.participant.Validation;
 import io.cedarleaf.tx.transaction.participant.ValidationRequest;
-import io.cedarleaf.tx.transaction.proto.Attempt;
-import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.IndexedStep;
+import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Reply;
-import io.cedarleaf.tx.transaction.proto.SettleQuery;
-import io.cedarleaf.tx.transaction.proto.Validate;
-import io.cedarleaf.tx.transaction.proto.Validated;
-import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.PendingCall;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.sbe.SettleCallDecoder.QueriesDecoder;
+import io.cedarleaf.tx.transaction.sbe.ValidateCallEncoder;
+import io.cedarleaf.tx.transaction.sbe.ValidatedReplyDecoder;
 import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.ParticipantList;
 import io.cedarleaf.tx.transaction.state.Proposer;
-import java.util.List;
+import io.cedarleaf.tx.transaction.timestamp.TickWaiter;
+import java.util.BitSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One commit request at its home leader: attempts, until one flips the record or it is aborted. */
-final class Commit implements Validation.Listener {
+/**
+ * One commit at its home leader: attempts, until one proposes the COMMITTED record or the commit is
+ * aborted or refused. It sends only refusals; the requests that wait for the record send outcomes.
+ */
+final class Commit implements Validation.Listener, Proposer, TickWaiter {
   /**
    * Any writer may end an attempt this old. Later attempts get longer, so a large one can finish.
    */
@@ -48,70 +46,157 @@ final class Commit implements Validation.Listener {
   /** A reader can push an attempt, so it ends only one that seems to be stuck. */
   private static final int READER_GRACE_FACTOR = 10;
 
-  private final Coordinator coordinator;
+  private static final int NO_GROUP = -1;
+
+  private enum State {
+    /** The attempt is live, and waits for its participants or for a tick. */
+    WAITING,
+    /** The attempt is live, and validates the steps on the home shard. */
+    VALIDATING_HOME,
+    /** The next attempt starts only when every participant has answered, so it cannot spin. */
+    ATTEMPT_ENDED,
+    /** The COMMITTED record is proposed. */
+    PROPOSED,
+    /** The commit was refused, or ABORTED is proposed. */
+    CANCELLED
+  }
+
+  /** The validation of one participant's steps, and its result in the current attempt. */
+  private final class ParticipantCall extends PendingCall {
+    final int groupStart;
+    final @Nullable ParticipantCall nextParticipant;
+    long logIndex;
+    boolean isContended;
+
+    ParticipantCall(int groupStart, @Nullable ParticipantCall nextParticipant) {
+      this.groupStart = groupStart;
+      this.nextParticipant = nextParticipant;
+    }
+
+    int getShard() {
+      return steps.getShard(groupStart);
+    }
+
+    @Override
+    protected boolean isActive() {
+      return Commit.this.isActive();
+    }
+
+    @Override
+    protected void send() {
+      int bodyLength = ValidateCallEncoder.BLOCK_LENGTH + steps.computeLength(groupStart);
+      MutableDirectBuffer buffer = reserveCall(MessageType.VALIDATE, bodyLength);
+      ValidateCallEncoder call =
+          shared
+              .validateEncoder
+              .wrap(buffer, TransactionMessage.BODY_OFFSET)
+              .idHigh(status.idHigh)
+              .idLow(status.idLow)
+              .attemptTerm(leadership.term)
+              .attemptSequence(attemptSequence)
+              .priority(priority)
+              .timeoutMillis(leadership.context.getRemainingMillis(deadlineNanos));
+      call.flags().clear().isRerun(request.isRerun());
+      steps.copyGroup(groupStart, buffer, call.limit());
+    }
+
+    @Override
+    protected void onReply(TransactionMessage reply) {
+      if (reply.getType() != MessageType.VALIDATED) {
+        receiveFailure(reply.getReply());
+        return;
+      }
+      ValidatedReplyDecoder validated =
+          shared.validatedDecoder.wrap(
+              reply.getBuffer(), reply.getBodyOffset(), ValidatedReplyDecoder.BLOCK_LENGTH, 0);
+      logIndex = validated.logIndex();
+      isContended = validated.flags().isContended();
+      minCommitTimestamp = Math.max(minCommitTimestamp, validated.minCommitTimestamp());
+      resolver.recordWatermark(getShard(), validated.watermark());
+      pendingReplyCount--;
+      advanceAttempt();
+    }
+  }
+
   private final Leadership leadership;
+  private final StatusTable records;
+  private final Validator validator;
+  private final ClaimTable claims;
+  private final ParticipantResolver resolver;
+  private final CommitContext shared;
   private final StatusRecord status;
-  private final long fingerprint;
+  private final CommitRequestState request;
+  private final StepGroups steps;
   private final long priority;
-  private final boolean isRerun;
 
-  /** The highest version, snapshot or priority in the request. */
-  private final long clientTimestamp;
-
-  private final List<IndexedStep> homeSteps;
-  private final SortedMap<Integer, List<IndexedStep>> participantSteps;
-  private final Responder responder;
-
+  private State state = State.WAITING;
+  private @Nullable ParticipantCall firstParticipant;
+  private int homeGroupStart = NO_GROUP;
   private long deadlineNanos;
   private boolean requestedAbort;
-  private boolean finished;
+
+  /** 0 while a tick is being fetched. */
   private long tick;
 
   private int attemptCount;
   private long attemptStartNanos;
-  private Attempt attempt = Attempt.getDefaultInstance();
-  private boolean attemptLive;
-  private final SortedMap<Integer, Validated> replies = new TreeMap<>();
+  private long attemptSequence;
+  private int pendingReplyCount;
+  private long minCommitTimestamp;
   private @Nullable Validation homeValidation;
 
-  /** A participant's failure that counts once a tick has shown that clientTimestamp was issued. */
+  /** Claims the keys of the home steps while the COMMITTED record is proposed. */
+  private @Nullable Intent homeIntent;
+
+  /** A participant's failure that counts once a tick has shown that the request is valid. */
   private @Nullable Outcome deferredFailure;
 
-  /** stepsByShard is taken over. responder gets a refusal; outcomes go to the record's requests. */
   Commit(
-      Coordinator coordinator,
+      Leadership leadership,
+      StatusTable records,
+      Validator validator,
+      ClaimTable claims,
+      ParticipantResolver resolver,
+      CommitContext shared,
       StatusRecord status,
-      Request request,
-      long fingerprint,
-      SortedMap<Integer, List<IndexedStep>> stepsByShard,
-      Responder responder) {
-    this.coordinator = coordinator;
-    this.leadership = coordinator.leadership;
+      CommitRequestState request,
+      StepGroups steps) {
+    this.leadership = leadership;
+    this.records = records;
+    this.validator = validator;
+    this.claims = claims;
+    this.resolver = resolver;
+    this.shared = shared;
     this.status = status;
-    this.fingerprint = fingerprint;
-    this.isRerun = request.getCommit().getPriority() != 0;
-    this.clientTimestamp = findHighestTimestamp(request.getCommit());
-    this.priority = isRerun ? request.getCommit().getPriority() : coordinator.allocatePriority();
-    this.homeSteps = requireNonNullElse(stepsByShard.remove(leadership.shard), List.of());
-    this.participantSteps = stepsByShard;
-    this.responder = responder;
-    this.deadlineNanos = leadership.context.getDeadlineNanos(request.getTimeoutMillis());
-  }
-
-  private static long findHighestTimestamp(CommitRequest request) {
-    long timestamp = request.getPriority();
-    for (Step step : request.getStepsList()) {
-      timestamp = Math.max(timestamp, Steps.getConditionTimestamp(step));
+    this.request = request;
+    this.steps = steps;
+    this.priority =
+        request.isRerun()
+            ? request.commit.priority()
+            : shared.computePriority(leadership.ticks.getNewestTick());
+    this.deadlineNanos = leadership.context.getDeadlineNanos(request.timeoutMillis);
+    for (int start = 0; start < steps.getStepCount(); start = steps.findGroupEnd(start)) {
+      if (steps.getShard(start) == leadership.shard) {
+        homeGroupStart = start;
+      } else {
+        firstParticipant = new ParticipantCall(start, firstParticipant);
+      }
     }
-    return timestamp;
   }
 
-  Set<Integer> getParticipantShards() {
-    return participantSteps.keySet();
+  long getDeadlineNanos() {
+    return deadlineNanos;
   }
 
-  private boolean isActive() {
-    return !finished && leadership.isActive();
+  void addParticipantShards(BitSet shards) {
+    for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
+      shards.set(call.getShard());
+    }
+  }
+
+  @Override
+  public boolean isActive() {
+    return state != State.PROPOSED && state != State.CANCELLED && leadership.isActive();
   }
 
   void start() {
@@ -121,17 +206,18 @@ final class Commit implements Validation.Listener {
 
   private void fetchTick() {
     tick = 0;
-    leadership.ticks.fetchTick(this::isActive, this::receiveTick);
+    leadership.ticks.fetchTick(this);
   }
 
-  private void receiveTick(long fetched) {
-    if (clientTimestamp > fetched) {
+  @Override
+  public void onTick(long fetched) {
+    if (request.clientTimestamp > fetched) {
       // Every write up to now would pass "no write since" such a snapshot.
       confirmRefusal(
           Messages.createRefusal(
               RefusalCode.INVALID_ARGUMENT,
               Messages.describeUnissuedTimestamp(
-                  "version, snapshot or priority", clientTimestamp, fetched)));
+                  "version, snapshot or priority", request.clientTimestamp, fetched)));
       return;
     }
     tick = fetched;
@@ -144,123 +230,123 @@ final class Commit implements Validation.Listener {
 
   private void startAttempt() {
     leadership.context.countEvent(Event.ATTEMPT_STARTED);
+    state = State.WAITING;
     attemptCount++;
     attemptStartNanos = leadership.context.getNowNanos();
-    attempt = coordinator.allocateAttempt();
-    attemptLive = true;
-    replies.clear();
-    participantSteps.forEach(
-        (shard, steps) ->
-            leadership.router.call(
-                shard,
-                Call.newBuilder().setValidate(createValidate(steps)).build(),
-                this::isActive,
-                reply -> receiveReply(shard, reply)));
-  }
-
-  private Validate createValidate(List<IndexedStep> steps) {
-    return Validate.newBuilder()
-        .setId(status.id)
-        .setAttempt(attempt)
-        .setPriority(priority)
-        .setIsRerun(isRerun)
-        .setTimeoutMillis(leadership.context.getRemainingMillis(deadlineNanos))
-        .addAllSteps(steps)
-        .build();
-  }
-
-  private void receiveReply(int shard, Reply reply) {
-    if (reply.hasValidated()) {
-      replies.put(shard, reply.getValidated());
-      coordinator.resolver.recordWatermark(shard, reply.getValidated().getWatermark());
-      advanceAttempt();
-    } else if (reply.hasFailure() && clientTimestamp > leadership.ticks.getNewestTick()) {
-      deferredFailure = reply.getFailure();
-    } else if (reply.hasFailure()) {
-      onFailed(reply.getFailure());
-    } else {
-      confirmRefusal(reply.getResponse());
+    attemptSequence = shared.allocateAttemptSequence();
+    minCommitTimestamp = 0;
+    for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
+      call.logIndex = 0;
+      pendingReplyCount++;
+      leadership.router.startCall(call.getShard(), call);
     }
   }
 
-  /** An ended attempt is replaced only when every participant has answered, so it cannot spin. */
+  private void receiveFailure(Reply reply) {
+    if (!reply.hasFailure()) {
+      confirmRefusal(reply.getResponse());
+    } else if (request.clientTimestamp > leadership.ticks.getNewestTick()) {
+      deferredFailure = reply.getFailure();
+    } else {
+      onFailed(reply.getFailure());
+    }
+  }
+
   private void advanceAttempt() {
-    if (!isActive() || replies.size() < participantSteps.size()) {
+    if (!isActive() || pendingReplyCount > 0) {
       return;
     }
-    if (!attemptLive) {
+    if (state == State.ATTEMPT_ENDED) {
       startAttempt();
-    } else if (tick != 0 && homeValidation == null) {
-      homeValidation =
-          coordinator.validator.validate(
-              ValidationRequest.convert(createValidate(homeSteps)), this);
+    } else if (state == State.WAITING && tick != 0) {
+      validateHomeSteps();
     }
+  }
+
+  private void validateHomeSteps() {
+    state = State.VALIDATING_HOME;
+    ValidationRequest homeRequest = shared.homeRequest;
+    homeRequest.idHigh = status.idHigh;
+    homeRequest.idLow = status.idLow;
+    homeRequest.priority = priority;
+    homeRequest.isRerun = request.isRerun();
+    homeRequest.timeoutMillis = leadership.context.getRemainingMillis(deadlineNanos);
+    homeRequest.steps = shared.homeSteps;
+    homeRequest.stepsLength = 0;
+    if (homeGroupStart != NO_GROUP) {
+      steps.wrapGroup(homeGroupStart, shared.homeSteps);
+      homeRequest.stepsLength = shared.homeSteps.capacity();
+    }
+    homeValidation = validator.validate(homeRequest, this);
   }
 
   @Override
   public void onPassed(EffectList effects) {
     homeValidation = null;
-    long commitTimestamp = Math.max(tick, leadership.getFloor() + 1);
-    for (Validated reply : replies.values()) {
-      commitTimestamp = Math.max(commitTimestamp, reply.getMinCommitTimestamp());
-    }
+    long commitTimestamp = Math.max(Math.max(tick, minCommitTimestamp), leadership.getFloor() + 1);
     if (commitTimestamp > tick && commitTimestamp % Timestamps.TICK_SPACING == 0) {
       // The oracle may still issue this value as a tick, after the commit is acknowledged.
       leadership.context.countEvent(Event.TICK_OFFSET_OVERFLOWED);
+      state = State.WAITING;
       fetchTick();
     } else {
-      proposeFlip(effects, commitTimestamp);
+      proposeCommitRecord(effects, commitTimestamp);
     }
   }
 
-  private void proposeFlip(EffectList effects, long commitTimestamp) {
-    finished = true;
-    var participants = new ParticipantList().reset(attempt.getTerm(), attempt.getSequenceNumber());
-    replies.forEach((shard, reply) -> participants.addParticipant(shard, reply.getLogIndex()));
-    ClaimTable claims = coordinator.validator.claims;
-    Intent flip =
-        claims.addFlip(status.id.getHigh(), status.id.getLow(), priority, commitTimestamp, effects);
-    Proposer proposer =
-        coordinator.records.beginFinish(
-            status,
-            FinalRecord.newBuilder()
-                .setFingerprint(fingerprint)
-                .setCommitTimestamp(commitTimestamp)
-                .build(),
-            participants,
-            () -> {
-              leadership.context.countEvent(Event.COMMITTED);
-              claims.commitIntent(flip, commitTimestamp);
-              replies.forEach(
-                  (shard, reply) ->
-                      coordinator
-                          .resolver
-                          .reserveResolution(shard, !reply.getIsContended())
-                          .idHigh(status.id.getHigh())
-                          .idLow(status.id.getLow())
-                          .attemptTerm(attempt.getTerm())
-                          .attemptSequence(attempt.getSequenceNumber())
-                          .logIndex(reply.getLogIndex())
-                          .commitTimestamp(commitTimestamp));
-            },
-            () -> claims.releaseClaim(flip));
+  private void proposeCommitRecord(EffectList effects, long commitTimestamp) {
+    state = State.PROPOSED;
+    records.markProposed(status);
+    homeIntent = claims.addFlip(status.idHigh, status.idLow, priority, commitTimestamp, effects);
     leadership
         .proposals
-        .propose(proposer)
+        .propose(this)
         .writeCommit(
-            status.id.getHigh(),
-            status.id.getLow(),
-            fingerprint,
+            status.idHigh,
+            status.idLow,
+            request.fingerprint,
             commitTimestamp,
-            participants,
+            listParticipants(),
             effects);
+  }
+
+  private ParticipantList listParticipants() {
+    ParticipantList participants = shared.participantList.reset(leadership.term, attemptSequence);
+    for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
+      participants.addParticipant(call.getShard(), call.logIndex);
+    }
+    return participants;
+  }
+
+  @Override
+  public void onApplied(long index) {
+    leadership.context.countEvent(Event.COMMITTED);
+    long commitTimestamp = requireNonNull(homeIntent).minCommitTimestamp;
+    claims.commitIntent(homeIntent, commitTimestamp);
+    for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
+      resolver
+          .reserveResolution(call.getShard(), /* isLazy= */ !call.isContended)
+          .idHigh(status.idHigh)
+          .idLow(status.idLow)
+          .attemptTerm(leadership.term)
+          .attemptSequence(attemptSequence)
+          .logIndex(call.logIndex)
+          .commitTimestamp(commitTimestamp);
+    }
+    records.markFinal(status, request.fingerprint, commitTimestamp, null);
+  }
+
+  @Override
+  public void onExpired() {
+    claims.releaseClaim(requireNonNull(homeIntent));
+    records.markUndecided(status);
   }
 
   @Override
   public void onFailed(Outcome abort) {
     // For home steps, committing the ABORTED entry is the confirmation of leadership.
     if (isActive()) {
-      coordinator.records.proposeAbort(status, fingerprint, abort);
+      records.proposeAbort(status, request.fingerprint, abort);
     }
   }
 
@@ -280,35 +366,46 @@ final class Commit implements Validation.Listener {
         leadership.context.countEvent(Event.STEP_MISSING);
       }
       cancel();
-      status.commit = null;
-      coordinator.refuseCommit(status, responder, refusal);
+      request.responder.sendResponse(refusal);
+      records.markUndecided(status);
     }
   }
 
-  /**
-   * Returns whether the attempt that query names may still commit, after ending it if query can.
-   */
-  boolean keepAttempt(SettleQuery query) {
-    if (!attemptLive || !attempt.equals(query.getAttempt())) {
-      return false;
-    }
+  /** Returns whether a COMMITTED record is proposed that names the queried intent of shard. */
+  boolean isProposedFor(int shard, QueriesDecoder query) {
+    return state == State.PROPOSED
+        && listParticipants()
+            .namesIntent(shard, query.attemptTerm(), query.attemptSequence(), query.logIndex());
+  }
+
+  /** Returns whether the queried attempt may still propose the COMMITTED record. */
+  boolean isAttemptLive(QueriesDecoder query) {
+    return (state == State.WAITING || state == State.VALIDATING_HOME)
+        && query.attemptTerm() == leadership.term
+        && query.attemptSequence() == attemptSequence;
+  }
+
+  /** Ends the queried attempt if it blocks an older writer, or has blocked anyone for too long. */
+  void endAttemptIfBlocking(QueriesDecoder query) {
     long graceNanos =
-        ATTEMPT_GRACE_NANOS * attemptCount * (query.getBlocksWriter() ? 1 : READER_GRACE_FACTOR);
-    if (!query.getBlocksOlderWriter()
-        && !leadership.context.hasPassed(attemptStartNanos + graceNanos)) {
-      return true;
+        ATTEMPT_GRACE_NANOS
+            * attemptCount
+            * (query.flags().blocksWriter() ? 1 : READER_GRACE_FACTOR);
+    if (!isAttemptLive(query)
+        || !(query.flags().blocksOlderWriter()
+            || leadership.context.hasPassed(attemptStartNanos + graceNanos))) {
+      return;
     }
     leadership.context.countEvent(Event.ATTEMPT_ENDED);
     // A failed home validation has yet to be reported. Another would only queue the rerun twice.
-    if (homeValidation == null || homeValidation.isActive()) {
+    if (state == State.WAITING || (homeValidation != null && homeValidation.isActive())) {
       leadership.context.deferTask(this::advanceAttempt);
     }
-    endAttempt();
-    return false;
+    endAttempt(State.ATTEMPT_ENDED);
   }
 
-  private void endAttempt() {
-    attemptLive = false;
+  private void endAttempt(State nextState) {
+    state = nextState;
     if (homeValidation != null) {
       homeValidation.finishValidation();
       homeValidation = null;
@@ -316,8 +413,7 @@ final class Commit implements Validation.Listener {
   }
 
   void cancel() {
-    finished = true;
-    endAttempt();
+    endAttempt(State.CANCELLED);
   }
 
   /** Aborts the transaction on request if it has not finished by abortNanos. */
@@ -325,26 +421,34 @@ final class Commit implements Validation.Listener {
     if (abortNanos - deadlineNanos < 0) {
       deadlineNanos = abortNanos;
       requestedAbort = true;
+      records.addDeadline(abortNanos);
     }
   }
 
   void checkDeadline() {
     if (!leadership.context.hasPassed(deadlineNanos)) {
-      return;
-    }
-    if (requestedAbort) {
+      records.addDeadline(deadlineNanos);
+    } else if (requestedAbort) {
       onFailed(Messages.createAbort(AbortReason.ABORT_REASON_REQUESTED).build());
-      return;
+    } else {
+      String cause = describeWait() + leadership.context.describeDataLoss();
+      onFailed(
+          Messages.createAbort(AbortReason.ABORT_REASON_UNAVAILABLE)
+              .setMessage("the commit timed out waiting for " + cause)
+              .build());
     }
-    Set<Integer> silentShards = Sets.difference(participantSteps.keySet(), replies.keySet());
-    String cause =
-        !silentShards.isEmpty()
-            ? "shards " + silentShards
-            : tick == 0 ? "the timestamp oracle" : "an intent of another transaction";
-    onFailed(
-        Messages.createAbort(AbortReason.ABORT_REASON_UNAVAILABLE)
-            .setMessage(
-                "the commit timed out waiting for " + cause + leadership.context.describeDataLoss())
-            .build());
+  }
+
+  private String describeWait() {
+    Set<Integer> silentShards = new TreeSet<>();
+    for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
+      if (call.logIndex == 0) {
+        silentShards.add(call.getShard());
+      }
+    }
+    if (!silentShards.isEmpty()) {
+      return "shards " + silentShards;
+    }
+    return tick == 0 ? "the timestamp oracle" : "an intent of another transaction";
   }
 }

@@ -2,39 +2,31 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
-import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.transaction.intent.ClaimTable;
+import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.participant.Validator;
-import io.cedarleaf.tx.transaction.proto.Attempt;
-import io.cedarleaf.tx.transaction.proto.IndexedStep;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
-import io.cedarleaf.tx.transaction.runtime.StepDigester;
-import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A leader's handling of the transactions whose home is its shard. */
 public final class Coordinator {
@@ -44,172 +36,187 @@ public final class Coordinator {
   private static final Outcome REQUESTED_ABORT =
       Messages.createAbort(AbortReason.ABORT_REASON_REQUESTED).build();
 
-  public final Validator validator;
-  public final Leadership leadership;
-  final StatusTable records;
-  final ParticipantResolver resolver;
+  private final Leadership leadership;
+  private final LoopContext context;
+  private final StatusTable records;
+  private final Validator validator;
+  private final KeyCache keys;
+  private final ClaimTable claims;
+  private final ParticipantResolver resolver;
+  private final CommitContext commitContext;
+  private final UnsafeBuffer stepBuffer = new UnsafeBuffer();
+  private final StepReader stepReader = new StepReader();
 
-  /** One counter numbers all attempts of this term, so that none is ever reused. */
-  private long sequenceNumber;
-
-  public Coordinator(Validator validator, StatusTable records, ParticipantResolver resolver) {
-    this.resolver = resolver;
-    this.validator = validator;
-    this.leadership = validator.leadership;
+  public Coordinator(
+      Leadership leadership,
+      StatusTable records,
+      Validator validator,
+      KeyCache keys,
+      ClaimTable claims,
+      ParticipantResolver resolver) {
+    this.leadership = leadership;
+    this.context = leadership.context;
     this.records = records;
-    // The start of a restore replaces this object within a term.
-    this.sequenceNumber = leadership.state.maintenance.getState().getBeginCount() << 40;
+    this.validator = validator;
+    this.keys = keys;
+    this.claims = claims;
+    this.resolver = resolver;
+    this.commitContext = new CommitContext(leadership.state.maintenance.getState().getBeginCount());
   }
 
-  Attempt allocateAttempt() {
-    return Attempt.newBuilder()
-        .setTerm(leadership.term)
-        .setSequenceNumber(++sequenceNumber)
-        .build();
-  }
-
-  /** Returns the age of a new transaction. The offset tells apart the reruns of different ones. */
-  long allocatePriority() {
-    return leadership.ticks.getNewestTick() + sequenceNumber % Timestamps.TICK_SPACING;
-  }
-
-  /** A commit request, with what is computed from it only once. */
-  private final class CommitCall {
-    final Request request;
-    final Responder responder;
-    final List<ByteString> digests = new ArrayList<>();
-    final long fingerprint;
-    final long deadlineNanos;
-    boolean started;
-
-    CommitCall(Request request, Responder responder) {
-      this.request = request;
-      this.responder = responder;
-      StepDigester digester = leadership.context.digester;
-      request.getCommit().getStepsList().forEach(step -> digests.add(digester.computeDigest(step)));
-      this.fingerprint = digester.computeFingerprint(digests);
-      // Outlasts the commit, so that the abort at its deadline is still reported.
-      this.deadlineNanos =
-          leadership.context.getDeadlineNanos(2L * request.getTimeoutMillis() + 1_000);
-    }
-  }
-
-  public void commit(Request request, Responder responder) {
-    for (Step step : request.getCommit().getStepsList()) {
-      if (step.hasKey()
+  public void commit(EncodedCommit commit, int timeoutMillis, Responder responder) {
+    // Outlasts the commit, so that the abort at its deadline is still reported.
+    long deadlineNanos = context.getDeadlineNanos(2L * timeoutMillis + 1_000);
+    var request =
+        new CommitRequestState(commit, timeoutMillis, responder, deadlineNanos) {
+          @Override
+          void resume(StatusRecord status) {
+            advanceCommitRequest(status, this);
+          }
+        };
+    for (StepReader step = readSteps(commit); step.next(); request.stepCount++) {
+      request.clientTimestamp = Math.max(request.clientTimestamp, step.getConditionTimestamp());
+      if (step.getOperation() != Operation.STAGED
           && step.getOperation() != Operation.CHECK_RANGE
-          && leadership.context.getShard(step.getKey().getPartition()) == leadership.shard) {
-        validator.keys.prefetchHead(validator.keys.getKey(EncodedKey.encodeKey(step.getKey())));
+          && getShard(step) == leadership.shard) {
+        keys.prefetchHead(keys.getKey(step.getKey()));
       }
     }
-    var call = new CommitCall(request, responder);
-    records.loadRecord(
-        request.getCommit().getId(), call.deadlineNanos, status -> deduplicateCommit(status, call));
+    request.fingerprint = context.digester.computeFingerprint(readSteps(commit));
+    records.loadRecord(commit.idHigh(), commit.idLow(), request);
   }
 
-  /** Runs before any other check, and again after every wait. */
-  private void deduplicateCommit(StatusRecord status, CommitCall call) {
-    if (status.finalRecord != null) {
-      sendFinalRecord(status.finalRecord, call);
-      return;
-    }
-    if (leadership.state.isExpired(status.id)) {
-      call.responder.sendResponse(Messages.EXPIRED);
-      return;
-    }
-    if (!status.isBusy() && status.proposedSteps.isEmpty() && !startCommit(status, call)) {
-      return;
-    }
-    records.waitForChange(status, call.deadlineNanos, changed -> deduplicateCommit(changed, call));
+  private StepReader readSteps(EncodedCommit commit) {
+    stepBuffer.wrap(commit.steps());
+    return stepReader.wrap(stepBuffer, 0, commit.steps().length);
   }
 
-  private void sendFinalRecord(FinalRecord finalRecord, CommitCall call) {
-    if (!call.started) {
-      leadership.context.countEvent(Event.COMMIT_DEDUPLICATED);
+  private int getShard(StepReader step) {
+    return step.getKey().getShard(context.map.getShardsCount());
+  }
+
+  /**
+   * Deduplicates before any other check, and again after every wait. A request also waits for the
+   * commit that it starts, so this method sends every outcome.
+   */
+  private void advanceCommitRequest(StatusRecord status, CommitRequestState request) {
+    if (status.isFinal()) {
+      sendOutcome(status, request);
+    } else if (records.isExpired(status)) {
+      request.responder.sendResponse(Messages.EXPIRED);
+    } else if (status.isBusy() || !status.proposedSteps.isEmpty() || startCommit(status, request)) {
+      records.waitForChange(status, request);
     }
-    if (finalRecord.getFingerprint() == 0 || finalRecord.getFingerprint() == call.fingerprint) {
-      call.responder.sendResponse(Messages.createResponse(finalRecord));
-    } else {
+  }
+
+  private void sendOutcome(StatusRecord status, CommitRequestState request) {
+    if (!request.started) {
+      context.countEvent(Event.COMMIT_DEDUPLICATED);
+    }
+    if (status.fingerprint != 0 && status.fingerprint != request.fingerprint) {
       leadership.sendRefusal(
-          call.responder,
+          request.responder,
           RefusalCode.ID_REUSED,
           "the transaction ID was already used with different steps; use a new ID for a new transaction");
+    } else if (status.abort == null) {
+      request.responder.sendCommitted(status.commitTimestamp);
+    } else {
+      request.responder.sendResponse(status.createResponse());
     }
   }
 
-  /** Returns false if the call has been answered instead. */
-  private boolean startCommit(StatusRecord status, CommitCall call) {
-    if (call.started) {
+  /** Returns false if the request has been answered instead. */
+  private boolean startCommit(StatusRecord status, CommitRequestState request) {
+    if (request.started) {
       return false;
     }
     if (!leadership.log.hasRecentMajorityContact()) {
-      call.responder.sendNotLeader(-1);
+      request.responder.sendNotLeader(-1);
       return false;
     }
     try {
-      OpenRecord open = leadership.state.openRecords.get(status.id);
-      var stepsByShard =
-          groupSteps(call, requireNonNullElse(open, OpenRecord.getDefaultInstance()));
-      call.started = true;
-      status.commit =
-          new Commit(this, status, call.request, call.fingerprint, stepsByShard, call.responder);
-      status.commit.start();
+      StepGroups steps =
+          groupSteps(
+              request,
+              requireNonNullElse(records.findOpenRecord(status), OpenRecord.getDefaultInstance()));
+      request.started = true;
+      records.startCommit(
+          status,
+          new Commit(
+              leadership,
+              records,
+              validator,
+              claims,
+              resolver,
+              commitContext,
+              status,
+              request,
+              steps));
       return true;
     } catch (InvalidRequestException exception) {
       leadership.sendRefusal(
-          call.responder, exception.getCode(), exception.toRefusal().getMessage());
+          request.responder, exception.getCode(), exception.toRefusal().getMessage());
       return false;
     }
   }
 
-  void refuseCommit(StatusRecord status, Responder responder, Response refusal) {
-    responder.sendResponse(refusal);
-    records.resumeRequests(status);
-  }
-
   /** Checks the request's steps against the staged ones, and returns them by shard. */
-  private SortedMap<Integer, List<IndexedStep>> groupSteps(CommitCall call, OpenRecord open) {
-    List<Step> steps = call.request.getCommit().getStepsList();
-    Map<Integer, Key> stagedKeys = new HashMap<>();
-    for (StagedStep staged : open.getStepsList()) {
-      int index = staged.getStepIndex();
-      if (index >= steps.size() || !call.digests.get(index).equals(staged.getDigest())) {
-        throw new InvalidRequestException(
-            RefusalCode.STEP_MISSING,
-            "steps[%d] must be the step that was staged at that index, inline or as its digest"
-                .formatted(index));
-      }
-      stagedKeys.put(index, staged.getKey());
-    }
-    SortedMap<Integer, List<IndexedStep>> stepsByShard = new TreeMap<>();
+  private StepGroups groupSteps(CommitRequestState request, OpenRecord open) {
+    List<StagedStep> stagedSteps = checkStagedSteps(request, open);
+    var groups = new StepGroups(request.commit.steps(), request.stepCount);
     long sizeBytes = open.getSizeBytes();
-    for (int index = 0; index < steps.size(); index++) {
-      Step step = steps.get(index);
-      Key key = stagedKeys.get(index);
-      if (key == null) {
-        if (step.getOperation() == Operation.STAGED) {
-          throw new InvalidRequestException(
-              RefusalCode.STEP_MISSING,
-              Messages.createStepMissing(index).getRefusal().getMessage());
-        }
-        key = step.getKey();
-        sizeBytes += Steps.getSizeBytes(step);
+    int stagedCount = 0;
+    for (StepReader step = readSteps(request.commit); step.next(); ) {
+      int index = step.getStepIndex();
+      int shard;
+      if (stagedCount < stagedSteps.size()
+          && stagedSteps.get(stagedCount).getStepIndex() == index) {
+        shard = context.getShard(stagedSteps.get(stagedCount++).getKey().getPartition());
+      } else if (step.getOperation() == Operation.STAGED) {
+        throw new InvalidRequestException(
+            RefusalCode.STEP_MISSING, Messages.createStepMissing(index).getRefusal().getMessage());
+      } else {
+        shard = getShard(step);
+        sizeBytes += step.getKey().getLength() - EncodedKey.OVERHEAD_BYTES + step.getValueLength();
       }
-      stepsByShard
-          .computeIfAbsent(leadership.context.getShard(key.getPartition()), _ -> new ArrayList<>(1))
-          .add(IndexedStep.newBuilder().setStepIndex(index).setStep(step).build());
+      groups.setStep(index, step.getOffset(), shard);
     }
     Limits.checkLimit(
         "transaction size in bytes, staged steps included,",
         sizeBytes,
         Limits.MAX_TRANSACTION_BYTES);
-    return stepsByShard;
+    groups.sortSteps();
+    return groups;
+  }
+
+  /** Returns the staged steps in index order, or throws if the request omits one. */
+  private List<StagedStep> checkStagedSteps(CommitRequestState request, OpenRecord open) {
+    if (open.getStepsCount() == 0) {
+      return List.of();
+    }
+    List<StagedStep> stagedSteps =
+        open.getStepsList().stream()
+            .sorted(Comparator.comparingInt(StagedStep::getStepIndex))
+            .toList();
+    StepReader step = readSteps(request.commit);
+    for (StagedStep staged : stagedSteps) {
+      boolean found = false;
+      while (!found && step.next()) {
+        found = step.getStepIndex() == staged.getStepIndex();
+      }
+      if (!found || !context.digester.computeDigest(step).equals(staged.getDigest())) {
+        throw new InvalidRequestException(
+            RefusalCode.STEP_MISSING,
+            "steps[%d] must be the step that was staged at that index, inline or as its digest"
+                .formatted(staged.getStepIndex()));
+      }
+    }
+    return stagedSteps;
   }
 
   public void getStatus(TransactionId id, int timeoutMillis, Responder responder) {
-    long abortNanos =
-        leadership.context.getDeadlineNanos(Math.min(STATUS_WAIT_MILLIS, timeoutMillis / 2));
-    long deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
+    long abortNanos = context.getDeadlineNanos(Math.min(STATUS_WAIT_MILLIS, timeoutMillis / 2));
+    long deadlineNanos = context.getDeadlineNanos(timeoutMillis);
     records.loadRecord(
         id,
         deadlineNanos,
@@ -232,7 +239,7 @@ public final class Coordinator {
   /** Calls back with the final outcome, which is ABORTED unless another was proposed first. */
   public void abort(
       TransactionId id, AbortReason reason, int timeoutMillis, Consumer<Response> callback) {
-    long deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
+    long deadlineNanos = context.getDeadlineNanos(timeoutMillis);
     records.loadRecord(
         id,
         deadlineNanos,

@@ -13,7 +13,6 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -21,7 +20,6 @@ import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import io.cedarleaf.tx.transaction.state.Proposer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -82,11 +80,11 @@ public final class Stager {
 
   /** Lists the step in the OPEN record, and only then writes its intent. */
   private void addToRecord(StatusRecord status, StageCall call) {
-    if (status.finalRecord != null) {
-      call.responder.sendResponse(Messages.createResponse(status.finalRecord));
+    if (status.isFinal()) {
+      call.responder.sendResponse(status.createResponse());
       return;
     }
-    if (leadership.state.isExpired(status.id)) {
+    if (records.isExpired(status)) {
       call.responder.sendResponse(Messages.EXPIRED);
       return;
     }
@@ -99,8 +97,7 @@ public final class Stager {
       return;
     }
     OpenRecord open =
-        requireNonNullElse(
-            leadership.state.openRecords.get(status.id), OpenRecord.getDefaultInstance());
+        requireNonNullElse(records.findOpenRecord(status), OpenRecord.getDefaultInstance());
     for (StagedStep existing : open.getStepsList()) {
       if (existing.getStepIndex() == stepIndex) {
         repeatStep(existing, open, call);
@@ -197,33 +194,20 @@ public final class Stager {
             lifetimeSeconds == 0 ? Limits.DEFAULT_LIFETIME_SECONDS : lifetimeSeconds);
     OpenRecord addition =
         OpenRecord.newBuilder()
-            .setId(status.id)
+            .setId(status.createId())
             .setDeadline(leadership.ticks.getNewestTick() + Timestamps.toInterval(lifetime))
             .addSteps(call.step)
             .setSizeBytes(sizeBytes)
             .setConditionSnapshot(call.getConditionSnapshot())
             .build();
-    status.proposedSteps.add(addition);
-    openBytes += addition.getSerializedSize();
-    leadership.proposals.propose(
-        Command.newBuilder().setOpen(addition),
-        new Proposer() {
-          @Override
-          public void onApplied(long index) {
-            leadership.context.countEvent(Event.STEP_STAGED);
-            status.proposedSteps.removeFirst();
-            writeIntent(
-                requireNonNull(leadership.state.openRecords.get(status.id)).getDeadline(), call);
-            records.resumeRequests(status);
-          }
-
-          @Override
-          public void onExpired() {
-            status.proposedSteps.removeFirst();
-            call.responder.sendResponse(Messages.EXPIRED);
-            records.resumeRequests(status);
-          }
-        });
+    records.proposeStep(
+        status,
+        addition,
+        () -> {
+          leadership.context.countEvent(Event.STEP_STAGED);
+          writeIntent(requireNonNull(records.findOpenRecord(status)).getDeadline(), call);
+        },
+        () -> call.responder.sendResponse(Messages.EXPIRED));
   }
 
   private void writeIntent(long deadline, StageCall call) {
@@ -263,9 +247,9 @@ public final class Stager {
                 request.getId(),
                 deadlineNanos,
                 status -> {
-                  if (status.finalRecord != null) {
-                    responder.sendResponse(Messages.createResponse(status.finalRecord));
-                  } else if (leadership.state.isExpired(status.id)) {
+                  if (status.isFinal()) {
+                    responder.sendResponse(status.createResponse());
+                  } else if (records.isExpired(status)) {
                     responder.sendResponse(Messages.EXPIRED);
                   } else {
                     describeRecord(status, request.getIncludeSteps(), deadlineNanos, responder);
@@ -275,7 +259,7 @@ public final class Stager {
 
   private void describeRecord(
       StatusRecord status, boolean includeSteps, long deadlineNanos, Responder responder) {
-    OpenRecord open = leadership.state.openRecords.get(status.id);
+    OpenRecord open = records.findOpenRecord(status);
     if (open == null) {
       responder.sendResponse(
           Messages.createResponse(Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND)));
@@ -301,7 +285,7 @@ public final class Stager {
     for (int shard : List.copyOf(shards)) {
       leadership.router.call(
           shard,
-          Call.newBuilder().setGetStagedSteps(status.id).build(),
+          Call.newBuilder().setGetStagedSteps(status.createId()).build(),
           () -> leadership.isActiveBefore(deadlineNanos),
           reply -> {
             for (StagedStep found : reply.getResponse().getOutcome().getStagedStepsList()) {

@@ -1,45 +1,65 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
-import io.cedarleaf.tx.transaction.state.ParticipantList;
-import java.util.ArrayList;
+import io.cedarleaf.tx.transaction.runtime.Messages;
 import java.util.List;
-import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction's status record while its home leader is working on it. */
+/** A transaction's status record while its home leader works on it. Only StatusTable writes it. */
 final class StatusRecord {
-  /** A request that waits until the record is loaded, and then until it can proceed. */
-  record Pending(long deadlineNanos, Consumer<StatusRecord> action) {}
-
-  final TransactionId id;
-  final UUID uuid;
-  final List<Pending> pendingRequests = new ArrayList<>(1);
-
-  /** Steps whose entries into the OPEN record are proposed but not applied. */
-  final List<OpenRecord> proposedSteps = new ArrayList<>();
-
-  boolean loaded;
-
-  /** The applied final record. */
-  @Nullable FinalRecord finalRecord;
-
-  /** The participants of the final record that is proposed but not applied. */
-  @Nullable ParticipantList proposedFinish;
-
-  /** The commit request in progress, until it proposes a final record or is refused. */
-  @Nullable Commit commit;
-
-  StatusRecord(TransactionId id, UUID uuid) {
-    this.id = id;
-    this.uuid = uuid;
+  enum State {
+    LOADING,
+    /** The record is absent or OPEN. */
+    UNDECIDED,
+    /** A final record is proposed but not applied. */
+    PROPOSED,
+    FINAL
   }
 
-  /** Returns whether a commit is running or a final record is on its way. */
+  final long idHigh;
+  final long idLow;
+  State state = State.LOADING;
+
+  /** The commit request in progress, until it is refused, aborted or applied. */
+  @Nullable Commit commit;
+
+  /** Steps whose entries into the OPEN record are proposed but not applied. */
+  List<OpenRecord> proposedSteps = List.of();
+
+  // The final record. A fingerprint of 0 matches any commit.
+  long fingerprint;
+  long commitTimestamp;
+  @Nullable Outcome abort;
+
+  @Nullable RecordRequest firstRequest;
+  @Nullable RecordRequest lastRequest;
+
+  StatusRecord(long idHigh, long idLow) {
+    this.idHigh = idHigh;
+    this.idLow = idLow;
+  }
+
+  TransactionId createId() {
+    return TransactionIds.createId(idHigh, idLow);
+  }
+
+  boolean isFinal() {
+    return state == State.FINAL;
+  }
+
+  /** Returns whether a commit is running or a final record is proposed. */
   boolean isBusy() {
-    return commit != null || proposedFinish != null;
+    return commit != null || state == State.PROPOSED;
+  }
+
+  /** The record must be final. */
+  Response createResponse() {
+    return abort != null
+        ? Messages.createResponse(abort.toBuilder())
+        : Messages.createCommitted(commitTimestamp);
   }
 }

@@ -2,27 +2,26 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import static com.google.common.base.Verify.verify;
 
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
+import io.cedarleaf.tx.transaction.coordinator.StatusRecord.State;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Finish;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.runtime.IdTable;
+import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.AbortDetailTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import io.cedarleaf.tx.transaction.state.ParticipantList;
 import io.cedarleaf.tx.transaction.state.Proposer;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.UUID;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,112 +31,195 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatusTable {
   private final Leadership leadership;
-  private final Map<UUID, StatusRecord> records = new LinkedHashMap<>();
+  private final LoopContext context;
+  private final IdTable<StatusRecord> records = new IdTable<>();
+
+  /** No commit or request has an earlier deadline, so a tick before this time visits no record. */
+  private long earliestDeadlineNanos;
 
   public StatusTable(Leadership leadership) {
     this.leadership = leadership;
+    this.context = leadership.context;
+    this.earliestDeadlineNanos = context.getNowNanos();
   }
 
-  @Nullable StatusRecord findRecord(UUID id) {
-    return records.get(id);
+  @Nullable StatusRecord findRecord(long idHigh, long idLow) {
+    return records.get(idHigh, idLow);
   }
 
-  /** Runs action once the record is loaded, unless deadlineNanos passes first. */
+  @Nullable OpenRecord findOpenRecord(StatusRecord status) {
+    return leadership.state.openRecords.get(status.idHigh, status.idLow);
+  }
+
+  /** Returns whether the transaction can never get a final record. It may have one already. */
+  boolean isExpired(StatusRecord status) {
+    return leadership.state.isExpired(status.idHigh, status.idLow);
+  }
+
   void loadRecord(TransactionId id, long deadlineNanos, Consumer<StatusRecord> action) {
-    UUID uuid = Messages.toUuid(id);
-    StatusRecord existing = records.get(uuid);
-    if (existing != null) {
-      if (existing.loaded) {
-        action.accept(existing);
-        removeIfIdle(existing);
-      } else {
-        waitForChange(existing, deadlineNanos, action);
-      }
-      return;
-    }
-    var created = new StatusRecord(id, uuid);
-    records.put(uuid, created);
-    waitForChange(created, deadlineNanos, action);
-    if (leadership.state.openRecords.get(id) != null) {
-      finishLoad(created, Optional.empty());
+    loadRecord(id.getHigh(), id.getLow(), RecordRequest.of(deadlineNanos, action));
+  }
+
+  /** Resumes request once the record is loaded, which is at once for almost every new ID. */
+  void loadRecord(long idHigh, long idLow, RecordRequest request) {
+    StatusRecord status = records.get(idHigh, idLow);
+    if (status == null) {
+      status = new StatusRecord(idHigh, idLow);
+      records.put(idHigh, idLow, status);
+      waitForChange(status, request);
+      startLoad(status);
+    } else if (status.state == State.LOADING) {
+      waitForChange(status, request);
     } else {
-      leadership.store.loadFinalRecord(
-          id, leadership.guardCallback(stored -> finishLoad(created, stored)));
+      request.resume(status);
+      removeIfIdle(status);
     }
   }
 
-  private void finishLoad(StatusRecord status, Optional<FinalRecord> stored) {
-    status.loaded = true;
-    status.finalRecord = stored.orElse(null);
-    resumeRequests(status);
+  private void startLoad(StatusRecord status) {
+    if (findOpenRecord(status) == null
+        && leadership.store.mayHaveFinalRecord(status.idHigh, status.idLow)) {
+      leadership.store.loadFinalRecord(
+          status.createId(),
+          leadership.guardCallback(stored -> finishLoad(status, stored.orElse(null))));
+    } else {
+      finishLoad(status, null);
+    }
   }
 
-  /** Runs action, which must start over, at the record's next change. */
+  private void finishLoad(StatusRecord status, @Nullable FinalRecord stored) {
+    if (stored == null) {
+      markUndecided(status);
+    } else {
+      markFinal(
+          status,
+          stored.getFingerprint(),
+          stored.getCommitTimestamp(),
+          stored.hasAbort() ? stored.getAbort() : null);
+    }
+  }
+
   void waitForChange(StatusRecord status, long deadlineNanos, Consumer<StatusRecord> action) {
-    status.pendingRequests.add(new StatusRecord.Pending(deadlineNanos, action));
+    waitForChange(status, RecordRequest.of(deadlineNanos, action));
   }
 
-  /** Must be called after each change of the record. */
-  void resumeRequests(StatusRecord status) {
-    List<StatusRecord.Pending> requests = List.copyOf(status.pendingRequests);
-    status.pendingRequests.clear();
-    for (StatusRecord.Pending request : requests) {
-      if (!leadership.context.hasPassed(request.deadlineNanos())) {
-        request.action().accept(status);
+  /** Resumes request at the record's next change. */
+  void waitForChange(StatusRecord status, RecordRequest request) {
+    if (status.lastRequest == null) {
+      status.firstRequest = request;
+    } else {
+      status.lastRequest.next = request;
+    }
+    status.lastRequest = request;
+    addDeadline(request.deadlineNanos);
+  }
+
+  /** Passes the waiting requests to action, except those whose deadline has passed. */
+  private void takeRequests(StatusRecord status, BiConsumer<RecordRequest, StatusRecord> action) {
+    RecordRequest next = status.firstRequest;
+    status.firstRequest = null;
+    status.lastRequest = null;
+    while (next != null) {
+      RecordRequest request = next;
+      next = request.next;
+      request.next = null;
+      if (!context.hasPassed(request.deadlineNanos)) {
+        action.accept(request, status);
       }
     }
+  }
+
+  private void resumeRequests(StatusRecord status) {
+    takeRequests(status, RecordRequest::resume);
     removeIfIdle(status);
   }
 
   private void removeIfIdle(StatusRecord status) {
-    if (!status.isBusy() && status.proposedSteps.isEmpty() && status.pendingRequests.isEmpty()) {
-      records.remove(status.uuid, status);
+    if (!status.isBusy()
+        && status.proposedSteps.isEmpty()
+        && status.firstRequest == null
+        && status.equals(findRecord(status.idHigh, status.idLow))) {
+      records.remove(status.idHigh, status.idLow);
     }
   }
 
-  /** Proposes the final record, and ends the running commit's part in deciding it. */
-  Proposer beginFinish(
-      StatusRecord status,
-      FinalRecord finalRecord,
-      ParticipantList participants,
-      Runnable onApplied,
-      Runnable onExpired) {
-    verify(
-        status.loaded && status.finalRecord == null && status.proposedFinish == null,
-        "transaction %s already has a final record",
-        status.uuid);
-    status.commit = null;
-    status.proposedFinish = participants;
-    return new Proposer() {
-      @Override
-      public void onApplied(long index) {
-        status.proposedFinish = null;
-        status.finalRecord = finalRecord;
-        onApplied.run();
-        resumeRequests(status);
-      }
+  void startCommit(StatusRecord status, Commit commit) {
+    status.commit = commit;
+    addDeadline(commit.getDeadlineNanos());
+    commit.start();
+  }
 
-      @Override
-      public void onExpired() {
-        status.proposedFinish = null;
-        onExpired.run();
-        resumeRequests(status);
-      }
-    };
+  /** Ends the load, commit or proposal in progress, which has produced no final record. */
+  void markUndecided(StatusRecord status) {
+    status.state = State.UNDECIDED;
+    status.commit = null;
+    resumeRequests(status);
+  }
+
+  /** Sets the applied final record. The waiting requests, a commit's too, then report it. */
+  void markFinal(
+      StatusRecord status, long fingerprint, long commitTimestamp, @Nullable Outcome abort) {
+    status.state = State.FINAL;
+    status.commit = null;
+    status.fingerprint = fingerprint;
+    status.commitTimestamp = commitTimestamp;
+    status.abort = abort;
+    resumeRequests(status);
+  }
+
+  /** Must precede the proposal of a final record. */
+  void markProposed(StatusRecord status) {
+    verify(status.state == State.UNDECIDED, "a final record is proposed in state=%s", status.state);
+    status.state = State.PROPOSED;
+  }
+
+  /** Proposes the addition of a step to the OPEN record. */
+  void proposeStep(
+      StatusRecord status, OpenRecord addition, Runnable onApplied, Runnable onExpired) {
+    if (status.proposedSteps.isEmpty()) {
+      status.proposedSteps = new ArrayList<>(1);
+    }
+    status.proposedSteps.add(addition);
+    proposeCommand(
+        Command.newBuilder().setOpen(addition),
+        () -> finishStep(status, onApplied),
+        () -> finishStep(status, onExpired));
+  }
+
+  private void finishStep(StatusRecord status, Runnable callback) {
+    status.proposedSteps.removeFirst();
+    callback.run();
+    resumeRequests(status);
+  }
+
+  private void proposeCommand(Command.Builder command, Runnable onApplied, Runnable onExpired) {
+    leadership.proposals.propose(
+        command,
+        new Proposer() {
+          @Override
+          public void onApplied(long index) {
+            onApplied.run();
+          }
+
+          @Override
+          public void onExpired() {
+            onExpired.run();
+          }
+        });
   }
 
   /** Calls back with the final outcome, which is abort unless another was proposed first. */
   void abortUnlessFinal(
       StatusRecord status, Outcome abort, long deadlineNanos, Consumer<Response> callback) {
-    if (status.finalRecord != null) {
-      callback.accept(Messages.createResponse(status.finalRecord));
+    if (status.isFinal()) {
+      callback.accept(status.createResponse());
       return;
     }
-    if (leadership.state.isExpired(status.id)) {
+    if (isExpired(status)) {
       callback.accept(Messages.EXPIRED);
       return;
     }
-    if (status.proposedFinish == null) {
+    if (status.state != State.PROPOSED) {
       proposeAbort(status, 0, abort);
     }
     waitForChange(
@@ -148,49 +230,61 @@ public final class StatusTable {
 
   /** Ends any running commit, proposes ABORTED, and then tells the shards that may hold intents. */
   void proposeAbort(StatusRecord status, long fingerprint, Outcome abort) {
-    Set<Integer> shards = new TreeSet<>();
+    markProposed(status);
+    var shards = new BitSet();
     if (status.commit != null) {
-      shards.addAll(status.commit.getParticipantShards());
+      status.commit.addParticipantShards(shards);
       status.commit.cancel();
+      status.commit = null;
     }
-    OpenRecord open = leadership.state.openRecords.get(status.id);
+    OpenRecord open = findOpenRecord(status);
     if (open != null) {
       open.getStepsList()
-          .forEach(step -> shards.add(leadership.context.getShard(step.getKey().getPartition())));
+          .forEach(step -> shards.set(context.getShard(step.getKey().getPartition())));
     }
-    shards.remove(leadership.shard);
-    FinalRecord.Builder finalRecord =
-        FinalRecord.newBuilder().setFingerprint(fingerprint).setAbort(abort);
-    Proposer proposer =
-        beginFinish(
-            status,
-            finalRecord.build(),
-            new ParticipantList(),
-            () -> {
-              leadership.context.countEvent(Event.ofAbort(abort.getReason()));
-              Call call = Call.newBuilder().setDropIntents(status.id).build();
-              // The sweeper of a shard that misses this call finds the intents by itself.
-              long deadlineNanos = leadership.context.getDeadlineNanos(1_000);
-              for (int shard : shards) {
-                leadership.router.call(
-                    shard, call, () -> leadership.isActiveBefore(deadlineNanos), _ -> {});
-              }
-            },
-            () -> {});
+    shards.clear(leadership.shard);
     Finish.Builder finish =
         Finish.newBuilder()
-            .setId(status.id)
-            .setFinalRecord(finalRecord)
+            .setId(status.createId())
+            .setFinalRecord(FinalRecord.newBuilder().setFingerprint(fingerprint).setAbort(abort))
             .setDetailsTimestamp(
                 AbortDetailTable.hasDetails(abort) ? leadership.ticks.getNewestTick() : 0);
-    leadership.proposals.propose(Command.newBuilder().setFinish(finish), proposer);
+    proposeCommand(
+        Command.newBuilder().setFinish(finish),
+        () -> {
+          context.countEvent(Event.ofAbort(abort.getReason()));
+          dropIntents(finish.getId(), shards);
+          markFinal(status, fingerprint, 0, abort);
+        },
+        () -> markUndecided(status));
   }
 
-  /** Aborts the commits whose deadline has passed, and forgets the requests whose deadline has. */
+  /** The sweeper of a shard that misses this call finds the intents by itself. */
+  private void dropIntents(TransactionId id, BitSet shards) {
+    Call call = Call.newBuilder().setDropIntents(id).build();
+    long deadlineNanos = context.getDeadlineNanos(1_000);
+    shards.stream()
+        .forEach(
+            shard ->
+                leadership.router.call(
+                    shard, call, () -> leadership.isActiveBefore(deadlineNanos), _ -> {}));
+  }
+
+  /** Ensures that {@link #checkDeadlines} visits the records once deadlineNanos has passed. */
+  void addDeadline(long deadlineNanos) {
+    if (deadlineNanos - earliestDeadlineNanos < 0) {
+      earliestDeadlineNanos = deadlineNanos;
+    }
+  }
+
+  /** Aborts the commits whose deadline has passed, and drops the requests whose deadline has. */
   public void checkDeadlines() {
-    for (StatusRecord status : records.values()) {
-      status.pendingRequests.removeIf(
-          request -> leadership.context.hasPassed(request.deadlineNanos()));
+    if (!context.hasPassed(earliestDeadlineNanos)) {
+      return;
+    }
+    earliestDeadlineNanos = context.getDeadlineNanos(Limits.MAX_TIMEOUT_MILLIS);
+    for (StatusRecord status : records.copyValues()) {
+      takeRequests(status, (request, _) -> waitForChange(status, request));
       if (status.commit != null) {
         status.commit.checkDeadline();
       }

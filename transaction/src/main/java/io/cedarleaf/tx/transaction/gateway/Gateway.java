@@ -10,10 +10,14 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
+import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +88,30 @@ public final class Gateway {
     }
     if (client.type == Request.BodyCase.READ) {
       new DistributedRead(readSender, client).start(ticks);
+    } else if (client.type == Request.BodyCase.COMMIT) {
+      EncodedCommit commit = EncodedCommit.encode(client.getMessage().getCommit());
+      router.startCall(
+          client.shards[0],
+          new PendingCall() {
+            @Override
+            protected boolean isActive() {
+              return client.isActive();
+            }
+
+            @Override
+            protected void send() {
+              sendCommit(commit, client.getCallTimeoutMillis());
+            }
+
+            @Override
+            protected void onReply(TransactionMessage reply) {
+              if (reply.getType() == MessageType.COMMITTED) {
+                client.finish(Messages.createCommitted(reply.getCommitTimestamp()));
+              } else {
+                finishForwarded(client, reply.getReply().getResponse(), isInDoubt());
+              }
+            }
+          });
     } else {
       router.call(
           client.shards[0],

@@ -2,10 +2,7 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
-import io.cedarleaf.tx.transaction.proto.Attempt;
-import io.cedarleaf.tx.transaction.proto.Resolution;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayList;
@@ -52,6 +49,9 @@ public final class Intent extends Claim implements Proposer {
 
   /** An entry that removes this intent has been proposed. */
   boolean resolving;
+
+  /** The commit timestamp in the first such entry, or 0 if that drops the intent. */
+  long resolvedTimestamp;
 
   // The neighbors in the list of the intents of one home.
   @Nullable Intent older;
@@ -130,13 +130,5 @@ public final class Intent extends Claim implements Proposer {
       laterCallbacks.forEach(Runnable::run);
       laterCallbacks = null;
     }
-  }
-
-  /** Returns a resolution that drops exactly this intent. */
-  public Resolution.Builder createResolution() {
-    return Resolution.newBuilder()
-        .setId(TransactionIds.createId(idHigh, idLow))
-        .setAttempt(Attempt.newBuilder().setTerm(attemptTerm).setSequenceNumber(attemptSequence))
-        .setLogIndex(logIndex);
   }
 }

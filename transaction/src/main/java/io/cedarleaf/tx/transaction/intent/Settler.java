@@ -2,42 +2,113 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cedarleaf.tx.transaction.proto.Call;
-import io.cedarleaf.tx.transaction.proto.Resolution;
-import io.cedarleaf.tx.transaction.proto.Settle;
-import io.cedarleaf.tx.transaction.proto.SettleQuery;
-import io.cedarleaf.tx.transaction.proto.Settled;
+import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ResolveCallDecoder;
+import io.cedarleaf.tx.transaction.sbe.SettleCallEncoder;
+import io.cedarleaf.tx.transaction.sbe.SettleCallEncoder.QueriesEncoder;
+import io.cedarleaf.tx.transaction.sbe.SettledReplyDecoder;
+import io.cedarleaf.tx.transaction.sbe.SettledReplyDecoder.ResultsDecoder;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Learns the fate of validated intents from their home shards, and resolves them. At most one
  * request is in flight to each home, however many readers and writers wait.
  */
 public final class Settler {
+  /** The result for an intent whose attempt can still commit, above the read timestamp. */
+  public static final long ATTEMPT_LIVE = -1;
+
   private static final int MAX_QUERY_COUNT = 4_096;
 
   /** The age from which a read asks about an intent whose resolution it expects. */
   private static final long RESOLUTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final class HomeQueue {
-    final ArrayDeque<Intent> intents = new ArrayDeque<>();
-    boolean inFlight;
+  /** The intents to settle at one home, and the request to it. */
+  private final class HomeQueue extends PendingCall {
+    final int home;
+    final ArrayDeque<Intent> waitingIntents = new ArrayDeque<>();
+
+    // The request. A reply may answer any of its sends, so these stay the same for all.
+    final List<Intent> askedIntents = new ArrayList<>();
+    long readTimestamp;
+
+    HomeQueue(int home) {
+      this.home = home;
+    }
+
+    @Override
+    protected boolean isActive() {
+      return leadership.isActive();
+    }
+
+    @Override
+    protected void send() {
+      int bodyLength =
+          SettleCallEncoder.BLOCK_LENGTH
+              + QueriesEncoder.sbeHeaderSize()
+              + askedIntents.size() * QueriesEncoder.sbeBlockLength();
+      QueriesEncoder queries =
+          settleCall
+              .wrap(reserveCall(MessageType.SETTLE, bodyLength), TransactionMessage.BODY_OFFSET)
+              .readTimestamp(readTimestamp)
+              .shard(leadership.shard)
+              .queriesCount(askedIntents.size());
+      for (Intent intent : askedIntents) {
+        queries
+            .next()
+            .idHigh(intent.idHigh)
+            .idLow(intent.idLow)
+            .attemptTerm(intent.attemptTerm)
+            .attemptSequence(intent.attemptSequence)
+            .logIndex(intent.logIndex);
+        queries
+            .flags()
+            .clear()
+            .blocksWriter(intent.blocksWriter)
+            .blocksOlderWriter(intent.blocksOlderWriter);
+      }
+    }
+
+    @Override
+    protected void onReply(TransactionMessage reply) {
+      ResultsDecoder results =
+          settledReply
+              .wrap(reply.getBuffer(), reply.getBodyOffset(), SettledReplyDecoder.BLOCK_LENGTH, 0)
+              .results();
+      if (!waitingIntents.isEmpty()) {
+        dueQueues.add(this);
+      }
+      for (Intent intent : askedIntents) {
+        applyResult(intent, results.next().commitTimestamp(), readTimestamp);
+      }
+      askedIntents.clear();
+    }
   }
 
   private final Leadership leadership;
   private final ClaimTable claims;
   private final ResolveCallDecoder resolveCall = new ResolveCallDecoder();
-  private final Map<Integer, HomeQueue> queues = new LinkedHashMap<>();
+  private final SettleCallEncoder settleCall = new SettleCallEncoder();
+  private final SettledReplyDecoder settledReply = new SettledReplyDecoder();
+  private final Int2ObjectHashMap<HomeQueue> queuesByHome = new Int2ObjectHashMap<>();
+  private final IntFunction<HomeQueue> queueFactory = HomeQueue::new;
+
+  /** The queues that have waiting intents and no request in flight. */
+  private final ArrayDeque<HomeQueue> dueQueues = new ArrayDeque<>();
+
+  /** The intent of each proposed resolution, in log order. */
+  private final ArrayDeque<Intent> resolvingIntents = new ArrayDeque<>();
+
+  private final Proposer releaser = _ -> releaseResolvedIntent();
 
   /**
    * Intents of live attempts that a younger writer waits for. Asked about again at the next tick.
@@ -80,9 +151,19 @@ public final class Settler {
       return;
     }
     intent.settling = true;
-    int home = intent.homeShard;
-    intent.runWhenApplied(
-        () -> queues.computeIfAbsent(home, _ -> new HomeQueue()).intents.add(intent));
+    if (intent.logIndex != 0) {
+      enqueueIntent(intent);
+    } else {
+      intent.runWhenApplied(() -> enqueueIntent(intent));
+    }
+  }
+
+  private void enqueueIntent(Intent intent) {
+    HomeQueue queue = queuesByHome.computeIfAbsent(intent.homeShard, queueFactory);
+    if (queue.waitingIntents.isEmpty() && !queue.isPending()) {
+      dueQueues.add(queue);
+    }
+    queue.waitingIntents.add(intent);
   }
 
   public void tick() {
@@ -107,88 +188,49 @@ public final class Settler {
   }
 
   public void finishTurn() {
-    if (queues.isEmpty()) {
-      return;
+    while (!dueQueues.isEmpty()) {
+      startRequest(dueQueues.remove());
     }
-    queues.forEach(
-        (home, queue) -> {
-          if (!queue.inFlight) {
-            sendRequest(home, queue);
-          }
-        });
-    queues.values().removeIf(queue -> !queue.inFlight);
   }
 
-  private void sendRequest(int home, HomeQueue queue) {
-    var request = Settle.newBuilder().setShard(leadership.shard);
-    List<Intent> asked = new ArrayList<>();
-    while (!queue.intents.isEmpty() && asked.size() < MAX_QUERY_COUNT) {
-      Intent intent = queue.intents.remove();
+  private void startRequest(HomeQueue queue) {
+    queue.readTimestamp = 0;
+    while (!queue.waitingIntents.isEmpty() && queue.askedIntents.size() < MAX_QUERY_COUNT) {
+      Intent intent = queue.waitingIntents.remove();
       if (!intent.isReleased() && !intent.resolving) {
-        asked.add(intent);
-        request.setReadTimestamp(Math.max(request.getReadTimestamp(), intent.readTimestamp));
-        request.addQueries(
-            SettleQuery.newBuilder()
-                .setId(intent.createResolution().getId())
-                .setAttempt(intent.createResolution().getAttempt())
-                .setLogIndex(intent.logIndex)
-                .setBlocksWriter(intent.blocksWriter)
-                .setBlocksOlderWriter(intent.blocksOlderWriter));
+        queue.askedIntents.add(intent);
+        queue.readTimestamp = Math.max(queue.readTimestamp, intent.readTimestamp);
       }
     }
-    if (asked.isEmpty()) {
+    if (!queue.askedIntents.isEmpty()) {
+      leadership.context.countEvent(Event.SETTLE_REQUEST);
+      leadership.router.startCall(queue.home, queue);
+    }
+  }
+
+  private void applyResult(Intent intent, long commitTimestamp, long pushedTimestamp) {
+    intent.settling = false;
+    if (intent.isReleased() || intent.resolving) {
       return;
     }
-    queue.inFlight = true;
-    leadership.context.countEvent(Event.SETTLE_REQUEST);
-    leadership.router.call(
-        home,
-        Call.newBuilder().setSettle(request).build(),
-        leadership::isActive,
-        reply -> {
-          queue.inFlight = false;
-          applyAnswer(asked, request.getReadTimestamp(), reply.getSettled());
-        });
-  }
-
-  private void applyAnswer(List<Intent> asked, long pushedTimestamp, Settled answer) {
-    for (Resolution resolution : answer.getResolutionsList()) {
-      Intent intent = findIntent(resolution);
-      if (intent != null && !intent.resolving) {
-        leadership.context.countEvent(
-            resolution.getCommitTimestamp() != 0 ? Event.SETTLED_COMMITTED : Event.SETTLED_DEAD);
-        // Waiters stay blocked until this entry is applied. "Dead" is also the answer for an intent
-        // that a newer leader of this shard has committed, and then the entry is never applied.
-        proposeResolution(
-            intent, resolution.getCommitTimestamp(), resolution.getIsFinal(), Proposer.NONE);
-      }
+    if (commitTimestamp != ATTEMPT_LIVE) {
+      leadership.context.countEvent(
+          commitTimestamp != 0 ? Event.SETTLED_COMMITTED : Event.SETTLED_DEAD);
+      // Waiters stay blocked until this entry is applied. "Dead" is also the answer for an intent
+      // that a newer leader of this shard has committed, and then the entry is never applied.
+      proposeResolution(intent, commitTimestamp, /* isFinal= */ commitTimestamp != 0);
+      return;
     }
-    for (Intent intent : asked) {
-      intent.settling = false;
-      if (intent.isReleased() || intent.resolving) {
-        continue;
-      }
-      if (pushedTimestamp > intent.pushedTimestamp) {
-        leadership.context.countEvent(Event.SETTLED_PUSHED);
-        intent.pushedTimestamp = pushedTimestamp;
-        intent.resumeWaiters(leadership.context);
-      }
-      if (intent.readTimestamp > intent.pushedTimestamp) {
-        settleIntent(intent);
-      } else if (intent.blocksWriter) {
-        delayedIntents.add(intent);
-      }
+    if (pushedTimestamp > intent.pushedTimestamp) {
+      leadership.context.countEvent(Event.SETTLED_PUSHED);
+      intent.pushedTimestamp = pushedTimestamp;
+      intent.resumeWaiters(leadership.context);
     }
-  }
-
-  /** Returns the applied intent that resolution names, if it still exists. */
-  public @Nullable Intent findIntent(Resolution resolution) {
-    Intent intent = claims.findIntent(resolution.getId().getHigh(), resolution.getId().getLow());
-    return intent != null
-            && intent.logIndex == resolution.getLogIndex()
-            && intent.createResolution().getAttempt().equals(resolution.getAttempt())
-        ? intent
-        : null;
+    if (intent.readTimestamp > intent.pushedTimestamp) {
+      settleIntent(intent);
+    } else if (intent.blocksWriter) {
+      delayedIntents.add(intent);
+    }
   }
 
   /** Commits the intent that message names, if it still exists. */
@@ -201,7 +243,7 @@ public final class Settler {
         && intent.logIndex == resolveCall.logIndex()
         && intent.attemptTerm == resolveCall.attemptTerm()
         && intent.attemptSequence == resolveCall.attemptSequence()) {
-      proposeResolution(intent, resolveCall.commitTimestamp(), /* isFinal= */ true, Proposer.NONE);
+      proposeResolution(intent, resolveCall.commitTimestamp(), /* isFinal= */ true);
     }
   }
 
@@ -209,20 +251,15 @@ public final class Settler {
    * Commits an applied intent, or drops it if commitTimestamp is 0. isFinal drops the transaction's
    * staged intents too. The entry waits for other traffic unless a read or validation waits for it.
    */
-  public void proposeResolution(
+  public void proposeResolution(Intent intent, long commitTimestamp, boolean isFinal) {
+    proposeResolution(intent, commitTimestamp, isFinal, releaser);
+  }
+
+  private void proposeResolution(
       Intent intent, long commitTimestamp, boolean isFinal, Proposer proposer) {
-    Proposer releaser =
-        index -> {
-          if (commitTimestamp != 0 && !intent.isReleased()) {
-            claims.commitIntent(intent, commitTimestamp);
-          } else if (!intent.isReleased()) {
-            claims.releaseClaim(intent);
-          }
-          proposer.onApplied(index);
-        };
     leadership
         .proposals
-        .proposeLazily(releaser)
+        .proposeLazily(proposer)
         .writeResolution(
             intent.idHigh,
             intent.idLow,
@@ -231,9 +268,37 @@ public final class Settler {
             intent.logIndex,
             commitTimestamp,
             isFinal);
-    intent.resolving = true;
+    resolvingIntents.add(intent);
+    if (!intent.resolving) {
+      intent.resolving = true;
+      intent.resolvedTimestamp = commitTimestamp;
+    }
     if (intent.blocksWriter || intent.readTimestamp > intent.pushedTimestamp) {
       leadership.proposals.flush();
+    }
+  }
+
+  /** Drops an applied intent whose attempt is dead. */
+  public void dropIntent(Intent intent, Runnable onApplied) {
+    proposeResolution(
+        intent,
+        0,
+        /* isFinal= */ false,
+        _ -> {
+          releaseResolvedIntent();
+          onApplied.run();
+        });
+  }
+
+  private void releaseResolvedIntent() {
+    Intent intent = resolvingIntents.remove();
+    if (intent.isReleased()) {
+      return;
+    }
+    if (intent.resolvedTimestamp != 0) {
+      claims.commitIntent(intent, intent.resolvedTimestamp);
+    } else {
+      claims.releaseClaim(intent);
     }
   }
 }

@@ -47,7 +47,9 @@ public final class Maintainer {
       return false;
     }
     // The calls of other shards are resent until their deadlines.
-    if (call.hasRequest() || message.getType() == MessageType.READ) {
+    if (call.hasRequest()
+        || message.getType() == MessageType.COMMIT
+        || message.getType() == MessageType.READ) {
       leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, describeRestore());
     }
     return true;

@@ -6,20 +6,27 @@ import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Stage;
-import io.cedarleaf.tx.transaction.proto.Validated;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
+import io.cedarleaf.tx.transaction.sbe.ValidatedReplyEncoder;
 import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of transactions that a home shard coordinates. */
 public final class Participant {
   private final Validator validator;
   private final Leadership leadership;
+  private final ValidateCallDecoder validateCall = new ValidateCallDecoder();
+  private final ValidationRequest receivedRequest = new ValidationRequest();
+  private final ValidatedReplyEncoder validatedReply = new ValidatedReplyEncoder();
 
   /** Validations that have neither made an intent nor reported a failure. */
   private final IdTable<RemoteValidation> validations = new IdTable<>();
@@ -97,8 +104,15 @@ public final class Participant {
     }
   }
 
-  /** request need only be valid during the call. */
-  public void validate(ValidationRequest request, Responder responder) {
+  public void validate(TransactionMessage message, Responder responder) {
+    validateCall.wrap(
+        message.getBuffer(), message.getBodyOffset(), ValidateCallDecoder.BLOCK_LENGTH, 0);
+    validate(
+        receivedRequest.decode(validateCall, message.getBodyOffset() + message.getBodyLength()),
+        responder);
+  }
+
+  private void validate(ValidationRequest request, Responder responder) {
     RemoteValidation running = validations.get(request.idHigh, request.idLow);
     if (running != null) {
       int order = request.compareAttempt(running.attemptTerm, running.attemptSequence);
@@ -126,24 +140,24 @@ public final class Participant {
       leadership.context.countEvent(Event.INTENT_REPLACED);
       ValidationRequest copy = new ValidationRequest().assign(request).copySteps();
       existing.runWhenApplied(
-          () ->
-              validator.settler.proposeResolution(
-                  existing, 0, /* isFinal= */ false, _ -> validate(copy, responder)));
+          () -> validator.settler.dropIntent(existing, () -> validate(copy, responder)));
       leadership.proposals.flush();
     }
   }
 
   private void replyWhenApplied(Intent intent, Responder responder) {
-    intent.runWhenApplied(
-        () ->
-            responder.sendReply(
-                Reply.newBuilder()
-                    .setValidated(
-                        Validated.newBuilder()
-                            .setMinCommitTimestamp(reportMinTimestamp(intent))
-                            .setLogIndex(intent.logIndex)
-                            .setWatermark(validator.claims.getWatermark(intent.homeShard))
-                            .setIsContended(intent.isContended()))));
+    intent.runWhenApplied(() -> sendValidated(intent, responder));
+  }
+
+  private void sendValidated(Intent intent, Responder responder) {
+    MutableDirectBuffer buffer =
+        responder.reserveReply(MessageType.VALIDATED, ValidatedReplyEncoder.BLOCK_LENGTH);
+    validatedReply
+        .wrap(buffer, TransactionMessage.BODY_OFFSET)
+        .minCommitTimestamp(reportMinTimestamp(intent))
+        .logIndex(intent.logIndex)
+        .watermark(validator.claims.getWatermark(intent.homeShard));
+    validatedReply.flags().clear().isContended(intent.isContended());
   }
 
   /** Reads have passed over an unreported intent, so it must commit above the present floor. */
@@ -162,7 +176,7 @@ public final class Participant {
     Intent intent = validator.claims.findIntent(transactionId.getHigh(), transactionId.getLow());
     if (intent != null) {
       intent.runWhenApplied(
-          () -> validator.settler.proposeResolution(intent, 0, /* isFinal= */ true, Proposer.NONE));
+          () -> validator.settler.proposeResolution(intent, 0, /* isFinal= */ true));
     } else {
       dropStagedIntents(transactionId);
     }

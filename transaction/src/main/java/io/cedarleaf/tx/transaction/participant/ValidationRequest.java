@@ -1,10 +1,7 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import io.cedarleaf.tx.transaction.proto.IndexedStep;
-import io.cedarleaf.tx.transaction.proto.Validate;
-import io.cedarleaf.tx.transaction.runtime.StepWriter;
+import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One attempt's steps on one shard. The caller may reuse it, and its steps, after each call. */
@@ -28,21 +25,16 @@ public final class ValidationRequest {
   public int stepsOffset;
   public int stepsLength;
 
-  public static ValidationRequest convert(Validate message) {
-    var request = new ValidationRequest();
-    request.idHigh = message.getId().getHigh();
-    request.idLow = message.getId().getLow();
-    request.attemptTerm = message.getAttempt().getTerm();
-    request.attemptSequence = message.getAttempt().getSequenceNumber();
-    request.priority = message.getPriority();
-    request.isRerun = message.getIsRerun();
-    request.timeoutMillis = message.getTimeoutMillis();
-    var steps = new ExpandableArrayBuffer();
-    int length = 0;
-    for (IndexedStep step : message.getStepsList()) {
-      length = new StepWriter().writeStep(step.getStep(), step.getStepIndex(), steps, length);
-    }
-    return request.setSteps(steps, 0, length);
+  /** Makes this request a view of call, whose step list ends at endOffset. */
+  ValidationRequest decode(ValidateCallDecoder call, int endOffset) {
+    idHigh = call.idHigh();
+    idLow = call.idLow();
+    attemptTerm = call.attemptTerm();
+    attemptSequence = call.attemptSequence();
+    priority = call.priority();
+    isRerun = call.flags().isRerun();
+    timeoutMillis = call.timeoutMillis();
+    return setSteps(call.buffer(), call.limit(), endOffset - call.limit());
   }
 
   /** Makes this request equal to source, whose step list it then shares. */

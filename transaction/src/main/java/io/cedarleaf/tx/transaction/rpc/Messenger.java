@@ -6,6 +6,8 @@ import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.sbe.CallHeaderEncoder;
+import io.cedarleaf.tx.transaction.sbe.CommitCallEncoder;
+import io.cedarleaf.tx.transaction.sbe.CommittedReplyEncoder;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.function.Consumer;
 import org.agrona.MutableDirectBuffer;
@@ -23,9 +25,11 @@ public final class Messenger {
   private final Environment environment;
   private final Consumer<TransactionMessage> localReceiver;
   private final CallHeaderEncoder header = new CallHeaderEncoder();
+  private final CommitCallEncoder commitCall = new CommitCallEncoder();
+  private final CommittedReplyEncoder committedReply = new CommittedReplyEncoder();
   private final TransactionMessage localMessage = new TransactionMessage();
   private final MutableDirectBuffer localHeader =
-      new UnsafeBuffer(new byte[TransactionMessage.BODY_OFFSET]);
+      new UnsafeBuffer(new byte[TransactionMessage.BODY_OFFSET + CommitCallEncoder.BLOCK_LENGTH]);
 
   public Messenger(LoopContext context, Consumer<TransactionMessage> localReceiver) {
     this.context = context;
@@ -41,24 +45,54 @@ public final class Messenger {
 
   /** Sends call once, to the loop that owns group on nodeId. */
   public void sendCall(int nodeId, int group, long callId, Call call) {
-    if (!passCallLocally(nodeId, group, callId, MessageType.CALL, call)) {
+    if (isLocalCall(nodeId, group)) {
+      context.deferTask(
+          () -> {
+            writeCallHeader(localHeader, group, callId, MessageType.CALL);
+            localReceiver.accept(localMessage.wrapLocal(localHeader, call));
+          });
+    } else {
       MutableDirectBuffer buffer =
           reserveCall(nodeId, group, callId, MessageType.CALL, call.getSerializedSize(), false);
       ProtoBuffers.writeMessage(call, buffer, TransactionMessage.BODY_OFFSET);
     }
   }
 
-  /** Returns false, and does nothing, if the call is for another loop. */
-  boolean passCallLocally(int nodeId, int group, long callId, MessageType type, Object body) {
-    if (nodeId != environment.getNodeId() || !environment.ownsGroup(group)) {
-      return false;
+  void sendCommit(int nodeId, int group, long callId, EncodedCommit commit, int timeoutMillis) {
+    if (isLocalCall(nodeId, group)) {
+      context.deferTask(
+          () -> {
+            writeCallHeader(localHeader, group, callId, MessageType.COMMIT);
+            writeCommitCall(localHeader, commit, timeoutMillis);
+            localReceiver.accept(localMessage.wrapLocal(localHeader, commit));
+          });
+    } else {
+      int bodyLength = CommitCallEncoder.BLOCK_LENGTH + commit.steps().length;
+      MutableDirectBuffer buffer =
+          reserveCall(nodeId, group, callId, MessageType.COMMIT, bodyLength, /* isLazy= */ false);
+      writeCommitCall(buffer, commit, timeoutMillis);
+      buffer.putBytes(commitCall.limit(), commit.steps());
     }
-    context.deferTask(
-        () -> {
-          writeCallHeader(localHeader, group, callId, type);
-          localReceiver.accept(localMessage.wrapLocal(localHeader, body));
-        });
-    return true;
+  }
+
+  private void writeCommitCall(
+      MutableDirectBuffer buffer, EncodedCommit commit, int timeoutMillis) {
+    commitCall
+        .wrap(buffer, TransactionMessage.BODY_OFFSET)
+        .idHigh(commit.idHigh())
+        .idLow(commit.idLow())
+        .priority(commit.priority())
+        .timeoutMillis(timeoutMillis);
+  }
+
+  void sendCommitted(Responder responder, long commitTimestamp) {
+    MutableDirectBuffer buffer =
+        reserveReply(responder, MessageType.COMMITTED, CommittedReplyEncoder.BLOCK_LENGTH);
+    committedReply.wrap(buffer, TransactionMessage.BODY_OFFSET).commitTimestamp(commitTimestamp);
+  }
+
+  private boolean isLocalCall(int nodeId, int group) {
+    return nodeId == environment.getNodeId() && environment.ownsGroup(group);
   }
 
   public MutableDirectBuffer reserveCall(

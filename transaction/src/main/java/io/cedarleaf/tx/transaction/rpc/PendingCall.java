@@ -55,6 +55,13 @@ public abstract class PendingCall {
         .reserveCall(targetNodeId, route.shard, callId, type, bodyLength, /* isLazy= */ false);
   }
 
+  protected final void sendCommit(EncodedCommit commit, int timeoutMillis) {
+    sentBytes = commit.steps().length;
+    requireNonNull(route)
+        .messenger
+        .sendCommit(targetNodeId, route.shard, callId, commit, timeoutMillis);
+  }
+
   protected final void sendCall(Call call) {
     sentBytes = call.getSerializedSize();
     requireNonNull(route).messenger.sendCall(targetNodeId, route.shard, callId, call);

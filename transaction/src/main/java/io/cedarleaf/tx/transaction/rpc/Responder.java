@@ -23,6 +23,10 @@ public record Responder(
     sendReply(Reply.newBuilder().setResponse(response));
   }
 
+  public void sendCommitted(long commitTimestamp) {
+    messenger.sendCommitted(this, commitTimestamp);
+  }
+
   public void sendDone() {
     sendReply(Reply.newBuilder().setDone(Empty.getDefaultInstance()));
   }

@@ -5,6 +5,8 @@ import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.sbe.CallHeaderDecoder;
+import io.cedarleaf.tx.transaction.sbe.CommitCallDecoder;
+import io.cedarleaf.tx.transaction.sbe.CommittedReplyDecoder;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,6 +22,8 @@ public final class TransactionMessage {
   private static final DirectBuffer EMPTY_BUFFER = new UnsafeBuffer(new byte[0]);
 
   private final CallHeaderDecoder header = new CallHeaderDecoder();
+  private final CommitCallDecoder commitCall = new CommitCallDecoder();
+  private final CommittedReplyDecoder committedReply = new CommittedReplyDecoder();
   private DirectBuffer buffer = EMPTY_BUFFER;
   private int bodyOffset;
   private int bodyLength;
@@ -96,6 +100,33 @@ public final class TransactionMessage {
     return getType() == MessageType.REPLY
         ? (Reply) parseBody(Reply.parser())
         : Reply.getDefaultInstance();
+  }
+
+  /** Returns the body of a COMMIT message. The result outlives this view. */
+  public EncodedCommit getCommit() {
+    if (body == null) {
+      CommitCallDecoder call = wrapCommitCall();
+      byte[] steps = new byte[bodyLength - CommitCallDecoder.BLOCK_LENGTH];
+      buffer.getBytes(call.limit(), steps);
+      body = new EncodedCommit(call.idHigh(), call.idLow(), call.priority(), steps);
+    }
+    return (EncodedCommit) body;
+  }
+
+  /** Requires the type COMMIT. */
+  public int getCommitTimeoutMillis() {
+    return wrapCommitCall().timeoutMillis();
+  }
+
+  private CommitCallDecoder wrapCommitCall() {
+    return commitCall.wrap(buffer, bodyOffset, CommitCallDecoder.BLOCK_LENGTH, 0);
+  }
+
+  /** Requires the type COMMITTED. */
+  public long getCommitTimestamp() {
+    return committedReply
+        .wrap(buffer, bodyOffset, CommittedReplyDecoder.BLOCK_LENGTH, 0)
+        .commitTimestamp();
   }
 
   private Object parseBody(Parser<?> parser) {

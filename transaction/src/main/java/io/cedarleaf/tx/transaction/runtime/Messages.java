@@ -13,15 +13,10 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.proto.Version;
-import io.cedarleaf.tx.storage.proto.FinalRecord;
-import io.cedarleaf.tx.transaction.proto.Attempt;
-import java.util.Comparator;
 import java.util.UUID;
 
 /** Creates the messages that several classes send. */
 public final class Messages {
-  public static final Comparator<Attempt> ATTEMPT_ORDER =
-      Comparator.comparingLong(Attempt::getTerm).thenComparingLong(Attempt::getSequenceNumber);
 
   public static final Response EXPIRED =
       createRefusal(
@@ -50,13 +45,11 @@ public final class Messages {
     return Response.newBuilder().setOutcome(outcome).build();
   }
 
-  public static Response createResponse(FinalRecord finalRecord) {
+  public static Response createCommitted(long commitTimestamp) {
     return createResponse(
-        finalRecord.hasAbort()
-            ? finalRecord.getAbort().toBuilder()
-            : Outcome.newBuilder()
-                .setStatus(TransactionStatus.COMMITTED)
-                .setCommitTimestamp(finalRecord.getCommitTimestamp()));
+        Outcome.newBuilder()
+            .setStatus(TransactionStatus.COMMITTED)
+            .setCommitTimestamp(commitTimestamp));
   }
 
   public static Outcome.Builder createAbort(AbortReason reason) {

@@ -1,64 +1,108 @@
 package io.cedarleaf.tx.transaction.runtime;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import java.nio.ByteBuffer;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.List;
-import java.util.UUID;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /** Computes step digests and commit fingerprints. Both are stored, so the encoding is fixed. */
 public final class StepDigester {
-  private final MessageDigest sha256;
-  private final ByteBuffer header = ByteBuffer.allocate(6 * Integer.BYTES + 4 * Long.BYTES);
+  private static final int SHA256_BYTES = 32;
+  private static final int HEADER_BYTES = 5 * Integer.BYTES + 4 * Long.BYTES;
 
-  public StepDigester() {
+  private final MessageDigest stepHash = createSha256();
+  private final MessageDigest listHash = createSha256();
+  private final ByteBuffer prefix = ByteBuffer.allocate(HEADER_BYTES + Limits.MAX_KEY_BYTES);
+  private final byte[] hash = new byte[SHA256_BYTES];
+
+  private static MessageDigest createSha256() {
     try {
-      sha256 = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }
   }
 
   public ByteString computeDigest(Step step) {
-    if (step.getOperation() == Operation.STAGED) {
-      return step.getDigest();
-    }
-    byte[] partition = step.getKey().getPartition().getBytes(UTF_8);
-    byte[] item = step.getKey().getItem().getBytes(UTF_8);
-    Version expected = step.getExpectedVersion();
-    header.clear().putInt(step.getOperationValue()).putInt(partition.length).putInt(item.length);
-    header.putInt(step.getValue().size()).putInt(expected.getKindCase().getNumber());
-    header.putLong(expected.getTimestamp()).putLong(expected.getAbsentSince());
-    header.putLong(step.getDelta()).putLong(step.getSnapshot());
-    sha256.update(header.flip());
-    sha256.update(partition);
-    sha256.update(item);
-    sha256.update(step.getValue().asReadOnlyByteBuffer());
-    return ByteString.copyFrom(sha256.digest(), 0, Limits.DIGEST_BYTES);
+    var buffer = new ExpandableArrayBuffer();
+    int length = new StepWriter().writeStep(step, 0, buffer, 0);
+    StepReader reader = new StepReader().wrap(buffer, 0, length);
+    reader.next();
+    return computeDigest(reader);
   }
 
-  /** Returns 128 bits that identify key. They are never stored. */
-  public UUID computeKeyDigest(Key key) {
-    byte[] partition = key.getPartition().getBytes(UTF_8);
-    sha256.update(header.clear().putInt(partition.length).flip());
-    sha256.update(partition);
-    ByteBuffer digest = ByteBuffer.wrap(sha256.digest(key.getItem().getBytes(UTF_8)));
-    return new UUID(digest.getLong(), digest.getLong());
+  /** Returns the digest of the current step, which must be in a byte array. */
+  public ByteString computeDigest(StepReader step) {
+    hashStep(step);
+    return ByteString.copyFrom(hash, 0, Limits.DIGEST_BYTES);
   }
 
-  /** Returns a digest of the digests, never 0. */
-  public long computeFingerprint(List<ByteString> digests) {
-    for (ByteString digest : digests) {
-      sha256.update(digest.asReadOnlyByteBuffer());
+  /** Returns a digest of the digests of steps, never 0. They must be in a byte array. */
+  public long computeFingerprint(StepReader steps) {
+    while (steps.next()) {
+      hashStep(steps);
+      listHash.update(hash, 0, Limits.DIGEST_BYTES);
     }
-    return ByteBuffer.wrap(sha256.digest()).getLong() | 1;
+    finishHash(listHash);
+    return Longs.fromByteArray(hash) | 1;
+  }
+
+  /** Writes the step's digest to the start of hash. */
+  private void hashStep(StepReader step) {
+    DirectBuffer buffer = step.getBuffer();
+    Operation operation = step.getOperation();
+    if (operation == Operation.STAGED) {
+      buffer.getBytes(step.getValueOffset(), hash, 0, Limits.DIGEST_BYTES);
+      return;
+    }
+    prefix.position(HEADER_BYTES);
+    int partitionOffset = step.getKey().getOffset() + Integer.BYTES;
+    int partitionLength = appendKeyString(buffer, partitionOffset);
+    int itemLength = appendKeyString(buffer, partitionOffset + partitionLength + 1);
+    Version.KindCase condition = step.getConditionKind();
+    long timestamp = step.getConditionTimestamp();
+    prefix
+        .rewind()
+        .putInt(operation.getNumber())
+        .putInt(partitionLength)
+        .putInt(itemLength)
+        .putInt(step.getValueLength())
+        .putInt(condition.getNumber())
+        .putLong(condition == Version.KindCase.TIMESTAMP ? timestamp : 0)
+        .putLong(condition == Version.KindCase.ABSENT_SINCE ? timestamp : 0)
+        .putLong(step.getDelta())
+        .putLong(operation == Operation.CHECK_RANGE ? timestamp : 0);
+    stepHash.update(prefix.array(), 0, HEADER_BYTES + partitionLength + itemLength);
+    stepHash.update(
+        buffer.byteArray(), buffer.wrapAdjustment() + step.getValueOffset(), step.getValueLength());
+    finishHash(stepHash);
+  }
+
+  /** Appends the UTF-8 form of a string of an {@link EncodedKey}, and returns its length. */
+  private int appendKeyString(DirectBuffer buffer, int offset) {
+    int length = 0;
+    for (byte encoded = buffer.getByte(offset);
+        encoded != 0;
+        encoded = buffer.getByte(offset + length)) {
+      prefix.put((byte) (encoded - 1));
+      length++;
+    }
+    return length;
+  }
+
+  private void finishHash(MessageDigest digest) {
+    try {
+      digest.digest(hash, 0, SHA256_BYTES);
+    } catch (DigestException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 }

@@ -1,0 +1,33 @@
+package io.cedarleaf.tx.transaction.coordinator;
+
+import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+
+/** A commit request at its home leader, with what is computed from it only once. */
+abstract class CommitRequestState extends RecordRequest {
+  final EncodedCommit commit;
+  final int timeoutMillis;
+  final Responder responder;
+  long fingerprint;
+  int stepCount;
+
+  /** The highest version, snapshot or priority in the request. */
+  long clientTimestamp;
+
+  /** This request has started a {@link Commit}, and is no duplicate of another. */
+  boolean started;
+
+  CommitRequestState(
+      EncodedCommit commit, int timeoutMillis, Responder responder, long deadlineNanos) {
+    super(deadlineNanos);
+    this.commit = commit;
+    this.timeoutMillis = timeoutMillis;
+    this.responder = responder;
+    this.clientTimestamp = commit.priority();
+  }
+
+  /** Returns whether the client reruns the transaction after a conflict. */
+  boolean isRerun() {
+    return commit.priority() != 0;
+  }
+}

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * applied index.
  */
 public interface ShardStore {
-  /** One add to a counter. */
-  record Delta(long timestamp, long amount) {}
-
   /**
    * The newest state of a key. A deleted key has kind ABSENT and the deletion's timestamp as its
    * version, until garbage collection makes that 0. total and unfoldedCount describe a counter; the

@@ -4,8 +4,8 @@ import static com.google.common.base.Verify.verify;
 
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
@@ -248,7 +248,7 @@ public final class ClaimTable {
         closedTimestamp = Math.min(closedTimestamp, pending.minCommitTimestamp - 1);
       }
     }
-    Delta base = counter.foldDeltas(closedTimestamp, minDeltaCount);
+    Total base = counter.foldDeltas(closedTimestamp, minDeltaCount);
     if (base != null) {
       keys.proposeFold(key, base, counter.getUnfoldedCount());
     }

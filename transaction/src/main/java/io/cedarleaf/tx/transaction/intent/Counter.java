@@ -4,7 +4,6 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
-import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.transaction.runtime.SortedLongs;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
@@ -20,6 +19,9 @@ public final class Counter {
 
   /** Folded deltas stay this long. Delayed reads would otherwise all go to the store. */
   private static final long HISTORY_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(15));
+
+  /** The sum of the adds up to timestamp, which is that of the newest of them. */
+  public record Total(long timestamp, long amount) {}
 
   private long[] timestamps = new long[2];
 
@@ -79,7 +81,7 @@ public final class Counter {
   }
 
   /** Returns the version and total at snapshot, or null if they are not in memory. */
-  public @Nullable Delta getTotalAt(long snapshot) {
+  public @Nullable Total getTotalAt(long snapshot) {
     if (snapshot < baseTimestamp) {
       return null;
     }
@@ -88,19 +90,19 @@ public final class Counter {
       // The base may be no add at all, but the key's initial absence or a deletion.
       return null;
     }
-    return new Delta(count == 0 ? baseTimestamp : timestamps[count - 1], getTotalOfFirst(count));
+    return new Total(count == 0 ? baseTimestamp : timestamps[count - 1], getTotalOfFirst(count));
   }
 
   /**
    * Folds the deltas up to closedTimestamp, if there are at least minDeltaCount, and returns the
    * new base. No add may arrive at or below closedTimestamp.
    */
-  @Nullable Delta foldDeltas(long closedTimestamp, int minDeltaCount) {
+  @Nullable Total foldDeltas(long closedTimestamp, int minDeltaCount) {
     int count = countDeltasUpTo(closedTimestamp);
     if (count - countDeltasUpTo(foldTimestamp) < minDeltaCount) {
       return null;
     }
-    Delta base = requireNonNull(getTotalAt(closedTimestamp));
+    Total base = requireNonNull(getTotalAt(closedTimestamp));
     foldTimestamp = base.timestamp();
     int expiredCount = countDeltasUpTo(foldTimestamp - HISTORY_INTERVAL);
     // Advancing the base moves every remaining delta.

@@ -3,8 +3,8 @@ package io.cedarleaf.tx.transaction.intent;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
@@ -106,7 +106,7 @@ public final class KeyCache {
       return;
     }
     if (state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
-      proposeFold(state, new Delta(state.version, state.getTotal()), 0);
+      proposeFold(state, new Total(state.version, state.getTotal()), 0);
     }
     activeKeys.remove(state.key);
     state.clear();
@@ -116,7 +116,7 @@ public final class KeyCache {
   }
 
   /** No add may commit at or below base. remainingCount adds are above it. */
-  void proposeFold(KeyState state, Delta base, int remainingCount) {
+  void proposeFold(KeyState state, Total base, int remainingCount) {
     state.unfoldedCount = remainingCount;
     leadership.context.countEvent(Event.COUNTER_FOLDED);
     leadership

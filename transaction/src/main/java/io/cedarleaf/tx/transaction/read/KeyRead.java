@@ -7,8 +7,8 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore.Delta;
 import io.cedarleaf.tx.storage.index.CachedRow;
+import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
@@ -73,7 +73,7 @@ final class KeyRead extends SnapshotRead {
   /** Returns false, and writes nothing, unless the leader holds the key's recent totals. */
   private boolean writeActiveCounter(EncodedKey key, ResultWriter result) {
     KeyState state = reader.validator.keys.findKey(key);
-    Delta total =
+    Total total =
         state == null || state.counter == null ? null : state.counter.getTotalAt(getSnapshot());
     if (total != null) {
       result.writeCounter(key, total.timestamp(), total.amount());

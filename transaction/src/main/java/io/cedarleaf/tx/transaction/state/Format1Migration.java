@@ -12,7 +12,7 @@ import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Format1;
-import io.cedarleaf.tx.transaction.proto.Resolution;
+import io.cedarleaf.tx.transaction.proto.Format1.Resolution;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
 import org.agrona.DirectBuffer;

@@ -2,7 +2,7 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.storage.ShardStore.Delta;
+import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ class CounterTest {
 
     assertThat(counter.getUnfoldedCount()).isLessThanOrEqualTo(Counter.MAX_DELTA_COUNT);
     assertThat(counter.getTotalAt(addCount))
-        .isEqualTo(new Delta(addCount, 1_000_000 + addCount - 9));
+        .isEqualTo(new Total(addCount, 1_000_000 + addCount - 9));
     assertThat(counter.getTotalAt(20)).isNull();
   }
 
@@ -31,9 +31,9 @@ class CounterTest {
       counter.addDelta(index * second, index);
     }
 
-    assertThat(counter.foldDeltas(25 * second, 2)).isEqualTo(new Delta(21 * second, 42));
+    assertThat(counter.foldDeltas(25 * second, 2)).isEqualTo(new Total(21 * second, 42));
     assertThat(counter.getUnfoldedCount()).isEqualTo(1);
-    assertThat(counter.getTotalAt(20 * second)).isEqualTo(new Delta(20 * second, 21));
+    assertThat(counter.getTotalAt(20 * second)).isEqualTo(new Total(20 * second, 21));
     assertThat(counter.getTotalAt(second - 1)).isNull();
     assertThat(counter.foldDeltas(30 * second, 2)).isNull();
   }

@@ -74,7 +74,7 @@ final class FrameRouter {
   }
 
   private void deliverRecord(int sourceId, RecordKind kind, int target, DirectBuffer body) {
-    ReplicaDriver replica = replicasByGroup.get(target);
+    ReplicaDriver replica = kind == RecordKind.TRANSACTION ? null : replicasByGroup.get(target);
     switch (kind) {
       case TRANSACTION -> transactions.receive(sourceId, body, 0, body.capacity());
       case MEMBERSHIP ->

@@ -268,16 +268,6 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   @Override
   public void sendToNode(int nodeId, ByteBuf frame) {
-    // Both ends of a pair of nodes choose the same loop for their one connection.
-    LoopThread owner = siblings.apply((nodeId + identity.nodeId()) % identity.loopCount());
-    if (equals(owner)) {
-      writeFrame(nodeId, frame);
-    } else {
-      owner.execute(() -> owner.writeFrame(nodeId, frame));
-    }
-  }
-
-  private void writeFrame(int nodeId, ByteBuf frame) {
     int sizeBytes = frame.readableBytes();
     if (nodeId >= maps.getMap().getNodesCount()) {
       // A node that joined after the stored map has no known address yet.

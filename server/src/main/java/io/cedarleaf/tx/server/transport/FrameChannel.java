@@ -72,11 +72,7 @@ public abstract class FrameChannel extends MessageChannel {
   /** Takes ownership of frame. Returns false if it was dropped because the queue is full. */
   final boolean writeFrame(ByteBuf frame) {
     boolean queued = queueFrame(frame);
-    if (getChannel().eventLoop() instanceof TurnEventLoop loop) {
-      loop.flushAfterTurn(getChannel());
-    } else {
-      getChannel().flush();
-    }
+    getChannel().flush();
     return queued;
   }
 

@@ -2,13 +2,10 @@ package io.cedarleaf.tx.server.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.Channel;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -25,7 +22,6 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
   /** The kernel's default timer slack. A shorter sleep would take this long too. */
   private static final long MIN_SLEEP_NANOS = 50_000;
 
-  private final List<Channel> unflushedChannels = new ArrayList<>();
   private final LongSupplier turnIntervalNanos;
   private @Nullable Runnable turnEndTask;
 
@@ -62,8 +58,6 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
       task.run();
       runAllTasks(MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS));
     }
-    unflushedChannels.forEach(Channel::flush);
-    unflushedChannels.clear();
     waitForNextTurn();
     return super.runIo();
   }
@@ -72,10 +66,6 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
   @Override
   protected boolean hasTasks() {
     return turnEndTask != null || isShuttingDown() || super.hasTasks();
-  }
-
-  void flushAfterTurn(Channel channel) {
-    unflushedChannels.add(channel);
   }
 
   private void waitForNextTurn() {

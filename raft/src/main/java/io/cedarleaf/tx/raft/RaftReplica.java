@@ -393,6 +393,11 @@ public final class RaftReplica {
     return log.getMembership();
   }
 
+  /** Returns the index through which the current log is durable on this replica. */
+  public long getDurableIndex() {
+    return log.getDurableIndex();
+  }
+
   public long getLastIndex() {
     return log.getLastIndex();
   }

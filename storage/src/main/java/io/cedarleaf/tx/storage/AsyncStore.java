@@ -21,7 +21,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the writes and loads of one loop to background threads, in batches.
@@ -121,11 +120,6 @@ final class AsyncStore {
 
   BlobStore getBlobs() {
     return store;
-  }
-
-  /** Returns the value of a data row if that needs neither I/O nor a pending write. */
-  byte @Nullable [] findCachedValue(byte[] key) {
-    return store.findCachedValue(key);
   }
 
   /** Runs a query that reads a few rows. */

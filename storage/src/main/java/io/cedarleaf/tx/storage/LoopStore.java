@@ -5,6 +5,8 @@ import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,8 +26,13 @@ public final class LoopStore implements AutoCloseable {
     this.environment = environment;
     this.store
         .getBlobs()
-        .setRelocationListener(references -> environment.execute(() -> updateBlobs(references)));
+        .setReferenceListener(references -> environment.execute(() -> updateBlobs(references)));
     this.indexBudget = new MemoryBudget(store::getRecordIndexBytes);
+  }
+
+  /** Blocks. From now on, rows refer to large values where log has written them. */
+  public void attachLog(WriteAheadLog log) throws IOException {
+    store.getBlobs().attachLog(log);
   }
 
   /** Returns the store of group. Use one instance per group at a time. */

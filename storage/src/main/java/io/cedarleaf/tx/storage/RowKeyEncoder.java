@@ -3,7 +3,6 @@ package io.cedarleaf.tx.storage;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import java.util.Arrays;
-import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /** Builds one row key at a time in a reused array. {@link RecordKey} describes the data rows. */
@@ -44,10 +43,6 @@ final class RowKeyEncoder {
   /** The key is the first getLength bytes. */
   byte[] getArray() {
     return buffer.byteArray();
-  }
-
-  DirectBuffer getBuffer() {
-    return buffer;
   }
 
   int getLength() {

@@ -361,7 +361,7 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
     store.flush(callback);
   }
 
-  /** Follows a blob that the blob collector has moved. */
+  /** Tells the index where a blob is. */
   void updateBlob(WriteBatch references, int position) {
     byte[] row = references.copyKey(position);
     var recordKey = RecordKey.extractFromRow(row);
@@ -384,7 +384,7 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
     int checksum = value.computeChecksum(valueChecksum, checksumScratch);
     long location =
         blobs.referToLog(
-            rowKey.getBuffer(), 0, rowKey.getLength(), value.getLogPosition(), length, checksum);
+            rowKey.getArray(), rowKey.getLength(), value.getLogPosition(), length, checksum);
     if (location == 0) {
       return false;
     }
@@ -433,15 +433,6 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
   @Override
   public boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view) {
     return store.getBlobs().readCachedBlob(location, length, checksum, view);
-  }
-
-  @Override
-  public boolean readCachedValue(EncodedKey key, long version, ValueSlice result) {
-    byte[] value = store.findCachedValue(rowKey.encodeRow(key, version, RecordKey.VALUE).copyKey());
-    if (value != null) {
-      result.wrap(new UnsafeBuffer(value), 0, value.length, ValueSlice.NO_LOG_POSITION);
-    }
-    return value != null;
   }
 
   private void putRow(Table table, byte[] key, ByteString value) {

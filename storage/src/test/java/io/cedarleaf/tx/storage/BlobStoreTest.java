@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.blob.CorruptBlobException;
@@ -14,17 +16,21 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,12 +46,21 @@ class BlobStoreTest {
   private final List<Long> liveRows = new ArrayList<>();
   private TestEnvironment environment = new TestEnvironment(random);
   private BlobStore store = new BlobStore(disk, new BackgroundTasks(environment));
+  private final MemoryDirectory logDirectory = new MemoryDirectory();
   private long lastRow;
 
+  /** If set, values are written to it first, and most rows refer to them there. */
+  private WriteAheadLog log;
+
+  private TestEnvironment logEnvironment;
+
   @ParameterizedTest(name = "seed={0}")
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void keepsEveryDurableRowReadableAcrossCrashesAndCollections(int seed) throws IOException {
     random.setSeed(seed * 7919L);
+    if (seed > 4) {
+      attachLog(logDirectory);
+    }
     NavigableSet<Long> requiredRows = new TreeSet<>();
     for (int round = 0; round < 300; round++) {
       try {
@@ -82,10 +97,19 @@ class BlobStoreTest {
     }
   }
 
-  @ParameterizedTest(name = "lowSpace={0} restarts={1}")
-  @CsvSource({"false, false, 2.4", "false, true, 2.4", "true, false, 1.5"})
-  void boundsFileSizesByLiveSize(boolean lowSpace, boolean restarts, double maxRatio)
-      throws IOException {
+  @ParameterizedTest(name = "lowSpace={0} restarts={1} usesLog={3}")
+  @CsvSource({
+    "false, false, 2.4, false",
+    "false, true, 2.4, false",
+    "true, false, 1.5, false",
+    "false, false, 2.4, true",
+    "false, true, 2.4, true"
+  })
+  void boundsFileSizesByLiveSize(
+      boolean lowSpace, boolean restarts, double maxRatio, boolean usesLog) throws IOException {
+    if (usesLog) {
+      attachLog(logDirectory);
+    }
     fillRows(1500);
     long capacityBytes = lowSpace ? getFileBytes() * 16 / 10 : Long.MAX_VALUE;
     directory.setCapacityBytes(capacityBytes);
@@ -216,6 +240,135 @@ class BlobStoreTest {
     assertThat(readRows()).isEqualTo(liveRows);
   }
 
+  @Test
+  void keepsValuesInRetiredSegmentsAndReturnsDeadSegmentsToTheLog() throws IOException {
+    attachLog(logDirectory);
+    for (int count = 0; count < 100; count++) {
+      store.write(createReference());
+    }
+    store.flush();
+    retireSegments();
+    ByteString value = createValue(1);
+    assertThat(FileSearch.findFilesContaining(logDirectory, value)).isEmpty();
+    assertThat(FileSearch.findFilesContaining(directory, value))
+        .hasSize(1)
+        .isSubsetOf(FileSearch.findFilesContaining(directory, ByteString.copyFromUtf8("CEDARWAL")));
+    assertThat(readRows()).isEqualTo(liveRows);
+
+    deleteAllRows();
+    collectUntilIdle();
+
+    assertThat(directory.listFiles()).isEmpty();
+    assertThat(FileSearch.findFilesContaining(logDirectory, value))
+        .singleElement()
+        .asString()
+        .endsWith(".spare");
+  }
+
+  @Test
+  void refusesToReferToBytesThatAreNotDurable() throws IOException {
+    attachLog(logDirectory);
+    lastRow++;
+    assertThat(tryAddReference(new WriteBatch(), appendToLog(/* syncs= */ false))).isFalse();
+  }
+
+  @Test
+  void keepsASealedSegmentUntilItsRowsHaveArrived() throws IOException {
+    attachLog(logDirectory);
+    WriteBatch delayedBatch = createReference();
+    flushAndCollect();
+    flushAndCollect();
+
+    store.write(delayedBatch);
+
+    assertThatCode(this::readRows).doesNotThrowAnyException();
+  }
+
+  @Test
+  void freesASegmentWithFewValuesAtOnce() throws IOException {
+    attachLog(logDirectory);
+    log.appendEntry(1, 1, 1, new UnsafeBuffer(new byte[8_000]), 0, 8_000);
+    store.write(createReference());
+
+    flushAndCollect();
+    store.flush();
+
+    assertThat(getFileBytes()).isLessThan(2 * getLiveBytes());
+    assertThat(readRows()).isEqualTo(liveRows);
+  }
+
+  @Test
+  void copiesValuesWhereHardLinksFail() throws IOException {
+    attachLog(
+        Reflection.newProxy(
+            LogDirectory.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("linkFile")) {
+                throw new FileSystemException("Invalid cross-device link");
+              }
+              return method.invoke(logDirectory, arguments);
+            }));
+    fillRows(20);
+    assertThat(readRows()).isEqualTo(liveRows);
+  }
+
+  @Test
+  void keepsABlobWhoseLocationTheDeletionOfAnotherRowNames() throws IOException {
+    attachLog(logDirectory);
+    WriteBatch reference = createReference();
+    store.write(reference);
+    byte[] otherKey = createKey(2);
+    store.write(
+        new WriteBatch().addDataDelete(otherKey, 0, otherKey.length, reference.getBlobLocation(0)));
+    store.setReclaiming(true);
+    collectUntilIdle();
+
+    assertThat(store.getRetirementCount()).isPositive();
+    assertThatCode(this::readRows).doesNotThrowAnyException();
+  }
+
+  private void attachLog(LogDirectory target) throws IOException {
+    logEnvironment = new TestEnvironment(random);
+    log = WriteAheadLog.open(target, new WriteAheadLog.Options(16 << 10, 0), logEnvironment);
+    log.resetGroup(0, lastRow, 1);
+    store.attachLog(log);
+  }
+
+  /** Appends the value of lastRow, releases all earlier entries, and returns its log position. */
+  private long appendToLog(boolean syncs) {
+    var value = new UnsafeBuffer(createValue(lastRow).toByteArray());
+    log.appendEntry(0, lastRow, 1, value, 0, value.capacity());
+    log.releaseEntries(0, lastRow - 1);
+    if (syncs) {
+      log.sync(() -> {});
+      logEnvironment.runUntilIdle();
+    }
+    return log.findDataPosition(0, lastRow, 1);
+  }
+
+  private void retireSegments() {
+    log.releaseEntries(0, lastRow);
+    logEnvironment.runUntilIdle();
+  }
+
+  private WriteBatch createReference() {
+    var batch = new WriteBatch();
+    liveRows.add(++lastRow);
+    assertThat(tryAddReference(batch, appendToLog(/* syncs= */ true))).isTrue();
+    return batch;
+  }
+
+  private boolean tryAddReference(WriteBatch batch, long logPosition) {
+    byte[] key = createKey(lastRow);
+    byte[] value = createValue(lastRow).toByteArray();
+    int checksum = Hashing.crc32c().hashBytes(value).asInt();
+    long location = store.referToLog(key, key.length, logPosition, value.length, checksum);
+    if (location != 0) {
+      batch.addReference(key, key.length, location, value.length, checksum);
+    }
+    return location != 0;
+  }
+
   private void damageIndex(String name) throws IOException {
     directory.openFile(name).write(directory.openFile(name).getSize() - 4, ByteBuffer.allocate(4));
   }
@@ -229,7 +382,9 @@ class BlobStoreTest {
       batch.addDelete(Table.DATA, createKey(deletedRow));
     }
     liveRows.add(++lastRow);
-    batch.addPut(Table.DATA, createKey(lastRow), createValue(lastRow));
+    if (log == null || !tryAddReference(batch, appendToLog(random.nextInt(10) > 0))) {
+      batch.addPut(Table.DATA, createKey(lastRow), createValue(lastRow));
+    }
     store.write(batch);
     return deletedRow;
   }
@@ -258,6 +413,27 @@ class BlobStoreTest {
     assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
   }
 
+  @Test
+  void erasesADeadBlobFromAnExpiredSegment() throws IOException {
+    attachLog(logDirectory);
+    var period = Duration.ofSeconds(100);
+    store.expireFiles(0, period);
+    for (int count = 0; count < 20; count++) {
+      store.write(createReference());
+    }
+    store.write(new WriteBatch().addDelete(Table.DATA, createKey(liveRows.removeFirst())));
+    collectUntilIdle();
+    retireSegments();
+    assertThat(FileSearch.findFilesContaining(directory, createValue(1))).hasSize(1);
+
+    store.expireFiles(100, period);
+    collectUntilIdle();
+
+    assertThat(FileSearch.findFilesContaining(directory, createValue(1))).isEmpty();
+    assertThat(FileSearch.findFilesContaining(logDirectory, createValue(1))).isEmpty();
+    assertThat(readRows()).isEqualTo(liveRows);
+  }
+
   private void fillRows(int rowCount) {
     while (liveRows.size() < rowCount) {
       replaceRandomRow(rowCount);
@@ -270,10 +446,15 @@ class BlobStoreTest {
     liveRows.clear();
   }
 
-  private void restartStore() {
+  private void restartStore() throws IOException {
     disk.crash(random);
     environment = new TestEnvironment(random);
     store = new BlobStore(disk, new BackgroundTasks(environment));
+    if (log != null) {
+      assertThat(logEnvironment.getFatalErrors()).isEmpty();
+      logDirectory.crash(random);
+      attachLog(logDirectory);
+    }
   }
 
   private void collectUntilIdle() throws IOException {

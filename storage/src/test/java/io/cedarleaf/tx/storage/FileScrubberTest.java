@@ -1,9 +1,11 @@
 package io.cedarleaf.tx.storage;
 
+import static com.google.common.io.Files.fileTraverser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -21,6 +23,7 @@ import io.cedarleaf.tx.storage.scrub.FileScrubber;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,8 +89,10 @@ class FileScrubberTest {
         }
       }
     }
-    store.flush(() -> {});
+    // The blob collector would cache the rows' blocks, below which damage costs no group.
+    store.flush(store::close);
     environment.runUntilIdle();
+    store = openStore();
     scrubber =
         new FileScrubber(
             OPTIONS,
@@ -239,9 +244,11 @@ class FileScrubberTest {
     return counts;
   }
 
-  private List<Path> listFiles(String namePattern) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
-    }
+  /** Uses File, which tolerates that RocksDB deletes obsolete files meanwhile. */
+  private List<Path> listFiles(String namePattern) {
+    return Streams.stream(fileTraverser().breadthFirst(directory.toFile()))
+        .filter(file -> file.getName().matches(namePattern))
+        .map(File::toPath)
+        .toList();
   }
 }

@@ -37,7 +37,8 @@ final class AffectedGroups {
       case LOG -> findLogGroups(flip).orElse(loopGroups);
       case TABLE ->
           findTableGroups(Files.write(scratchFile, flip.damaged().toByteArray()), loopGroups);
-      case BLOB -> findBlobGroups(flip);
+      case BLOB ->
+          flip.hasSecondName() ? findLogGroups(flip).orElse(loopGroups) : findBlobGroups(flip);
       case MANIFEST -> loopGroups;
       case NODE_METADATA, INFORMATIONAL -> List.of();
     };
@@ -94,19 +95,23 @@ final class AffectedGroups {
     }
   }
 
-  /** The rows locate the blobs too, so damage to the index after them may cost nothing. */
+  /** The rows locate the blobs too, so damage to the index may cost nothing. */
   private static Set<Integer> findBlobGroups(ByteFlip flip) throws IOException {
-    int indexEnd = flip.original().size() - 2 * Integer.BYTES;
-    int indexStart = indexEnd - flip.original().asReadOnlyByteBuffer().getInt(indexEnd);
-    BlobIndex blobs = BlobIndex.parseFrom(flip.original().substring(indexStart, indexEnd));
+    if (flip.file().toString().endsWith(".index")) {
+      return Set.of();
+    }
+    ByteString source =
+        flip.indexFileContent().isEmpty() ? flip.original() : flip.indexFileContent();
+    int indexEnd = source.size() - 2 * Integer.BYTES;
+    int indexStart = indexEnd - source.asReadOnlyByteBuffer().getInt(indexEnd);
+    BlobIndex blobs = BlobIndex.parseFrom(source.substring(indexStart, indexEnd));
     var groups = new TreeSet<Integer>();
-    int start = 0;
     for (int index = 0; index < blobs.getLengthsCount(); index++) {
+      int start = blobs.getOffsets(index);
       int end = start + blobs.getLengths(index);
       if (start < flip.offset() + flip.length() && flip.offset() < end) {
         groups.add(Ints.fromByteArray(blobs.getRowKeys(index).toByteArray()));
       }
-      start = end;
     }
     return groups;
   }

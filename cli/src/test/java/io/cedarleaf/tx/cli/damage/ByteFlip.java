@@ -18,13 +18,23 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The change of length bytes at offset in file, whose content before and after it is kept. */
+/**
+ * The change of length bytes at offset in file, whose content before and after it is kept. A blob
+ * file that is a log segment has an index file, and a second name while the log retains it.
+ */
 record ByteFlip(
-    FileKind kind, Path file, int offset, int length, ByteString original, ByteString damaged) {
+    FileKind kind,
+    Path file,
+    int offset,
+    int length,
+    ByteString original,
+    ByteString damaged,
+    ByteString indexFileContent,
+    boolean hasSecondName) {
   enum FileKind {
     LOG(".*[.]wal"),
     TABLE(".*[.]sst"),
-    BLOB(".*[.]values"),
+    BLOB(".*[.]values([.]index)?"),
     MANIFEST("MANIFEST-.*|CURRENT"),
     NODE_METADATA("node[.]meta([.]copy)?"),
     INFORMATIONAL("OPTIONS-[0-9]+|IDENTITY|LOG");
@@ -79,6 +89,13 @@ record ByteFlip(
       if (original.isEmpty()) {
         return null;
       }
+      boolean isSegmentBlobFile =
+          kind == FileKind.BLOB && original.startsWith(ByteString.copyFromUtf8("CEDARWAL"));
+      ByteString indexFileContent =
+          isSegmentBlobFile
+              ? ByteString.copyFrom(Files.readAllBytes(Path.of(file + ".index")))
+              : ByteString.EMPTY;
+      boolean hasSecondName = (int) Files.getAttribute(file, "unix:nlink") > 1;
       byte[] bytes = original.toByteArray();
       // Headers and footers are a small part of a file, but have the most special cases.
       int edgeDistance = random.nextInt(Math.min(64, bytes.length));
@@ -94,7 +111,15 @@ record ByteFlip(
         bytes[index] ^= (byte) random.nextInt(1, 256);
       }
       channel.write(ByteBuffer.wrap(bytes, offset, length), offset);
-      return new ByteFlip(kind, file, offset, length, original, ByteString.copyFrom(bytes));
+      return new ByteFlip(
+          kind,
+          file,
+          offset,
+          length,
+          original,
+          ByteString.copyFrom(bytes),
+          indexFileContent,
+          hasSecondName);
     }
   }
 }

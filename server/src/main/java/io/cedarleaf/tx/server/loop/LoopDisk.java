@@ -69,6 +69,7 @@ final class LoopDisk implements AutoCloseable {
     log = WriteAheadLog.open(directory, context.getOptions().log(), context);
     log.getRecoveryProblem().ifPresent(this::reportLogDamage);
     store = new LoopStore(keyValueStore, context);
+    store.attachLog(log);
     installSpace = new InstallSpace(store, keyValueStore);
     long capacityBytes = directory.getCapacityBytes();
     long shareBytes = capacityBytes / LOG_CAPACITY_DIVISOR / context.getIdentity().loopCount();
@@ -192,8 +193,8 @@ final class LoopDisk implements AutoCloseable {
   @Override
   public void close() throws IOException {
     marks.close();
-    try (store) {
-      log.close();
+    try (log) {
+      store.close();
     }
   }
 

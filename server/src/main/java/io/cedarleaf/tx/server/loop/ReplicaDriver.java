@@ -507,8 +507,15 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     }
   }
 
+  /** Rows can refer only to durable bytes of the log, and no client waits for a follower. */
+  private long getApplicableIndex() {
+    return raft.isLeader()
+        ? raft.getCommitIndex()
+        : Math.min(raft.getCommitIndex(), raft.getDurableIndex());
+  }
+
   private boolean applyEntries() {
-    while (isRunning() && raft.getAppliedIndex() < raft.getCommitIndex()) {
+    while (isRunning() && raft.getAppliedIndex() < getApplicableIndex()) {
       if (disk.isStoreBacklogFull()) {
         context.countEvent(LoopEvent.APPLY_BLOCKED_BY_STORE);
         return false;
@@ -518,8 +525,9 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         break;
       }
       if (entry.hasData()) {
+        long logPosition = disk.getLog().findDataPosition(group, entry.getIndex(), entry.getTerm());
         stateMachine.applyEntry(
-            entry.getIndex(), entry.getBody(), 0, entry.getBody().capacity(), 0);
+            entry.getIndex(), entry.getBody(), 0, entry.getBody().capacity(), logPosition);
       } else if (entry.hasMembership()) {
         countDemotion(entry.parseMembership());
       }

@@ -5,7 +5,6 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.DamageException;
@@ -13,7 +12,6 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
-import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -27,6 +25,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ final class BlobCollector {
   private static final int MAX_STEP_BYTES = 1 << 20;
 
   /** A file with at most this live share is cheap enough to collect at any time. */
-  private static final double CHEAP_LIVE_RATIO = 0.2;
+  private static final double CHEAP_LIVE_RATIO = 0.1;
 
   /** Fuller files are collected too, while the live share of all files is below this. */
   private static final double MIN_LIVE_RATIO = 0.5;
@@ -62,10 +62,13 @@ final class BlobCollector {
 
   private record Blob(ByteString key, int offset, int length) {}
 
-  /** liveSamples are those of SAMPLE_COUNT blobs, drawn by size, that were live when looked up. */
-  private record Estimate(BlobFile file, int sizeBytes, List<Blob> liveSamples) {
+  /**
+   * liveSamples are those of SAMPLE_COUNT blobs, drawn by size, that were live when looked up. In a
+   * log segment, sizeBytes exceeds blobBytes by the rest of the entries, which counts as garbage.
+   */
+  private record Estimate(BlobFile file, long sizeBytes, long blobBytes, List<Blob> liveSamples) {
     double getLiveRatio() {
-      return (double) liveSamples.size() / SAMPLE_COUNT;
+      return (double) blobBytes / sizeBytes * liveSamples.size() / SAMPLE_COUNT;
     }
 
     long getLiveBytes() {
@@ -78,7 +81,8 @@ final class BlobCollector {
 
   private final BlobStore store;
   private final BlobFiles files;
-  private final BlobTable table;
+  private final GarbageMarks garbageMarks;
+  private final BlobIndexReader index = new BlobIndexReader();
   private final BlobOptions options;
   private final BlobExpiry expiry;
   private final AtomicBoolean passRequested = new AtomicBoolean();
@@ -102,9 +106,9 @@ final class BlobCollector {
   private volatile int staleEstimateCount;
   private @Nullable Relocation relocation;
 
-  BlobCollector(BlobStore store, BlobFiles files, BlobTable table, BlobExpiry expiry) {
+  BlobCollector(BlobStore store, BlobFiles files, GarbageMarks garbageMarks, BlobExpiry expiry) {
     this.expiry = expiry;
-    this.table = table;
+    this.garbageMarks = garbageMarks;
     this.store = store;
     this.files = files;
     this.options = store.getBlobOptions();
@@ -173,11 +177,10 @@ final class BlobCollector {
   private void startRelocation(BlobFile file) throws IOException {
     List<Blob> blobs;
     try {
-      blobs = readBlobs(file);
+      blobs = readUnmarkedBlobs(file);
     } catch (CorruptBlobException damagedIndex) {
       blobs = findBlobsInRows(file);
     }
-    blobs.removeIf(blob -> isKnownGarbage(file, blob));
     blobs.sort(comparing(Blob::key, ByteString.unsignedLexicographicalComparator()));
     relocation = new Relocation(file, new ArrayDeque<>(blobs));
   }
@@ -202,7 +205,7 @@ final class BlobCollector {
   private void startPass() {
     newFiles.addAll(deferredFiles);
     deferredFiles.clear();
-    for (BlobFile file : files.listSealedFiles(newestListedNumber)) {
+    for (BlobFile file : store.listCompleteFiles(newestListedNumber)) {
       newFiles.add(file);
       newestListedNumber = file.number;
     }
@@ -257,26 +260,30 @@ final class BlobCollector {
   /** A blob whose row is unreadable stays, since it may be the last copy. */
   private boolean isGarbage(View view, BlobFile file, Blob blob) {
     try {
-      return isKnownGarbage(file, blob) || findReference(view, file, blob) == null;
+      return findReference(view, file, blob) == null;
     } catch (DamageException damage) {
       store.reportDamage(damage);
       return false;
     }
   }
 
-  /** Draws one random byte from each of SAMPLE_COUNT equal parts of the file. */
-  private static Estimate drawSamples(BlobFile file) throws IOException {
-    List<Blob> blobs = readBlobs(file);
-    int sizeBytes = blobs.getLast().offset() + blobs.getLast().length();
-    List<Integer> offsets = Lists.transform(blobs, Blob::offset);
+  /** Draws one random byte from each of SAMPLE_COUNT equal parts of the file's blobs. */
+  private Estimate drawSamples(BlobFile file) throws IOException {
+    file.readIndex(index);
+    int blobBytes = IntStream.range(0, index.getBlobCount()).map(index::getLength).sum();
     var random = new SplittableRandom(file.number);
     var samples = new ArrayList<Blob>(SAMPLE_COUNT);
+    int blobCount = 0;
+    int precedingBytes = 0;
     for (int part = 0; part < SAMPLE_COUNT; part++) {
-      int offset = (int) ((part + random.nextDouble()) * sizeBytes / SAMPLE_COUNT);
-      int index = Collections.binarySearch(offsets, offset);
-      samples.add(blobs.get(index >= 0 ? index : -index - 2));
+      int sampledByte = (int) ((part + random.nextDouble()) * blobBytes / SAMPLE_COUNT);
+      while (precedingBytes <= sampledByte) {
+        precedingBytes += index.getLength(blobCount++);
+      }
+      samples.add(copyBlob(blobCount - 1));
     }
-    return new Estimate(file, sizeBytes, samples);
+    long sizeBytes = file.isSegment() ? Math.max(blobBytes, file.getSizeBytes()) : blobBytes;
+    return new Estimate(file, sizeBytes, blobBytes, samples);
   }
 
   private @Nullable Estimate selectVictim() {
@@ -299,8 +306,7 @@ final class BlobCollector {
       totalBytes += estimate.sizeBytes();
       liveBytes += estimate.getLiveBytes();
     }
-    LogDirectory directory = options.directory();
-    boolean lowSpace = directory.getAvailableBytes() < directory.getCapacityBytes() / 4;
+    boolean lowSpace = options.directory().hasLowSpace();
     Estimate emptiest = Collections.min(estimates, comparingDouble(Estimate::getLiveRatio));
     return emptiest.getLiveRatio() <= CHEAP_LIVE_RATIO
             || (reclaiming && emptiest.getLiveRatio() < 1)
@@ -351,17 +357,10 @@ final class BlobCollector {
     }
   }
 
-  private boolean isKnownGarbage(BlobFile file, Blob blob) {
-    return table.isKnownGarbage(file.number, blob.offset(), blob.length());
-  }
-
   /** Returns null if blob is garbage. */
-  private @Nullable BlobReference findReference(View view, BlobFile file, Blob blob) {
-    byte[] key = blob.key().toByteArray();
-    BlobReference reference = table.findReference(key);
-    if (reference == null) {
-      reference = BlobReference.decodeRowValue(view.getValue(Table.DATA, key));
-    }
+  private static @Nullable BlobReference findReference(View view, BlobFile file, Blob blob) {
+    BlobReference reference =
+        BlobReference.decodeRowValue(view.getValue(Table.DATA, blob.key().toByteArray()));
     return reference != null
             && reference.fileNumber() == file.number
             && reference.offset() == blob.offset()
@@ -369,14 +368,20 @@ final class BlobCollector {
         : null;
   }
 
-  private static List<Blob> readBlobs(BlobFile file) throws IOException {
-    BlobIndex index = file.readIndex();
-    var blobs = new ArrayList<Blob>(index.getLengthsCount());
-    int offset = 0;
-    for (int position = 0; position < index.getLengthsCount(); position++) {
-      blobs.add(new Blob(index.getRowKeys(position), offset, index.getLengths(position)));
-      offset += index.getLengths(position);
+  private List<Blob> readUnmarkedBlobs(BlobFile file) throws IOException {
+    LongPredicate isMarked = garbageMarks.removeMarks(file.number);
+    file.readIndex(index);
+    var blobs = new ArrayList<Blob>();
+    for (int blobIndex = 0; blobIndex < index.getBlobCount(); blobIndex++) {
+      if (!isMarked.test(index.computeGarbageMark(blobIndex))) {
+        blobs.add(copyBlob(blobIndex));
+      }
     }
     return blobs;
+  }
+
+  private Blob copyBlob(int blobIndex) {
+    return new Blob(
+        index.copyKey(blobIndex), index.getOffset(blobIndex), index.getLength(blobIndex));
   }
 }

@@ -4,42 +4,55 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.cedarleaf.tx.storage.kv.DamageException;
-import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.wal.SharedSegment;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of blobs: their bytes, a BlobIndex, and that index's length and checksum. It has a
- * temporary name until it is sealed, which makes it durable and immutable. One thread at a time
- * writes; any may read.
+ * One file of blobs. Either it holds their bytes and then their index, or it is a hard link to a
+ * log segment, whose index is a second file. It gets its name when it is sealed, which makes its
+ * blobs durable and immutable. One thread at a time writes; any may read.
  */
 final class BlobFile {
   static final String SUFFIX = ".values";
   static final String TEMPORARY_SUFFIX = ".unsealed";
-  private static final int TRAILER_BYTES = 2 * Integer.BYTES;
-  private static final int FORMAT_VERSION = 4;
-
-  /** Its index has no checksums. */
-  private static final int MIN_FORMAT_VERSION = 3;
+  static final String INDEX_SUFFIX = ".index";
 
   final int number;
+
+  /** The sequence number, among all references to the log, of the last one to this file. */
+  long lastReferenceNumber;
+
+  private final String name;
   private final LogDirectory directory;
+
+  /** Set if the file is a segment that this process has written. */
+  private final @Nullable SharedSegment segment;
+
   private volatile @Nullable LogFile file;
   private volatile boolean sealed;
+  private boolean hasIndexFile;
+  private boolean deleted;
 
   /** Creates no file until the first write. */
-  BlobFile(LogDirectory directory, int number) {
+  BlobFile(LogDirectory directory, int number, @Nullable SharedSegment segment) {
     this.directory = directory;
     this.number = number;
+    this.segment = segment;
+    name = formatName(number);
+    hasIndexFile = segment != null;
+    file = segment == null ? null : segment.getFile();
   }
 
-  static BlobFile openSealedFile(LogDirectory directory, int number) throws IOException {
-    var blobFile = new BlobFile(directory, number);
-    blobFile.file = directory.openFile(formatName(number));
+  static BlobFile openSealedFile(LogDirectory directory, int number, boolean hasIndexFile)
+      throws IOException {
+    var blobFile = new BlobFile(directory, number, null);
+    blobFile.file = directory.openFile(blobFile.name);
+    blobFile.hasIndexFile = hasIndexFile;
     blobFile.sealed = true;
     return blobFile;
   }
@@ -56,9 +69,18 @@ final class BlobFile {
     return sealed;
   }
 
+  /** Returns whether some of its blobs may still be in memory only. */
+  boolean hasChunks() {
+    return segment == null && !sealed;
+  }
+
+  boolean isSegment() {
+    return hasIndexFile;
+  }
+
   void writeBytes(int offset, ByteBuffer source) throws IOException {
     if (file == null) {
-      file = directory.openFile(formatName(number) + TEMPORARY_SUFFIX);
+      file = directory.openFile(name + TEMPORARY_SUFFIX);
     }
     getFile().write(offset, source);
   }
@@ -68,68 +90,84 @@ final class BlobFile {
   }
 
   /** offset is the end of the last blob. */
-  void sealFile(int offset, BlobIndex.Builder index) throws IOException {
-    byte[] bytes = index.setFormatVersion(FORMAT_VERSION).build().toByteArray();
-    ByteBuffer footer = ByteBuffer.allocate(bytes.length + TRAILER_BYTES).put(bytes);
-    footer.putInt(bytes.length).putInt(BlobReference.computeChecksum(ByteBuffer.wrap(bytes)));
-    writeBytes(offset, footer.flip());
+  void sealFile(int offset, BlobIndexWriter index) throws IOException {
+    writeBytes(offset, index.finishIndex());
     syncBytes();
-    directory.renameFile(formatName(number) + TEMPORARY_SUFFIX, formatName(number));
+    directory.renameFile(name + TEMPORARY_SUFFIX, name);
+    directory.sync();
+    sealed = true;
+  }
+
+  /** The log has synced the blobs. The index is durable first, so the link never lacks it. */
+  void sealSegment(BlobIndexWriter index) throws IOException {
+    try (LogFile indexFile = directory.openFile(name + INDEX_SUFFIX)) {
+      indexFile.write(0, index.finishIndex());
+      indexFile.sync();
+    }
+    directory.sync();
+    requireNonNull(segment).linkFile(directory, name);
     directory.sync();
     sealed = true;
   }
 
   byte[] readBytes(long offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
+    return readBytes(getFile(), offset, ByteBuffer.allocate(length)).array();
+  }
+
+  /** Fills target from source, which is this file or its index file, and flips it. */
+  ByteBuffer readBytes(LogFile source, long offset, ByteBuffer target) throws IOException {
     try {
-      getFile().read(offset, ByteBuffer.wrap(bytes));
+      source.read(offset, target);
     } catch (EOFException error) {
-      throw new CorruptBlobException(number, "ends before offset=" + (offset + length));
+      throw new CorruptBlobException(number, "ends before offset=" + (offset + target.limit()));
     } catch (IOException error) {
       throw DamageException.isUnreadableSector(error)
           ? new CorruptBlobException(number, "is unreadable at offset=" + offset)
           : error;
     }
-    return bytes;
+    return target.flip();
   }
 
   /** Never blocks. The bytes must have been written. */
-  byte @Nullable [] readCachedBytes(int offset, int length) {
-    return getFile().readCachedBytes(offset, length);
+  boolean readCachedBytes(int offset, ByteBuffer target) {
+    return getFile().readCachedBytes(offset, target);
   }
 
-  BlobIndex readIndex() throws IOException {
-    long indexEnd = Math.max(0, getFile().getSize() - TRAILER_BYTES);
-    var trailer = ByteBuffer.wrap(readBytes(indexEnd, TRAILER_BYTES));
-    int length = trailer.getInt();
-    if (length <= 0 || length > indexEnd) {
-      throw new CorruptBlobException(number, "has an invalid index length=" + length);
+  synchronized void readIndex(BlobIndexReader reader) throws IOException {
+    if (deleted) {
+      throw new CorruptBlobException(number, "is missing");
     }
-    var reference = new BlobReference(number, (int) indexEnd - length, length, trailer.getInt());
-    byte[] bytes = readBytes(reference.offset(), length);
-    reference.checkContent(bytes);
-    BlobIndex index = BlobIndex.parseFrom(bytes);
-    if (index.getFormatVersion() < MIN_FORMAT_VERSION
-        || index.getFormatVersion() > FORMAT_VERSION) {
-      throw new IOException(
-          "blob file %s has format_version=%d; expected %d to %d"
-              .formatted(
-                  formatName(number),
-                  index.getFormatVersion(),
-                  MIN_FORMAT_VERSION,
-                  FORMAT_VERSION));
+    if (!hasIndexFile) {
+      reader.readIndex(this, getFile());
+      return;
     }
-    return index;
+    try (LogFile indexFile = directory.openFile(name + INDEX_SUFFIX)) {
+      reader.readIndex(this, indexFile);
+    }
   }
 
-  /** Needs no sync: a file that reappears after a crash holds only garbage. */
-  void deleteFile() throws IOException {
-    closeFile();
-    directory.deleteFile(formatName(number));
+  /**
+   * Needs no sync: a file that reappears after a crash holds only garbage. If isReusable, a segment
+   * may return to the log as a spare.
+   */
+  synchronized void deleteFile(boolean isReusable) throws IOException {
+    deleted = true;
+    if (segment == null) {
+      closeFile();
+      directory.deleteFile(name);
+    } else {
+      segment.releaseFile(directory, name, isReusable);
+    }
+    if (hasIndexFile) {
+      // A file that reappeared without its index would count as damaged.
+      directory.sync();
+      directory.deleteFile(name + INDEX_SUFFIX);
+    }
   }
 
+  /** The log closes its segments itself. */
   void closeFile() throws IOException {
-    if (file != null) {
+    if (file != null && segment == null) {
       getFile().close();
     }
   }

@@ -1,18 +1,18 @@
 package io.cedarleaf.tx.storage.blob;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.FailureLatch;
-import io.cedarleaf.tx.storage.proto.BlobIndex;
+import io.cedarleaf.tx.storage.wal.SharedSegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +28,13 @@ final class BlobFiles {
 
   /** Consecutive blobs from offset on. A file's last chunk has its index. */
   private record Chunk(
-      BlobFile file, int offset, ByteBuffer buffer, BlobIndex.@Nullable Builder index) {
+      BlobFile file, int offset, ByteBuffer buffer, @Nullable BlobIndexWriter index) {
     int getEndOffset() {
       return offset + buffer.position();
     }
 
-    boolean containsBlob(BlobReference reference) {
-      return file.number == reference.fileNumber()
-          && offset <= reference.offset()
-          && reference.offset() < getEndOffset();
+    boolean containsBlob(BlobFile blobFile, int blobOffset) {
+      return file.equals(blobFile) && offset <= blobOffset && blobOffset < getEndOffset();
     }
   }
 
@@ -51,19 +49,23 @@ final class BlobFiles {
   private final Deque<Chunk> pendingChunks = new ArrayDeque<>();
   private final Deque<ByteBuffer> freeBuffers = new ArrayDeque<>();
   private @Nullable Chunk openChunk;
-  private BlobIndex.Builder openIndex = BlobIndex.newBuilder();
+  private BlobIndexWriter openIndex = new BlobIndexWriter();
   private int newestNumber;
 
-  /** Deletes the unsealed files, to which no durable row refers. */
+  /** Deletes the unsealed files and their indexes, to which no durable row refers. */
   BlobFiles(BlobOptions options, BackgroundTasks backgroundTasks) throws IOException {
     this.options = options;
     writer = new WorkerGroup(backgroundTasks, 1);
-    for (String name : options.directory().listFiles()) {
-      if (name.endsWith(BlobFile.TEMPORARY_SUFFIX)) {
+    var names = new TreeSet<>(options.directory().listFiles());
+    for (String name : names) {
+      if (name.endsWith(BlobFile.TEMPORARY_SUFFIX)
+          || (name.endsWith(BlobFile.SUFFIX + BlobFile.INDEX_SUFFIX)
+              && !names.contains(name.replace(BlobFile.INDEX_SUFFIX, "")))) {
         options.directory().deleteFile(name);
       } else if (name.endsWith(BlobFile.SUFFIX)) {
         int number = Integer.parseInt(name, 0, name.indexOf('.'), 10);
-        files.put(number, BlobFile.openSealedFile(options.directory(), number));
+        boolean hasIndexFile = names.contains(name + BlobFile.INDEX_SUFFIX);
+        files.put(number, BlobFile.openSealedFile(options.directory(), number, hasIndexFile));
         newestNumber = Math.max(newestNumber, number);
       }
     }
@@ -80,9 +82,9 @@ final class BlobFiles {
       int start = chunk.buffer().position();
       value.copyTo(chunk.buffer());
       int checksum = BlobReference.computeChecksum(chunk.buffer().slice(start, value.size()));
-      reference = new BlobReference(newestNumber, chunk.offset() + start, value.size(), checksum);
-      openIndex.addRowKeys(UnsafeByteOperations.unsafeWrap(key)).addLengths(value.size());
-      openIndex.addChecksums(checksum);
+      reference =
+          new BlobReference(chunk.file().number, chunk.offset() + start, value.size(), checksum);
+      openIndex.addBlob(key, key.length, reference.offset(), value.size(), checksum);
       chunkFilled = pendingChunks.size() > pendingCount;
       backlogFull = pendingChunks.size() > MAX_PENDING_CHUNK_COUNT;
     }
@@ -94,30 +96,33 @@ final class BlobFiles {
     return reference;
   }
 
+  /** Returns an unsealed file with the next number: segment, or else a new one. */
+  synchronized BlobFile addFile(@Nullable SharedSegment segment) {
+    var file = new BlobFile(options.directory(), ++newestNumber, segment);
+    files.put(newestNumber, file);
+    return file;
+  }
+
   byte[] readBlob(BlobReference reference) throws IOException {
     BlobFile file = files.get(reference.fileNumber());
     if (file == null) {
       throw new CorruptBlobException(reference.fileNumber(), "is missing");
     }
-    byte[] content = file.isSealed() ? null : copyFromChunk(reference);
-    if (content == null) {
-      content = file.readBytes(reference.offset(), reference.length());
-    }
+    var copy = file.hasChunks() ? ByteBuffer.allocate(reference.length()) : null;
+    byte[] content =
+        copy != null && copyFromChunk(file, reference.offset(), copy)
+            ? copy.array()
+            : file.readBytes(reference.offset(), reference.length());
     reference.checkContent(content);
     return content;
   }
 
-  /** Does no I/O. Returns null if that needs readBlob, which also reports damage. */
-  byte @Nullable [] readCachedBlob(BlobReference reference) {
-    BlobFile file = files.get(reference.fileNumber());
-    if (file == null) {
-      return null;
-    }
-    byte[] content = file.isSealed() ? null : copyFromChunk(reference);
-    if (content == null) {
-      content = file.readCachedBytes(reference.offset(), reference.length());
-    }
-    return content != null && reference.matchesContent(content) ? content : null;
+  /** Fills target with unverified bytes from location on. Returns false if that needs I/O. */
+  boolean readCachedBytes(long location, ByteBuffer target) {
+    BlobFile file = files.get(BlobReference.getFileNumber(location));
+    return file != null
+        && ((file.hasChunks() && copyFromChunk(file, (int) location, target))
+            || file.readCachedBytes((int) location, target));
   }
 
   /** Makes all earlier blobs durable. */
@@ -136,7 +141,7 @@ final class BlobFiles {
     return newestNumber;
   }
 
-  /** Returns the sealed files above number, the oldest first. Files are sealed in that order. */
+  /** Returns the sealed files above number, the oldest first. It ends before an unsealed one. */
   List<BlobFile> listSealedFiles(int number) {
     return files.tailMap(number, false).values().stream().takeWhile(BlobFile::isSealed).toList();
   }
@@ -145,9 +150,9 @@ final class BlobFiles {
     return files.floorKey(number) != null;
   }
 
-  void deleteFile(BlobFile file) throws IOException {
+  void deleteFile(BlobFile file, boolean isReusable) throws IOException {
     files.remove(file.number);
-    file.deleteFile();
+    file.deleteFile(isReusable);
   }
 
   void closeFiles() throws IOException {
@@ -161,9 +166,7 @@ final class BlobFiles {
       closeNewestFile();
     }
     if (openChunk == null) {
-      var file = new BlobFile(options.directory(), ++newestNumber);
-      files.put(newestNumber, file);
-      openChunk = new Chunk(file, 0, acquireBuffer(blobBytes), null);
+      openChunk = new Chunk(addFile(null), 0, acquireBuffer(blobBytes), null);
     } else if (openChunk.buffer().remaining() < blobBytes) {
       pendingChunks.add(openChunk);
       openChunk =
@@ -177,7 +180,7 @@ final class BlobFiles {
       pendingChunks.add(
           new Chunk(openChunk.file(), openChunk.offset(), openChunk.buffer(), openIndex));
       openChunk = null;
-      openIndex = BlobIndex.newBuilder();
+      openIndex = new BlobIndexWriter();
     }
   }
 
@@ -189,18 +192,17 @@ final class BlobFiles {
     return freeBuffers.isEmpty() ? ByteBuffer.allocateDirect(chunkBytes) : freeBuffers.pop();
   }
 
-  /** Returns null if the blob has been written to its file. */
-  private synchronized byte @Nullable [] copyFromChunk(BlobReference reference) {
-    Chunk source = openChunk != null && openChunk.containsBlob(reference) ? openChunk : null;
+  /** Returns false if the blob has been written to its file. */
+  private synchronized boolean copyFromChunk(BlobFile file, int offset, ByteBuffer target) {
+    Chunk source = openChunk != null && openChunk.containsBlob(file, offset) ? openChunk : null;
     for (Chunk chunk : pendingChunks) {
-      source = chunk.containsBlob(reference) ? chunk : source;
+      source = chunk.containsBlob(file, offset) ? chunk : source;
     }
-    if (source == null) {
-      return null;
+    if (source == null || offset + target.remaining() > source.getEndOffset()) {
+      return false;
     }
-    byte[] content = new byte[reference.length()];
-    source.buffer().get(reference.offset() - source.offset(), content);
-    return content;
+    target.put(source.buffer().slice(offset - source.offset(), target.remaining()));
+    return true;
   }
 
   /** Any thread that needs the writes runs them, so none waits for a task that has not started. */

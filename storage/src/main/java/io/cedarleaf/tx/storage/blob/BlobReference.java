@@ -1,9 +1,11 @@
 package io.cedarleaf.tx.storage.blob;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +14,24 @@ import org.jspecify.annotations.Nullable;
  */
 record BlobReference(int fileNumber, int offset, int length, int checksum) {
   private static final byte MARKER = (byte) 0xFB;
-  private static final int ENCODED_BYTES = 1 + 4 * Integer.BYTES;
+  static final int ENCODED_BYTES = 1 + 4 * Integer.BYTES;
 
-  static boolean isAmbiguous(ByteString value) {
-    return value.size() == ENCODED_BYTES && value.byteAt(0) == MARKER;
+  static boolean isAmbiguous(byte[] bytes, int valueOffset, int valueLength) {
+    return valueLength == ENCODED_BYTES && bytes[valueOffset] == MARKER;
+  }
+
+  /** Returns a nonzero number, whose low 32 bits are offset. */
+  static long encodeLocation(int fileNumber, int offset) {
+    return ((long) fileNumber << Integer.SIZE) | offset;
+  }
+
+  static int getFileNumber(long location) {
+    return (int) (location >>> Integer.SIZE);
   }
 
   /** Returns null if rowValue is the value itself. */
   static @Nullable BlobReference decodeRowValue(byte @Nullable [] rowValue) {
-    if (rowValue == null || rowValue.length != ENCODED_BYTES || rowValue[0] != MARKER) {
+    if (rowValue == null || !isAmbiguous(rowValue, 0, rowValue.length)) {
       return null;
     }
     ByteBuffer fields = ByteBuffer.wrap(rowValue).position(1);
@@ -34,19 +45,24 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
     return (int) checksum.getValue();
   }
 
-  ByteString encodeRowValue() {
-    byte[] bytes = new byte[ENCODED_BYTES];
-    ByteBuffer fields = ByteBuffer.wrap(bytes).put(MARKER);
-    fields.putInt(fileNumber).putInt(offset).putInt(length).putInt(checksum);
-    return UnsafeByteOperations.unsafeWrap(bytes);
+  static void encodeRowValue(MutableDirectBuffer target, long location, int length, int checksum) {
+    target.putByte(0, MARKER);
+    target.putLong(1, location, BIG_ENDIAN);
+    target.putInt(1 + Long.BYTES, length, BIG_ENDIAN);
+    target.putInt(1 + Long.BYTES + Integer.BYTES, checksum, BIG_ENDIAN);
   }
 
-  boolean matchesContent(byte[] content) {
-    return computeChecksum(ByteBuffer.wrap(content)) == checksum;
+  long getLocation() {
+    return encodeLocation(fileNumber, offset);
+  }
+
+  /** Adds this as the reference of key to batch, and returns batch. */
+  WriteBatch addReference(WriteBatch batch, byte[] key) {
+    return batch.addReference(key, key.length, getLocation(), length, checksum);
   }
 
   void checkContent(byte[] content) throws CorruptBlobException {
-    if (!matchesContent(content)) {
+    if (computeChecksum(ByteBuffer.wrap(content)) != checksum) {
       throw new CorruptBlobException(fileNumber, "has a checksum mismatch at offset=" + offset);
     }
   }

@@ -15,8 +15,10 @@ import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,12 +34,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the large values of the data table in blob files, and references to them in the rows of a
  * {@link BufferedStore}. Compactions then never move those values, and a {@link BlobCollector}
- * frees their space. Puts of one data key must all have the same value.
+ * frees their space. Most blob files are log segments; see {@link SegmentBlobs}. Puts of one data
+ * key must all have the same value.
  *
  * <p>Two rules keep every reference valid across a crash. Blobs are durable before a drain passes
  * their rows to the base store. A file is deleted only after a flush has made durable that no row
@@ -52,19 +56,28 @@ public final class BlobStore implements KeyValueStore {
   private final BlobOptions options;
   private final BlobFiles files;
   private final KeyValueStore rows;
-  private final BlobTable blobTable;
+  private final SegmentBlobs segmentBlobs;
+  private final GarbageMarks garbageMarks = new GarbageMarks();
   private final BlobCollector collector;
   private final BlobExpiry expiry;
   private final Set<FilePin> pins = ConcurrentHashMap.newKeySet();
   private final Queue<RetiredFile> retiredFiles = new ConcurrentLinkedQueue<>();
   private final NavigableMap<Integer, String> damageByGroup = new ConcurrentSkipListMap<>();
   private volatile long retirementCount;
-  private volatile Consumer<WriteBatch> relocationListener = _ -> {};
+  private volatile Consumer<WriteBatch> referenceListener = _ -> {};
+
+  /** Used on the loop. */
+  private ByteBuffer cachedBlob = ByteBuffer.allocateDirect(0);
 
   /** Held from the append of a blob to the write of its row. Guards the fields below. */
   private final Object writeLock = new Object();
 
   private final WriteBatch rowWrites = new WriteBatch();
+  private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[BlobReference.ENCODED_BYTES]);
+  private WriteBatch appendedReferences = new WriteBatch();
+
+  /** How many results of referToLog have their rows. */
+  private long writtenReferenceCount;
 
   /** The keys of the relocation in progress that have not been written since it began. */
   private final Set<ByteString> unchangedKeys = new HashSet<>();
@@ -78,13 +91,18 @@ public final class BlobStore implements KeyValueStore {
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
+    segmentBlobs = new SegmentBlobs(options, files);
     rows =
         new BufferedStore(
             base,
             drain -> backgroundTasks.submitTask(drain::run),
-            () -> runUnchecked(files::sealFiles));
-    blobTable = new BlobTable(options, rows::getWriteBufferBytes);
-    collector = new BlobCollector(this, files, blobTable, expiry);
+            () -> runUnchecked(this::sealFiles));
+    collector = new BlobCollector(this, files, garbageMarks, expiry);
+  }
+
+  /** Blocks. Lets referToLog use the segments of log, which must stay open while this is used. */
+  public void attachLog(WriteAheadLog log) throws IOException {
+    segmentBlobs.attachLog(log);
   }
 
   @Override
@@ -103,6 +121,10 @@ public final class BlobStore implements KeyValueStore {
         }
       }
       rows.write(rowWrites);
+      if (!appendedReferences.isEmpty()) {
+        referenceListener.accept(appendedReferences);
+        appendedReferences = new WriteBatch();
+      }
     }
     if (dataChanged) {
       collector.markRowsChanged();
@@ -116,7 +138,9 @@ public final class BlobStore implements KeyValueStore {
     rows.flush();
     for (RetiredFile retired : flushedFiles) {
       if (pins.stream().noneMatch(pin -> pin.keepsFile(retired))) {
-        runUnchecked(() -> files.deleteFile(retired.file()));
+        BlobFile file = retired.file();
+        runUnchecked(() -> files.deleteFile(file, /* isReusable= */ !expiry.isExpired(file)));
+        garbageMarks.removeMarks(file.number);
         retiredFiles.remove(retired);
       }
     }
@@ -132,37 +156,35 @@ public final class BlobStore implements KeyValueStore {
   }
 
   /**
-   * Returns the value of a data row if it is a small blob in memory, or else null. Does no I/O, so
-   * a loop may call it.
+   * listener receives the references of appended, relocated and loaded blobs, on a background
+   * thread.
    */
-  public byte @Nullable [] findCachedValue(byte[] key) {
-    try (var _ = new FilePin()) {
-      BlobReference reference = blobTable.findReference(key);
-      return reference == null || reference.length() > MAX_CACHED_READ_BYTES
-          ? null
-          : files.readCachedBlob(reference);
-    }
+  public void setReferenceListener(Consumer<WriteBatch> listener) {
+    referenceListener = listener;
   }
 
-  /** listener receives the new references of relocated blobs, on a background thread. */
-  public void setRelocationListener(Consumer<WriteBatch> listener) {
-    relocationListener = listener;
+  /**
+   * Returns the location of the blob at logPosition, or 0 if the value must be written. Each
+   * location must then reach write as one PUT_REFERENCE, in call order. Called on the loop.
+   */
+  public long referToLog(byte[] key, int keyLength, long logPosition, int length, int checksum) {
+    return segmentBlobs.addReference(key, keyLength, logPosition, length, checksum);
   }
 
-  /** Returns the location of the blob at logPosition, or 0 if the value must be written. */
-  public long referToLog(
-      DirectBuffer rowKey,
-      int keyOffset,
-      int keyLength,
-      long logPosition,
-      int length,
-      int checksum) {
-    return 0;
-  }
-
-  /** Makes view a view of the blob if that is in memory. Does no I/O, so a loop may call it. */
+  /**
+   * Makes view a view of the blob until the next call, if the blob is small, intact and in memory.
+   * Does no I/O. Called on the loop.
+   */
   public boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view) {
-    return false;
+    if (length > MAX_CACHED_READ_BYTES) {
+      return false;
+    }
+    if (length > cachedBlob.capacity()) {
+      cachedBlob = ByteBuffer.allocateDirect(2 * length);
+    }
+    view.wrap(cachedBlob, 0, length);
+    return files.readCachedBytes(location, cachedBlob.clear().limit(length))
+        && BlobReference.computeChecksum(cachedBlob.flip()) == checksum;
   }
 
   /** Returns whether further flushes may free space, even without further writes. */
@@ -271,7 +293,18 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  /** Precedes the lookups of keys. Every blob of a file that is sealed by now then has its row. */
+  /**
+   * Returns the sealed files above number, up to the first with a blob that still awaits its row.
+   */
+  List<BlobFile> listCompleteFiles(int number) {
+    synchronized (writeLock) {
+      return files.listSealedFiles(number).stream()
+          .takeWhile(file -> file.lastReferenceNumber <= writtenReferenceCount)
+          .toList();
+    }
+  }
+
+  /** Precedes the lookups of keys. */
   void beginRelocation(List<ByteString> keys) {
     synchronized (writeLock) {
       unchangedKeys.addAll(keys);
@@ -291,7 +324,6 @@ public final class BlobStore implements KeyValueStore {
       }
       unchangedKeys.clear();
       write(puts);
-      reportRelocation(rowWrites);
     }
   }
 
@@ -300,7 +332,11 @@ public final class BlobStore implements KeyValueStore {
     long sequence = retirementCount + 1;
     retiredFiles.add(new RetiredFile(file, sequence));
     retirementCount = sequence;
-    blobTable.forgetFile(file.number);
+  }
+
+  private void sealFiles() throws IOException {
+    segmentBlobs.sealFiles();
+    files.sealFiles();
   }
 
   private FileCheck createFileCheck(BlobFile file, long sizeBytes) {
@@ -317,7 +353,6 @@ public final class BlobStore implements KeyValueStore {
   private void addDataWrite(WriteBatch batch, int position) {
     Operation operation = batch.getOperation(position);
     if (operation == Operation.DELETE_RANGE) {
-      blobTable.forgetReferences();
       var order = ByteString.unsignedLexicographicalComparator();
       ByteString startKey = unsafeWrap(batch.copyKey(position));
       ByteString endKey = unsafeWrap(batch.copyValue(position));
@@ -326,37 +361,55 @@ public final class BlobStore implements KeyValueStore {
     } else if (!unchangedKeys.isEmpty()) {
       unchangedKeys.remove(unsafeWrap(batch.copyKey(position)));
     }
-    ByteString value =
-        unsafeWrap(
-            batch.getArray(), batch.getValueOffset(position), batch.getValueLength(position));
-    if (operation == Operation.DELETE) {
-      blobTable.removeReference(batch.copyKey(position));
+    int valueOffset = batch.getValueOffset(position);
+    int valueLength = batch.getValueLength(position);
+    if (operation == Operation.PUT_REFERENCE) {
+      writtenReferenceCount++;
+      addReferenceRow(
+          batch,
+          position,
+          batch.getBlobLocation(position),
+          batch.getBlobLength(position),
+          batch.getBlobChecksum(position));
     } else if (operation == Operation.PUT
-        && (value.size() >= options.minBlobBytes() || BlobReference.isAmbiguous(value))) {
-      try {
-        byte[] key = batch.copyKey(position);
-        BlobReference reference = files.appendBlob(key, value);
-        blobTable.putReference(key, reference);
-        rowWrites.addPut(Table.DATA, key, reference.encodeRowValue());
-        return;
-      } catch (IOException error) {
-        throw new UncheckedIOException(error);
+        && (valueLength >= options.minBlobBytes()
+            || BlobReference.isAmbiguous(batch.getArray(), valueOffset, valueLength))) {
+      runUnchecked(
+          () ->
+              appendBlob(batch, position, unsafeWrap(batch.getArray(), valueOffset, valueLength)));
+    } else {
+      if (operation == Operation.DELETE) {
+        markGarbage(batch, position);
       }
+      rowWrites.addWrite(batch, position);
     }
-    rowWrites.addWrite(batch, position);
   }
 
-  private void reportRelocation(WriteBatch batch) {
-    var references = new WriteBatch();
-    for (int position = 0;
-        position < batch.getSizeBytes();
-        position = batch.getNextPosition(position)) {
-      byte[] key = batch.copyKey(position);
-      var blob = requireNonNull(BlobReference.decodeRowValue(batch.copyValue(position)));
-      long location = ((long) blob.fileNumber() << Integer.SIZE) | blob.offset();
-      references.addReference(key, key.length, location, blob.length(), blob.checksum());
+  private void appendBlob(WriteBatch batch, int position, ByteString value) throws IOException {
+    byte[] key = batch.copyKey(position);
+    BlobReference blob = files.appendBlob(key, value);
+    addReferenceRow(batch, position, blob.getLocation(), blob.length(), blob.checksum());
+    blob.addReference(appendedReferences, key);
+  }
+
+  private void addReferenceRow(
+      WriteBatch batch, int position, long location, int length, int checksum) {
+    BlobReference.encodeRowValue(rowValue, location, length, checksum);
+    rowWrites.addPut(batch, position, rowValue);
+  }
+
+  private void markGarbage(WriteBatch batch, int position) {
+    long location = batch.getBlobLocation(position);
+    int fileNumber = BlobReference.getFileNumber(location);
+    if (location != 0 && files.hasFile(fileNumber)) {
+      garbageMarks.addMark(
+          fileNumber,
+          GarbageMarks.computeMark(
+              (int) location,
+              batch.getArray(),
+              batch.getKeyOffset(position),
+              batch.getKeyLength(position)));
     }
-    relocationListener.accept(references);
   }
 
   private byte[] resolveValue(byte[] key, byte[] rowValue) {
@@ -403,15 +456,13 @@ public final class BlobStore implements KeyValueStore {
 
   private final class BlobView implements View {
     private final FilePin pin = new FilePin();
-    private final boolean snapshot;
     private final View rowView;
     private @Nullable Cursor dataCursor;
 
     /** A snapshot if it has an endKey, and otherwise a prefix view. */
     BlobView(byte @Nullable [] endKey) {
-      snapshot = endKey != null;
       rowView = endKey == null ? rows.openPrefixView() : rows.openSnapshot(endKey);
-      if (snapshot) {
+      if (endKey != null) {
         // A long export must not keep the garbage of the files that follow it.
         pin.newestFileNumber = files.getNewestNumber();
       }
@@ -419,14 +470,13 @@ public final class BlobStore implements KeyValueStore {
 
     @Override
     public byte @Nullable [] getValue(Table table, byte[] key) {
-      if (table == Table.DATA && !snapshot) {
-        BlobReference reference = blobTable.findReference(key);
-        if (reference != null) {
-          return readBlob(key, reference);
-        }
-      }
       byte[] value = rowView.getValue(table, key);
-      return value != null && table == Table.DATA ? resolveValue(key, value) : value;
+      BlobReference blob = table == Table.DATA ? BlobReference.decodeRowValue(value) : null;
+      if (blob == null) {
+        return value;
+      }
+      referenceListener.accept(blob.addReference(new WriteBatch(), key));
+      return readBlob(key, blob);
     }
 
     @Override

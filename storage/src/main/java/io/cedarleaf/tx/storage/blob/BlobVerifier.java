@@ -1,16 +1,17 @@
 package io.cedarleaf.tx.storage.blob;
 
+import static java.util.Comparator.comparingInt;
+
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Reads one sealed file sequentially, and reports the group of each damaged blob that a row refers
@@ -20,8 +21,11 @@ final class BlobVerifier implements FileCheck.Verifier {
   private final BlobStore store;
   private final BlobFile file;
   private final long sizeBytes;
-  private @Nullable BlobIndex index;
-  private int blobIndex;
+  private BlobIndexReader index = new BlobIndexReader();
+
+  /** The indexes of the blobs that remain to be verified, in file order. */
+  private List<Integer> blobIndexes = List.of();
+
   private int damagedBlobCount;
 
   BlobVerifier(BlobStore store, BlobFile file, long sizeBytes) {
@@ -32,43 +36,54 @@ final class BlobVerifier implements FileCheck.Verifier {
 
   @Override
   public long verifyBytes(long offset, int maxBytes) throws IOException {
-    if (index == null) {
-      index = file.readIndex();
+    if (blobIndexes.isEmpty()) {
+      file.readIndex(index);
+      blobIndexes =
+          IntStream.range(0, index.getBlobCount())
+              .boxed()
+              .sorted(comparingInt(index::getOffset))
+              .toList();
     }
-    int firstIndex = blobIndex;
-    int length = 0;
-    while (length < maxBytes && blobIndex < index.getLengthsCount()) {
-      length += index.getLengths(blobIndex++);
+    int start = index.getOffset(blobIndexes.getFirst());
+    int count = 1;
+    while (count < blobIndexes.size()
+        && index.getOffset(blobIndexes.get(count)) - start < maxBytes) {
+      count++;
     }
-    List<ByteString> keys = findUnverifiedKeys(index, firstIndex, offset, length);
+    List<Integer> step = blobIndexes.subList(0, count);
+    blobIndexes = blobIndexes.subList(count, blobIndexes.size());
+    int end = index.getOffset(step.getLast()) + index.getLength(step.getLast());
+    List<ByteString> keys = findUnverifiedKeys(step, start, end);
     if (!keys.isEmpty()) {
       try (View view = store.openRowSnapshot()) {
         keys.forEach(key -> verifyRow(view, key.toByteArray()));
       }
     }
-    if (blobIndex < index.getLengthsCount()) {
-      return offset + length;
+    if (!blobIndexes.isEmpty()) {
+      return end;
     }
+    index = new BlobIndexReader();
+    blobIndexes = List.of();
     if (damagedBlobCount > 0) {
       throw new CorruptBlobException(file.number, "has damagedBlobCount=" + damagedBlobCount);
     }
     return sizeBytes;
   }
 
-  private List<ByteString> findUnverifiedKeys(
-      BlobIndex blobs, int firstIndex, long offset, int length) throws IOException {
-    ByteBuffer bytes;
+  private List<ByteString> findUnverifiedKeys(List<Integer> step, int start, int end)
+      throws IOException {
+    byte[] bytes;
     try {
-      bytes = ByteBuffer.wrap(file.readBytes(offset, length));
+      bytes = file.readBytes(start, end - start);
     } catch (CorruptBlobException unreadableRange) {
-      return blobs.getRowKeysList().subList(firstIndex, blobIndex);
+      return step.stream().map(index::copyKey).toList();
     }
     var keys = new ArrayList<ByteString>();
-    for (int position = firstIndex; position < blobIndex; position++) {
-      int checksum =
-          BlobReference.computeChecksum(bytes.limit(bytes.position() + blobs.getLengths(position)));
-      if (blobs.getChecksumsCount() == 0 || blobs.getChecksums(position) != checksum) {
-        keys.add(blobs.getRowKeys(position));
+    for (int blobIndex : step) {
+      var blob =
+          ByteBuffer.wrap(bytes, index.getOffset(blobIndex) - start, index.getLength(blobIndex));
+      if (!index.hasChecksum(blobIndex, BlobReference.computeChecksum(blob))) {
+        keys.add(index.copyKey(blobIndex));
       }
     }
     return keys;

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class RecordIndex {
   /** Reads a value that is too large for the index, without waiting for the disk. */
   public interface LargeValueReader {
-    /** Makes result a view of the value, or returns false. */
-    boolean readCachedValue(EncodedKey key, long version, ValueSlice result);
-
     /** Makes view a view of the blob, or returns false. */
     boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view);
   }
@@ -194,10 +191,10 @@ public final class RecordIndex {
     }
     row.kind = entry.getKind();
     row.timestamp = entry.getVersion();
-    return readContent(key, entry) ? row : null;
+    return readContent(entry) ? row : null;
   }
 
-  private boolean readContent(EncodedKey key, IndexEntry entry) {
+  private boolean readContent(IndexEntry entry) {
     if (row.kind == RecordKind.ABSENT || row.kind == RecordKind.COUNTER) {
       row.total = entry.getContent();
       return true;
@@ -208,8 +205,7 @@ public final class RecordIndex {
           entry.getContent(), entry.getSize(), entry.getChecksum(), blobView);
     }
     if (!entry.hasBlock()) {
-      return row.kind == RecordKind.VALUE
-          && largeValueReader.readCachedValue(key, row.timestamp, row.value);
+      return false;
     }
     DirectBuffer chunk = arena.getChunk(entry.getContent());
     int offset = ContentArena.getOffset(entry.getContent());

@@ -70,6 +70,19 @@ public final class WriteBatch {
     return this;
   }
 
+  /** Puts value under the table and key of the write at position of source. */
+  public void addPut(WriteBatch source, int position, DirectBuffer value) {
+    int valueOffset =
+        addKey(
+            Operation.PUT,
+            source.getTable(position),
+            source.getArray(),
+            source.getKeyOffset(position),
+            source.getKeyLength(position),
+            value.capacity());
+    buffer.putBytes(valueOffset, value, 0, value.capacity());
+  }
+
   /** location, length and checksum are those of the blob. */
   public WriteBatch addReference(
       byte[] key, int keyLength, long location, int length, int checksum) {

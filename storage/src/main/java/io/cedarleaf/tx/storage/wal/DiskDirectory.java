@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A directory of the real file system. */
 public final class DiskDirectory implements LogDirectory {
@@ -106,8 +105,8 @@ public final class DiskDirectory implements LogDirectory {
     }
 
     @Override
-    public byte @Nullable [] readCachedBytes(long position, int length) {
-      return cacheReader.readBytes(position, length);
+    public boolean readCachedBytes(long position, ByteBuffer target) {
+      return cacheReader.readBytes(position, target);
     }
 
     @Override

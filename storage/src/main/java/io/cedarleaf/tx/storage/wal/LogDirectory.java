@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The blocking file operations of one write-ahead log, or of the blob files of one store. */
 public interface LogDirectory {
@@ -15,8 +14,11 @@ public interface LogDirectory {
     /** Fills the remainder of target, or throws EOFException. */
     void read(long position, ByteBuffer target) throws IOException;
 
-    /** Never blocks. Returns null unless all length bytes are in memory. */
-    byte @Nullable [] readCachedBytes(long position, int length);
+    /**
+     * Like read, for a direct buffer, but never blocks. Returns false, and leaves target's
+     * position, unless all bytes are in memory.
+     */
+    boolean readCachedBytes(long position, ByteBuffer target);
 
     /** Writes the remainder of source. */
     void write(long position, ByteBuffer source) throws IOException;
@@ -52,4 +54,9 @@ public interface LogDirectory {
   long getCapacityBytes();
 
   long getAvailableBytes();
+
+  /** Returns whether less than a quarter of the file system is available. */
+  default boolean hasLowSpace() {
+    return getAvailableBytes() < getCapacityBytes() / 4;
+  }
 }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** A directory with injectable faults, for simulations on one thread. */
 public final class MemoryDirectory implements LogDirectory {
@@ -163,10 +162,12 @@ public final class MemoryDirectory implements LogDirectory {
 
     /** Every other block counts as cached. */
     @Override
-    public byte @Nullable [] readCachedBytes(long position, int length) {
-      return position / BLOCK_BYTES % 2 == 0 && position + length <= size
-          ? Arrays.copyOfRange(content, (int) position, (int) position + length)
-          : null;
+    public boolean readCachedBytes(long position, ByteBuffer target) {
+      boolean isCached = position / BLOCK_BYTES % 2 == 0 && position + target.remaining() <= size;
+      if (isCached) {
+        target.put(content, (int) position, target.remaining());
+      }
+      return isCached;
     }
 
     @Override

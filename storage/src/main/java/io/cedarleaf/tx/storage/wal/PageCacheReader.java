@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.storage.wal;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
@@ -12,7 +11,10 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import org.agrona.BufferUtil;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +24,18 @@ import org.jspecify.annotations.Nullable;
 final class PageCacheReader {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int RWF_NOWAIT = 8;
-  private static final long IOVEC_BYTES = 2 * Long.BYTES;
+  private static final int IOVEC_BYTES = 2 * Long.BYTES;
 
   private static final @Nullable MethodHandle OPEN =
       linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final @Nullable MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
   private static final @Nullable MethodHandle PREADV2 =
-      linkFunction("preadv2", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
+      linkFunction("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+
+  private final UnsafeBuffer vector = new UnsafeBuffer(ByteBuffer.allocateDirect(IOVEC_BYTES));
 
   /** Negative if the file is not open. */
-  private volatile int descriptor = -1;
+  private int descriptor = -1;
 
   PageCacheReader(Path file) {
     if (PREADV2 != null) {
@@ -44,27 +48,34 @@ final class PageCacheReader {
     }
   }
 
-  /** Returns null unless all length bytes are cached. Must not run concurrently with close. */
-  byte @Nullable [] readBytes(long position, int length) {
+  /** Fills the remainder of target, a direct buffer. Returns false unless all of it is cached. */
+  synchronized boolean readBytes(long position, ByteBuffer target) {
     if (descriptor < 0) {
-      return null;
+      return false;
     }
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment vector = arena.allocate(IOVEC_BYTES + length, Long.BYTES);
-      MemorySegment target = vector.asSlice(IOVEC_BYTES);
-      vector.set(ADDRESS, 0, target);
-      vector.set(JAVA_LONG, Long.BYTES, length);
+    vector.putLong(0, BufferUtil.address(target) + target.position());
+    vector.putLong(Long.BYTES, target.remaining());
+    try {
       long byteCount =
-          (long) requireNonNull(PREADV2).invokeExact(descriptor, vector, 1, position, RWF_NOWAIT);
-      return byteCount == length ? target.toArray(JAVA_BYTE) : null;
+          (long)
+              requireNonNull(PREADV2)
+                  .invokeExact(descriptor, vector.addressOffset(), 1, position, RWF_NOWAIT);
+      if (byteCount != target.remaining()) {
+        return false;
+      }
+      target.position(target.limit());
+      return true;
     } catch (Throwable error) {
       throw new IllegalStateException("cannot call preadv2 at position=" + position, error);
     }
   }
 
   void close() {
-    int openDescriptor = descriptor;
-    descriptor = -1;
+    int openDescriptor;
+    synchronized (this) {
+      openDescriptor = descriptor;
+      descriptor = -1;
+    }
     if (openDescriptor >= 0) {
       try {
         var _ = (int) requireNonNull(CLOSE).invokeExact(openDescriptor);

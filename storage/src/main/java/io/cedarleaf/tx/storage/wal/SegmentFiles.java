@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * much; see journal/write-ahead-log.md. A file holds the bytes of at most one earlier segment.
  */
 final class SegmentFiles {
-  private static final int MAX_SPARE_COUNT = 8;
+  private static final int MAX_SPARE_COUNT = 16;
 
   private final LogDirectory directory;
   private final Queue<LogFile> openFiles = new ConcurrentLinkedQueue<>();
@@ -73,8 +73,7 @@ final class SegmentFiles {
       openFiles.remove(segment.getFile());
       segment.getFile().close();
     }
-    boolean isReused =
-        isLastOwner && isReusable && !segment.recovered && spareNames.size() < MAX_SPARE_COUNT;
+    boolean isReused = isLastOwner && isReusable && !segment.recovered && hasSpaceForSpare();
     if (isReused) {
       ownerDirectory.moveFile(name, directory, segment.getSpareName());
     } else {
@@ -100,6 +99,10 @@ final class SegmentFiles {
     for (LogFile file : openFiles) {
       file.close();
     }
+  }
+
+  private boolean hasSpaceForSpare() {
+    return spareNames.size() < MAX_SPARE_COUNT && !directory.hasLowSpace();
   }
 
   private void writeAndSync(Frame frame) throws IOException {

@@ -31,9 +31,14 @@ public final class SharedSegment {
     return segment.findDurableOffset(logPosition, length);
   }
 
-  /** Gives the file the second owner's name, and has the log continue in a new segment. Blocks. */
-  public void linkFile(LogDirectory directory, String name) throws IOException {
+  /** Has the log write its next frame to a new segment. */
+  public void closeSegment() {
     segment.closed = true;
+  }
+
+  /** Closes the segment, and gives its file the second owner's name. Blocks. */
+  public void linkFile(LogDirectory directory, String name) throws IOException {
+    closeSegment();
     files.linkFile(segment, directory, name);
     segment.awaitsLink = false;
   }

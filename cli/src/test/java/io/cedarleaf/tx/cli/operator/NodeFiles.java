@@ -35,17 +35,22 @@ record NodeFiles(NodeProcess node) {
     Thread.sleep(1000);
   }
 
-  /** Changes, in place, one byte of the first occurrence of text in a file with suffix. */
+  /** Changes, in place, one byte of every occurrence of text in a file with suffix. */
   void damageText(String suffix, String text) throws IOException {
+    int damageCount = 0;
     for (Path file : listFiles(suffix)) {
-      int offset = new String(Files.readAllBytes(file), ISO_8859_1).indexOf(text);
-      if (offset >= 0) {
+      String content = new String(Files.readAllBytes(file), ISO_8859_1);
+      for (int offset = content.indexOf(text);
+          offset >= 0;
+          offset = content.indexOf(text, offset + 1)) {
         try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
           channel.write(ByteBuffer.wrap(new byte[] {'#'}), offset);
         }
-        return;
+        damageCount++;
       }
     }
-    throw new AssertionError("no file with suffix=%s holds text=%s".formatted(suffix, text));
+    if (damageCount == 0) {
+      throw new AssertionError("no file with suffix=%s holds text=%s".formatted(suffix, text));
+    }
   }
 }

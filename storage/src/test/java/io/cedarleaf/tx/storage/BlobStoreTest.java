@@ -276,12 +276,24 @@ class BlobStoreTest {
   void keepsASealedSegmentUntilItsRowsHaveArrived() throws IOException {
     attachLog(logDirectory);
     WriteBatch delayedBatch = createReference();
+    store.write(WriteBatch.createNoOpBatch());
     flushAndCollect();
     flushAndCollect();
 
     store.write(delayedBatch);
 
     assertThatCode(this::readRows).doesNotThrowAnyException();
+  }
+
+  @Test
+  void keepsAReleasedSegmentInTheLogUntilItIsLinked() throws IOException {
+    attachLog(logDirectory);
+    for (int count = 0; count < 100; count++) {
+      store.write(createReference());
+    }
+    retireSegments();
+
+    assertThatCode(store::flush).doesNotThrowAnyException();
   }
 
   @Test

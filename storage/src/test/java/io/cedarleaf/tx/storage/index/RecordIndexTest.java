@@ -157,11 +157,6 @@ class RecordIndexTest {
     var emptyCache =
         new RecordIndex.LargeValueReader() {
           @Override
-          public boolean readCachedValue(EncodedKey key, long version, ValueSlice result) {
-            return false;
-          }
-
-          @Override
           public boolean readCachedBlob(
               long location, int length, int checksum, DirectBuffer view) {
             return false;

@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import java.io.IOException;
 
 /** A reusable view of a part of an array. */
@@ -17,6 +18,12 @@ public final class ByteRange {
   private int length;
 
   ByteRange() {}
+
+  static ByteRange serializeMessage(MessageLite message) {
+    var range = new ByteRange();
+    range.wrap(message.toByteArray(), 0, message.getSerializedSize());
+    return range;
+  }
 
   public byte[] getArray() {
     return array;

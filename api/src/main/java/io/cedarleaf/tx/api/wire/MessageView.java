@@ -43,6 +43,14 @@ public abstract class MessageView {
     clearFields();
   }
 
+  /** Replaces the fields with those of the message that fills source. */
+  final void decodeFields(ByteRange source) throws IOException {
+    clear();
+    mergeFields(
+        CodedInputStream.newInstance(source.getArray(), source.getOffset(), source.getLength()),
+        source);
+  }
+
   /** Merges the length-delimited message that follows in input. */
   final void mergeMessage(CodedInputStream input, ByteRange source) throws IOException {
     int outerLimit = input.pushLimit(input.readRawVarint32());
@@ -50,7 +58,7 @@ public abstract class MessageView {
     input.popLimit(outerLimit);
   }
 
-  final void mergeFields(CodedInputStream input, ByteRange source) throws IOException {
+  private void mergeFields(CodedInputStream input, ByteRange source) throws IOException {
     present = true;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       if (!readField(tag, input, source)) {

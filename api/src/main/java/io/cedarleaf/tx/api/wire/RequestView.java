@@ -48,10 +48,7 @@ public final class RequestView extends MessageView {
       decodeFields(bytes);
       if (hasSeveralBodies) {
         // No encoder writes this. The generated parser decides, so that decodeRequest agrees.
-        var merged = new ByteRange();
-        byte[] mergedArray = Request.parser().parseFrom(array, offset, length).toByteArray();
-        merged.wrap(mergedArray, 0, mergedArray.length);
-        decodeFields(merged);
+        decodeFields(ByteRange.serializeMessage(Request.parser().parseFrom(array, offset, length)));
       }
     } catch (IOException exception) {
       formatError = exception;
@@ -171,13 +168,6 @@ public final class RequestView extends MessageView {
     formatError = null;
     bodyCase = BodyCase.BODY_NOT_SET;
     clearBody();
-  }
-
-  private void decodeFields(ByteRange source) throws IOException {
-    clear();
-    mergeFields(
-        CodedInputStream.newInstance(source.getArray(), source.getOffset(), source.getLength()),
-        source);
   }
 
   private void readBody(BodyCase newBodyCase, CodedInputStream input, ByteRange source)

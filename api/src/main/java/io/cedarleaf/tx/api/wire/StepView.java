@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 
 /** A view of a serialized {@link Step}. */
@@ -17,6 +18,17 @@ public final class StepView extends MessageView {
   private long snapshot;
 
   StepView() {}
+
+  /** Returns a view of a serialized copy of step. */
+  public static StepView copyOf(Step step) {
+    var view = new StepView();
+    try {
+      view.decodeFields(ByteRange.serializeMessage(step));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return view;
+  }
 
   public KeyView getKey() {
     return key;

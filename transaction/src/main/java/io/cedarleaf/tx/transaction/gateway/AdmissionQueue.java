@@ -1,10 +1,9 @@
 package io.cedarleaf.tx.transaction.gateway;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * The requests that wait for admission: in arrival order per shard, and round-robin over shards. In
@@ -13,7 +12,8 @@ import java.util.function.Predicate;
  */
 final class AdmissionQueue {
   /** Each shard that has had a request. Never iterated. */
-  private final Map<Integer, ArrayDeque<ClientRequest>> queuesByShard = new HashMap<>();
+  private final Int2ObjectHashMap<ArrayDeque<ClientRequest>> queuesByShard =
+      new Int2ObjectHashMap<>();
 
   /** The queues that are not empty, in the order in which they are served. */
   private final ArrayDeque<ArrayDeque<ClientRequest>> activeQueues = new ArrayDeque<>();

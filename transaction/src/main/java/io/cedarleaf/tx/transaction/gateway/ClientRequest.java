@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import org.agrona.DirectBuffer;
@@ -58,9 +59,11 @@ final class ClientRequest {
     this.requestId = request.getRequestId();
     this.type = request.getBodyCase();
     this.body =
-        type == Request.BodyCase.READ
-            ? EncodedRead.encodeRead(request.getRead())
-            : request.decodeRequest();
+        switch (type) {
+          case COMMIT -> EncodedCommit.encode(request.getCommit());
+          case READ -> EncodedRead.encodeRead(request.getRead());
+          default -> request.decodeRequest();
+        };
     this.shards = findShards(request, context.map.getShardsCount());
     this.sizeBytes = request.getBytes().getLength();
     this.cost = 1 + sizeBytes / BYTES_PER_COST_UNIT + shards.length / KEYS_PER_COST_UNIT;
@@ -94,6 +97,11 @@ final class ClientRequest {
     return shards;
   }
 
+  /** Requires the type COMMIT. */
+  EncodedCommit getCommit() {
+    return (EncodedCommit) body;
+  }
+
   /** Requires the type READ. */
   EncodedRead getRead() {
     return (EncodedRead) body;
@@ -121,6 +129,10 @@ final class ClientRequest {
 
   void finish(Response response) {
     gateway.finishRequest(this, gateway.prepareResponse(this).setMessage(response));
+  }
+
+  void finishCommit(long commitTimestamp) {
+    gateway.finishRequest(this, gateway.prepareResponse(this).setCommitTimestamp(commitTimestamp));
   }
 
   /** Answers with a serialized ReadResult, which is copied during the call. */

@@ -10,7 +10,6 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.wire.RequestView;
-import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -88,36 +87,8 @@ public final class Gateway {
     }
     if (client.type == Request.BodyCase.READ) {
       new DistributedRead(readSender, client).start(ticks);
-    } else if (client.type == Request.BodyCase.COMMIT) {
-      EncodedCommit commit = EncodedCommit.encode(client.getMessage().getCommit());
-      router.startCall(
-          client.shards[0],
-          new PendingCall() {
-            @Override
-            protected boolean isActive() {
-              return client.isActive();
-            }
-
-            @Override
-            protected void send() {
-              sendCommit(commit, client.getCallTimeoutMillis());
-            }
-
-            @Override
-            protected void onReply(TransactionMessage reply) {
-              if (reply.getType() == MessageType.COMMITTED) {
-                client.finish(Messages.createCommitted(reply.getCommitTimestamp()));
-              } else {
-                finishForwarded(client, reply.getReply().getResponse(), isInDoubt());
-              }
-            }
-          });
     } else {
-      router.call(
-          client.shards[0],
-          () -> client.createCall(client.getMessage()).build(),
-          client::isActive,
-          (reply, inDoubt) -> finishForwarded(client, reply.getResponse(), inDoubt));
+      router.startCall(client.shards[0], new ForwardedCall(client));
     }
   }
 
@@ -217,5 +188,37 @@ public final class Gateway {
         Outcome.newBuilder()
             .setStatus(TransactionStatus.UNKNOWN)
             .setMessage(cause + "; resend under the same ID, or ask for the status"));
+  }
+
+  /** Sends a request that one shard serves to that shard's leader. */
+  private final class ForwardedCall extends PendingCall {
+    private final ClientRequest client;
+
+    ForwardedCall(ClientRequest client) {
+      this.client = client;
+    }
+
+    @Override
+    protected boolean isActive() {
+      return client.isActive();
+    }
+
+    @Override
+    protected void send() {
+      if (client.type == Request.BodyCase.COMMIT) {
+        sendCommit(client.getCommit(), client.getCallTimeoutMillis());
+      } else {
+        sendCall(client.createCall(client.getMessage()).build());
+      }
+    }
+
+    @Override
+    protected void onReply(TransactionMessage reply) {
+      if (reply.getType() == MessageType.COMMITTED) {
+        client.finishCommit(reply.getCommitTimestamp());
+      } else {
+        finishForwarded(client, reply.getReply().getResponse(), isInDoubt());
+      }
+    }
   }
 }

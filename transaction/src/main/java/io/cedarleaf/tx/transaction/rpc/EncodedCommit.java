@@ -1,15 +1,11 @@
 package io.cedarleaf.tx.transaction.rpc;
 
-import static com.google.common.base.Verify.verify;
-
-import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.api.proto.CommitRequest;
-import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.api.wire.CommitView;
+import io.cedarleaf.tx.api.wire.IdView;
+import io.cedarleaf.tx.api.wire.StepView;
+import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.transaction.runtime.StepWriter;
-import io.cedarleaf.tx.transaction.sbe.StepRecordEncoder;
-import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A valid commit request, with its keys encoded.
@@ -19,25 +15,19 @@ import org.agrona.ExpandableArrayBuffer;
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record EncodedCommit(long idHigh, long idLow, long priority, byte[] steps) {
-  public static EncodedCommit encode(CommitRequest request) {
+  public static EncodedCommit encode(CommitView commit) {
+    ViewList<StepView> steps = commit.getSteps();
     int length = 0;
-    for (Step step : request.getStepsList()) {
-      length +=
-          StepRecordEncoder.BLOCK_LENGTH
-              + StepRecordEncoder.keyHeaderLength()
-              + StepRecordEncoder.valueHeaderLength()
-              + EncodedKey.OVERHEAD_BYTES
-              + Steps.getSizeBytes(step)
-              + step.getDigest().size();
+    for (int index = 0; index < steps.size(); index++) {
+      length += StepWriter.computeLength(steps.get(index));
     }
-    var steps = new ExpandableArrayBuffer(length);
+    var output = new UnsafeBuffer(new byte[length]);
     var writer = new StepWriter();
     int offset = 0;
-    for (int index = 0; index < request.getStepsCount(); index++) {
-      offset = writer.writeStep(request.getSteps(index), index, steps, offset);
+    for (int index = 0; index < steps.size(); index++) {
+      offset = writer.writeStep(steps.get(index), index, output, offset);
     }
-    verify(offset == length, "the steps have length=%s; expected %s", offset, length);
-    TransactionId id = request.getId();
-    return new EncodedCommit(id.getHigh(), id.getLow(), request.getPriority(), steps.byteArray());
+    IdView id = commit.getId();
+    return new EncodedCommit(id.getHigh(), id.getLow(), commit.getPriority(), output.byteArray());
   }
 }

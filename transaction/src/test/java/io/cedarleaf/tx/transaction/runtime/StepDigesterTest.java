@@ -8,7 +8,9 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -40,7 +42,8 @@ final class StepDigesterTest {
             .addSteps(
                 Step.newBuilder().setOperation(Operation.CHECK_RANGE).setKey(KEY).setSnapshot(9))
             .build();
-    var steps = new UnsafeBuffer(EncodedCommit.encode(request).steps());
+    var view = new RequestView().wrap(Request.newBuilder().setCommit(request).build());
+    var steps = new UnsafeBuffer(EncodedCommit.encode(view.getCommit()).steps());
 
     assertThat(digester.computeFingerprint(new StepReader().wrap(steps, 0, steps.capacity())))
         .isEqualTo(-2991958961331641259L);

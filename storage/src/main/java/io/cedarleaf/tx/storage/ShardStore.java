@@ -68,6 +68,12 @@ public interface ShardStore {
   /** Discards the heads in memory. Must precede writes that may repeat earlier ones. */
   void invalidateHeads();
 
+  /**
+   * Declares that no commit so far is above timestamp, except for those that replay will repeat. A
+   * later append then determines its log's head without a load.
+   */
+  void setNewestCommitTimestamp(long timestamp);
+
   /** Returns the key's head if it is in memory, which it mostly is after a write or a load. */
   @Nullable Head findHead(EncodedKey key);
 

@@ -137,6 +137,11 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
   }
 
   @Override
+  public void setNewestCommitTimestamp(long timestamp) {
+    index.setMaxMissingVersion(timestamp);
+  }
+
+  @Override
   public @Nullable Head findHead(EncodedKey key) {
     return index.findHead(key);
   }

@@ -50,6 +50,9 @@ public final class RecordIndex {
   /** The store has no row of a key that has no entry. */
   private boolean complete;
 
+  /** An upper bound of the versions of the keys that have no entry. */
+  private long maxMissingVersion = Long.MAX_VALUE;
+
   public RecordIndex(MemoryBudget budget, LargeValueReader largeValueReader) {
     this.largeValueReader = largeValueReader;
     arena = new ContentArena(budget);
@@ -58,6 +61,7 @@ public final class RecordIndex {
             budget,
             evicted -> {
               complete = false;
+              maxMissingVersion = Math.max(maxMissingVersion, evicted.getVersion());
               freeBlock(evicted);
             });
   }
@@ -68,6 +72,12 @@ public final class RecordIndex {
     arena.clear();
     Arrays.fill(previousVersions, 0);
     complete = storeIsEmpty;
+    maxMissingVersion = storeIsEmpty ? 0 : Long.MAX_VALUE;
+  }
+
+  /** Declares that no key without an entry has a write above timestamp. */
+  public void setMaxMissingVersion(long timestamp) {
+    maxMissingVersion = timestamp;
   }
 
   public void putValue(EncodedKey key, long timestamp, ValueSlice value) {
@@ -130,6 +140,10 @@ public final class RecordIndex {
       EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value) {
     IndexEntry entry = findEntryForUpdate(key);
     if (entry == null) {
+      if (timestamp > maxMissingVersion) {
+        // Without a block, since it is unknown whether an older entry exists.
+        addEntry().resetRecord(RecordKind.LOG, timestamp);
+      }
       return;
     }
     boolean exists = entry.getKind() == RecordKind.LOG;

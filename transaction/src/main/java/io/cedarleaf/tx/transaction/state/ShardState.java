@@ -292,6 +292,7 @@ public final class ShardState {
     // A store of format 3 has no such row, and has removed tombstones up to its horizon.
     tombstoneHorizon = findTimestamp(rows, TOMBSTONE_HORIZON_KEY, horizon);
     newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY, 0);
+    store.setNewestCommitTimestamp(newestCommitTimestamp);
     readCeiling = findTimestamp(rows, READ_CEILING_KEY, 0);
     convertedRows.clear();
     for (StateRow row : rows) {

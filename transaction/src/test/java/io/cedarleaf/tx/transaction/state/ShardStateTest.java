@@ -95,7 +95,9 @@ class ShardStateTest {
                   getClass().getClassLoader(),
                   new Class<?>[] {ShardStore.class},
                   (_, method, arguments) -> {
-                    recordCall(method.getName(), arguments);
+                    if (!method.getName().equals("setNewestCommitTimestamp")) {
+                      recordCall(method.getName(), arguments);
+                    }
                     return null;
                   }));
   private final EntryWriter entry = new EntryWriter();

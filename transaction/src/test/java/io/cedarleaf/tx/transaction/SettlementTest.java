@@ -98,7 +98,7 @@ class SettlementTest extends Scenario {
     Filter resentRead = network.hold(isCall(REQUEST, PARTICIPANT));
     participant.deposeLeader();
     // The home learns the watermark of the new leader.
-    cluster.advanceMillis(1_200);
+    cluster.advanceMillis(2_200);
     settlement.release();
     resentRead.release();
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** When a home forgets its committed intents. One that it forgets too early settles as dead. */
 class WatermarkTest extends Scenario {
   /** Long enough for a poll and the proposal of its watermark. */
-  private static final int CLEANUP_MILLIS = 1_500;
+  private static final int CLEANUP_MILLIS = 3_000;
 
   @Test
   void watermarkStaysBelowOldestIntent() {
@@ -102,6 +102,6 @@ class WatermarkTest extends Scenario {
     }
 
     assertThat(cluster.getEventCount(Event.WATERMARK_POLLED)).isZero();
-    assertThat(cluster.getEventCount(Event.WATERMARK_PROPOSED)).isBetween(1L, 10L);
+    assertThat(cluster.getEventCount(Event.WATERMARK_PROPOSED)).isBetween(1L, 3L);
   }
 }

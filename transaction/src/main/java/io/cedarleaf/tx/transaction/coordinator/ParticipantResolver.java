@@ -20,11 +20,11 @@ import org.agrona.collections.Int2ObjectHashMap;
  * the participant's sweeper settles the intent.
  */
 public final class ParticipantResolver {
-  private static final long PROPOSAL_INTERVAL_MILLIS = 250;
+  private static final long PROPOSAL_INTERVAL_MILLIS = 1_000;
   private static final long MIN_POLL_INTERVAL_MILLIS = 500;
 
-  /** Limits a home to 100 polls a second, however many participants it has. */
-  private static final long POLL_INTERVAL_MILLIS_PER_SHARD = 10;
+  /** Limits a home to about 30 polls a second, however many participants it has. */
+  private static final long POLL_INTERVAL_MILLIS_PER_SHARD = 30;
 
   /** A shard with listed intents, and the call that polls for its watermark. */
   private final class TrackedShard extends PendingCall {

@@ -7,7 +7,6 @@ import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
 import static io.cedarleaf.tx.transaction.TestNetwork.isReply;
 import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
-import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.REQUEST;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.RESOLVE;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLED;
@@ -18,6 +17,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,7 +95,7 @@ class SettlementTest extends Scenario {
     startCommit(id, add(KEY, 1)).awaitCommit();
     Filter settlement = network.hold(isCall(SETTLE, HOME).and(isFrom(oldLeader)));
     PendingResponse read = startRead(KEY);
-    Filter resentRead = network.hold(isCall(REQUEST, PARTICIPANT));
+    Filter resentRead = network.hold(isCall(MessageType.READ, PARTICIPANT));
     participant.deposeLeader();
     // The home learns the watermark of the new leader.
     cluster.advanceMillis(2_200);

@@ -297,7 +297,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private void proposeCommitRecord(EffectList effects, long commitTimestamp) {
     state = State.PROPOSED;
     records.markProposed(status);
-    homeIntent = claims.addFlip(status.idHigh, status.idLow, priority, commitTimestamp, effects);
+    homeIntent =
+        claims.addHomeIntent(status.idHigh, status.idLow, priority, commitTimestamp, effects);
     leadership
         .proposals
         .propose(this)

@@ -135,7 +135,7 @@ public final class ClaimTable {
   }
 
   /** Adds the home steps of a proposed commit, and reads effects to their end. */
-  public Intent addFlip(
+  public Intent addHomeIntent(
       long idHigh, long idLow, long priority, long commitTimestamp, EffectList effects) {
     long nowNanos = leadership.context.getNowNanos();
     var flip =

@@ -10,7 +10,7 @@ import org.agrona.MutableDirectBuffer;
 public record Responder(
     Messenger messenger, int nodeId, int group, int loopIndex, long callId, long term) {
   public void sendReply(Reply.Builder reply) {
-    messenger.sendReply(this, reply.setTerm(term).build());
+    messenger.sendReply(this, reply.build());
   }
 
   /** Returns the buffer in which to encode the body, at {@link TransactionMessage#BODY_OFFSET}. */

@@ -31,7 +31,7 @@ public final class ClaimTable {
   private final List<RangeUse> rangeUses = new ArrayList<>();
   private final Set<RangeCheck> rangeChecks = new LinkedHashSet<>();
 
-  /** Validated intents by transaction. Flips are not included. */
+  /** Validated intents by transaction. Home intents are not included. */
   private final IdTable<Intent> intents = new IdTable<>();
 
   // By home shard, the ends of a list of those intents in log order.
@@ -138,10 +138,10 @@ public final class ClaimTable {
   public Intent addHomeIntent(
       long idHigh, long idLow, long priority, long commitTimestamp, EffectList effects) {
     long nowNanos = leadership.context.getNowNanos();
-    var flip =
+    var intent =
         new Intent(idHigh, idLow, 0, 0, priority, commitTimestamp, Intent.NO_SHARD, nowNanos);
-    addEffects(flip, effects);
-    return flip;
+    addEffects(intent, effects);
+    return intent;
   }
 
   private void addEffects(Intent intent, EffectList effects) {
@@ -200,7 +200,7 @@ public final class ClaimTable {
     if (claim.checksRanges) {
       rangeUses.removeIf(use -> use.claim.equals(claim));
     }
-    if (claim instanceof Intent intent && !intent.isFlip) {
+    if (claim instanceof Intent intent && !intent.isHomeIntent) {
       intents.remove(intent.idHigh, intent.idLow);
       linkIntents(intent.homeShard, intent.older, intent.newer);
       // A dead intent in the old generation would keep every later one reachable.

@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A validated intent, proposed or applied, or the home steps of a proposed flip. */
+/** A validated intent, proposed or applied, or the home steps of a proposed commit record. */
 public final class Intent extends Claim implements Proposer {
   private static final long STUCK_AGE_NANOS = SECONDS.toNanos(1);
 
-  /** The homeShard of a flip. */
+  /** The homeShard of a home intent. */
   static final int NO_SHARD = -1;
 
   public final long attemptTerm;
@@ -21,8 +21,8 @@ public final class Intent extends Claim implements Proposer {
   public final long minCommitTimestamp;
   public final int homeShard;
 
-  /** A flip is never settled: it is released when its entry is applied. */
-  public final boolean isFlip;
+  /** A home intent is never settled: it is released when its entry is applied. */
+  public final boolean isHomeIntent;
 
   public final long createdNanos;
 
@@ -74,7 +74,7 @@ public final class Intent extends Claim implements Proposer {
     this.attemptSequence = attemptSequence;
     this.minCommitTimestamp = minCommitTimestamp;
     this.homeShard = homeShard;
-    this.isFlip = homeShard == NO_SHARD;
+    this.isHomeIntent = homeShard == NO_SHARD;
     this.createdNanos = createdNanos;
   }
 

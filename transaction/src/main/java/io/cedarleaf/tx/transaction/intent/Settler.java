@@ -147,7 +147,7 @@ public final class Settler {
   }
 
   public void settleIntent(Intent intent) {
-    if (intent.isFlip || intent.settling || intent.resolving || intent.isReleased()) {
+    if (intent.isHomeIntent || intent.settling || intent.resolving || intent.isReleased()) {
       return;
     }
     intent.settling = true;

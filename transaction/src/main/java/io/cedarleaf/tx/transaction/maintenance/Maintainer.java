@@ -120,7 +120,7 @@ public final class Maintainer {
   }
 
   private void proposePin(PinRequest request, long tick, Responder responder) {
-    // Every flip and intent at or below the snapshot now precedes the pin in the log.
+    // Every commit record and intent at or below the snapshot now precedes the pin in the log.
     leadership.raiseFloor(request.getSnapshot());
     boolean releases = request.getLifetimeSeconds() == 0;
     Duration delay =

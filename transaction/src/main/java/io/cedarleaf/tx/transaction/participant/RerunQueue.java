@@ -69,11 +69,11 @@ public final class RerunQueue {
         return;
       }
       // A rerun that read the key before a pending write commits would conflict again. A read waits
-      // for a flip, though, so the next rerun can start while that is being replicated.
+      // for a commit record, though, so the next rerun can start while that is being replicated.
       for (KeyUse use : key.getUses()) {
         if (use.access == Access.EXCLUSIVE
             && use.claim instanceof Intent intent
-            && !intent.isFlip) {
+            && !intent.isHomeIntent) {
           waiting = true;
           intent.addWaiter(this);
           return;

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +29,7 @@ final class UnloadedLatencyTest extends ScriptedTest {
   @ParameterizedTest(name = "nodeCount={0} fsyncMicros={1}")
   @CsvSource({"3, 1", "3, 3500", "6, 1", "6, 3500"})
   void savesInFourRoundTripsAndTwoFsyncs(int nodeCount, long fsyncMicros) {
-    startWithoutJitter(nodeCount, fsyncMicros);
+    startWithoutJitter(nodeCount, ROUND_TRIP_MICROS, fsyncMicros);
 
     LongSummaryStatistics latencyMicros = measureLatencyMicros(this::createSave);
 
@@ -41,7 +42,7 @@ final class UnloadedLatencyTest extends ScriptedTest {
   @ParameterizedTest(name = "nodeCount={0}")
   @ValueSource(ints = {3, 6})
   void readsOneShardInThreeRoundTrips(int nodeCount) {
-    startWithoutJitter(nodeCount, 1);
+    startWithoutJitter(nodeCount, ROUND_TRIP_MICROS, 1);
     IntStream.range(0, SHARD_COUNT).forEach(this::commitAdd);
 
     LongSummaryStatistics latencyMicros = measureLatencyMicros(this::createRead);
@@ -49,14 +50,29 @@ final class UnloadedLatencyTest extends ScriptedTest {
     assertThat(latencyMicros.getMax()).isLessThan(3 * ROUND_TRIP_MICROS + TOLERANCE_MICROS);
   }
 
-  private void startWithoutJitter(int nodeCount, long fsyncMicros) {
+  @Test
+  void answersConsecutiveReadsAsFastAsIsolatedOnes() {
+    startWithoutJitter(3, /* roundTripMicros= */ 50, 1);
+    IntStream.range(0, SHARD_COUNT).forEach(this::commitAdd);
+    double isolatedMicros = measureLatencyMicros(this::createRead).getAverage();
+
+    int readCount = 1_000;
+    long startNanos = getNowNanos();
+    for (int index = 0; index < readCount; index++) {
+      assertThat(execute(createRead(0)).hasReadResult()).isTrue();
+    }
+
+    assertThat((getNowNanos() - startNanos) / 1e3 / readCount).isLessThan(1.2 * isolatedMicros);
+  }
+
+  private void startWithoutJitter(int nodeCount, long roundTripMicros, long fsyncMicros) {
     startCluster(
         new ClusterConfig(
             Collections.nCopies(nodeCount, 1),
             SHARD_COUNT,
             3,
             LoopOptions.DEFAULT,
-            Duration.ofNanos(ROUND_TRIP_MICROS * 1_000 / 2),
+            Duration.ofNanos(roundTripMicros * 1_000 / 2),
             Duration.ofNanos(fsyncMicros * 1_000),
             0,
             MoveSettings.getDefaultInstance()));

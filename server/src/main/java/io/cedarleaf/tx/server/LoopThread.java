@@ -59,6 +59,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final Consumer<Throwable> fatalErrorHandler;
   private final TurnEventLoop eventLoop;
   private final ExecutorService diskThreads;
+  private final ExecutorService logThread;
   private final RandomGenerator random = new SplittableRandom();
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final Function<Integer, PeerLink> linkFactory = this::createLink;
@@ -87,6 +88,9 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     this.fatalErrorHandler = fatalErrorHandler;
     eventLoop =
         Sockets.createTurnEventLoop("loop-" + identity.loopIndex(), () -> turnIntervalNanos);
+    logThread =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("log-" + identity.loopIndex()).factory());
     diskThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("disk-" + identity.loopIndex() + "-", 0).factory());
@@ -148,6 +152,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       loop.close();
     }
     diskThreads.shutdown();
+    logThread.shutdown();
   }
 
   @Override
@@ -246,6 +251,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
             reportFatalError(e);
           }
         });
+  }
+
+  @Override
+  public void executeOnLogThread(Runnable task) {
+    logThread.execute(task);
   }
 
   @Override

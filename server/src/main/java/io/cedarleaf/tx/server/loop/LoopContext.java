@@ -133,6 +133,11 @@ final class LoopContext implements StorageEnvironment {
   }
 
   @Override
+  public void executeOnLogThread(Runnable task) {
+    environment.executeOnLogThread(task);
+  }
+
+  @Override
   public void reportFatalError(Throwable error) {
     fail("had a storage failure", error);
   }

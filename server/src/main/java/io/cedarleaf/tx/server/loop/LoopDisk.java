@@ -167,7 +167,10 @@ final class LoopDisk implements AutoCloseable {
     return store.getBacklogBytes() >= context.getOptions().maxStoreBacklogBytes();
   }
 
-  void tick() {
+  void tick(LoadGauge load) {
+    log.setSyncInterval(
+        load.computeIntervalNanos(
+            Duration.ofNanos(context.getOptions().log().minSyncIntervalNanos())));
     long nowNanos = context.getNowNanos();
     if (!isStoreBacklogFull()) {
       storeAvailableNanos = nowNanos;

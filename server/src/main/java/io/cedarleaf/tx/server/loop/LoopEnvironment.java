@@ -32,6 +32,11 @@ public interface LoopEnvironment {
   /** Runs a blocking storage task on a cached thread pool. Thread-safe. */
   void executeInBackground(Runnable task);
 
+  /** Like executeInBackground, for the log's writes and syncs. task must not throw. */
+  default void executeOnLogThread(Runnable task) {
+    executeInBackground(task);
+  }
+
   /** Runs task on this loop after delayNanos. */
   void schedule(long delayNanos, Runnable task);
 

@@ -277,7 +277,7 @@ public final class NodeLoop implements AutoCloseable {
     load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
     environment.setTurnInterval(
         load.computeIntervalNanos(context.getOptions().batching().turnInterval()));
-    disk.tick();
+    disk.tick(load);
     compactor.tick(tickNumber);
     comparator.tick();
     balancer.tick(tickNumber);

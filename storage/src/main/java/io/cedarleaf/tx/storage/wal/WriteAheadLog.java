@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAheadLog implements AutoCloseable {
   private static final int READ_WORKER_COUNT = 2;
 
-  /** minSyncIntervalNanos is the least time between the starts of two syncs. */
+  /** minSyncIntervalNanos is the least time between the starts of two syncs, at full load. */
   public record Options(long segmentBytes, long minSyncIntervalNanos) {
-    public static final Options DEFAULT = new Options(64 << 20, 0);
+    public static final Options DEFAULT = new Options(64 << 20, 2_000_000);
   }
 
   private final Options options;
@@ -68,6 +68,7 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Whether a batch is scheduled or being written. */
   private boolean syncing;
 
+  private long syncIntervalNanos;
   private long nextSyncNanos;
   private long syncCount;
   private int writingBytes;
@@ -87,6 +88,7 @@ public final class WriteAheadLog implements AutoCloseable {
     BackgroundTasks.Task write = this::writeBatch;
     writeBatchTask = () -> backgroundTasks.runTask(write);
     readers = new WorkerGroup(backgroundTasks, READ_WORKER_COUNT);
+    syncIntervalNanos = options.minSyncIntervalNanos();
     nextSyncNanos = environment.getNowNanos();
   }
 
@@ -239,6 +241,11 @@ public final class WriteAheadLog implements AutoCloseable {
     if (!syncing) {
       scheduleBatch();
     }
+  }
+
+  /** Replaces minSyncIntervalNanos from the next sync on. */
+  public void setSyncInterval(long intervalNanos) {
+    syncIntervalNanos = intervalNanos;
   }
 
   /**
@@ -443,7 +450,7 @@ public final class WriteAheadLog implements AutoCloseable {
       environment.execute(finishBatchTask);
       return;
     }
-    nextSyncNanos = environment.getNowNanos() + options.minSyncIntervalNanos();
+    nextSyncNanos = environment.getNowNanos() + syncIntervalNanos;
     while (isOldestSegmentUnused()) {
       unusedSegments.add(segments.removeFirst());
     }

@@ -34,7 +34,11 @@ final class AsyncStore {
   private static final int WRITE_BATCH_BYTES = 256 << 10;
   private static final int MAX_REUSED_BATCH_COUNT = 4;
   private static final int MAX_REUSED_BATCH_BYTES = 4 << 20;
-  private static final long COLLECTION_STEP_DELAY_NANOS = 5_000_000;
+  private static final long MIN_COLLECTION_DELAY_NANOS = 5_000_000;
+  private static final long MAX_COLLECTION_DELAY_NANOS = 20_000_000;
+
+  /** The delay after a step of blob collection, relative to the step's duration. */
+  private static final int COLLECTION_DELAY_FACTOR = 3;
 
   /** Also the most loads that wait behind one cold read. */
   private static final int LOADS_PER_TASK = 32;
@@ -255,6 +259,7 @@ final class AsyncStore {
   }
 
   private void submitCollectionStep() {
+    long startNanos = environment.getNowNanos();
     backgroundTasks.submitTask(
         () -> {
           boolean unfinished = store.collectBlobs();
@@ -262,13 +267,22 @@ final class AsyncStore {
               () -> {
                 collectingBlobs = unfinished;
                 if (unfinished) {
-                  environment.schedule(COLLECTION_STEP_DELAY_NANOS, this::submitCollectionStep);
+                  scheduleCollectionStep(environment.getNowNanos() - startNanos);
                 } else {
                   collectionCallbacks.forEach(Runnable::run);
                   collectionCallbacks.clear();
                 }
               });
         });
+  }
+
+  private void scheduleCollectionStep(long lastStepNanos) {
+    long delayNanos =
+        Math.clamp(
+            COLLECTION_DELAY_FACTOR * lastStepNanos,
+            MIN_COLLECTION_DELAY_NANOS,
+            MAX_COLLECTION_DELAY_NANOS);
+    environment.schedule(delayNanos, this::submitCollectionStep);
   }
 
   private void requestSubmit() {

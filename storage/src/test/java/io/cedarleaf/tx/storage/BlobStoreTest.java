@@ -310,6 +310,17 @@ class BlobStoreTest {
   }
 
   @Test
+  void refusesToReferToTheLogWhileSpaceIsLow() throws IOException {
+    attachLog(logDirectory);
+    fillRows(100);
+    directory.setCapacityBytes(getFileBytes() * 10 / 8);
+    fillRows(101);
+
+    lastRow++;
+    assertThat(tryAddReference(new WriteBatch(), appendToLog(/* syncs= */ true))).isFalse();
+  }
+
+  @Test
   void copiesValuesWhereHardLinksFail() throws IOException {
     attachLog(
         Reflection.newProxy(

@@ -83,6 +83,7 @@ final class BlobCollector {
   private final BlobFiles files;
   private final GarbageMarks garbageMarks;
   private final BlobIndexReader index = new BlobIndexReader();
+  private final WriteBatch puts = new WriteBatch();
   private final BlobOptions options;
   private final BlobExpiry expiry;
   private final AtomicBoolean passRequested = new AtomicBoolean();
@@ -103,6 +104,10 @@ final class BlobCollector {
   private int passEstimateCount;
   private long passRelocationBytes;
   private long passExpiredBytes;
+
+  /** The copies of this pass, which are all live and have no estimate yet. */
+  private long passCopiedBytes;
+
   private volatile int staleEstimateCount;
   private @Nullable Relocation relocation;
 
@@ -168,6 +173,7 @@ final class BlobCollector {
       return false;
     }
     passRelocationBytes -= victim.getLiveBytes();
+    passCopiedBytes += victim.getLiveBytes();
     estimates.remove(victim);
     smallVictims.remove(victim);
     startRelocation(victim.file());
@@ -213,6 +219,7 @@ final class BlobCollector {
     staleEstimateCount = Math.min(staleCount, estimates.size() + newFiles.size());
     passEstimateCount =
         reclaiming ? staleEstimateCount : Math.min(staleEstimateCount, MAX_PASS_ESTIMATE_COUNT);
+    passCopiedBytes = 0;
     passExpiredBytes = (long) MAX_PASS_EXPIRED_FILE_COUNT * options.fileBytes();
     // The originals stay until the next flush, so the copies must not fill the disk.
     LogDirectory directory = options.directory();
@@ -277,7 +284,7 @@ final class BlobCollector {
     int precedingBytes = 0;
     for (int part = 0; part < SAMPLE_COUNT; part++) {
       int sampledByte = (int) ((part + random.nextDouble()) * blobBytes / SAMPLE_COUNT);
-      while (precedingBytes <= sampledByte) {
+      while (precedingBytes <= sampledByte && blobCount < index.getBlobCount()) {
         precedingBytes += index.getLength(blobCount++);
       }
       samples.add(copyBlob(blobCount - 1));
@@ -300,8 +307,8 @@ final class BlobCollector {
     if (!smallVictims.isEmpty()) {
       return smallVictims.element();
     }
-    double totalBytes = 0;
-    long liveBytes = 0;
+    double totalBytes = (double) passCopiedBytes;
+    long liveBytes = passCopiedBytes;
     for (Estimate estimate : estimates) {
       totalBytes += estimate.sizeBytes();
       liveBytes += estimate.getLiveBytes();
@@ -330,7 +337,7 @@ final class BlobCollector {
     Deque<Blob> blobs = source.blobs();
     List<ByteString> keys = blobs.stream().limit(MAX_STEP_LOOKUP_COUNT).map(Blob::key).toList();
     store.beginRelocation(keys);
-    var puts = new WriteBatch();
+    puts.clear();
     try (View view = store.openRowView()) {
       int sizeBytes = 0;
       for (int count = 0; count < keys.size() && sizeBytes < MAX_STEP_BYTES; count++) {

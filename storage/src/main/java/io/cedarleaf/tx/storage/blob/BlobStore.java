@@ -73,6 +73,7 @@ public final class BlobStore implements KeyValueStore {
   private final Object writeLock = new Object();
 
   private final WriteBatch rowWrites = new WriteBatch();
+  private final WriteBatch relocatedPuts = new WriteBatch();
   private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[BlobReference.ENCODED_BYTES]);
   private WriteBatch appendedReferences = new WriteBatch();
 
@@ -314,16 +315,16 @@ public final class BlobStore implements KeyValueStore {
   /** Stores the values again, except where that would undo a write since beginRelocation. */
   void finishRelocation(WriteBatch batch) {
     synchronized (writeLock) {
-      var puts = new WriteBatch();
+      relocatedPuts.clear();
       for (int position = 0;
           position < batch.getSizeBytes();
           position = batch.getNextPosition(position)) {
         if (unchangedKeys.contains(unsafeWrap(batch.copyKey(position)))) {
-          puts.addWrite(batch, position);
+          relocatedPuts.addWrite(batch, position);
         }
       }
       unchangedKeys.clear();
-      write(puts);
+      write(relocatedPuts);
     }
   }
 

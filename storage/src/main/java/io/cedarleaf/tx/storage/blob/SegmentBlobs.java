@@ -30,6 +30,9 @@ final class SegmentBlobs {
   private @Nullable WriteAheadLog log;
   private long referenceCount;
 
+  /** The collector would then empty every segment, which costs more than to copy values at once. */
+  private volatile boolean hasLowSpace;
+
   SegmentBlobs(BlobOptions options, BlobFiles files) {
     this.options = options;
     this.files = files;
@@ -63,6 +66,7 @@ final class SegmentBlobs {
 
   /** Makes the files of all earlier references durable. One call at a time. */
   void sealFiles() throws IOException {
+    hasLowSpace = options.directory().hasLowSpace();
     List<OpenFile> closedFiles;
     synchronized (this) {
       closedFiles = List.copyOf(openFiles);
@@ -86,7 +90,8 @@ final class SegmentBlobs {
         return openFiles.get(index);
       }
     }
-    SharedSegment segment = log == null ? null : log.shareSegment(logPosition, length);
+    SharedSegment segment =
+        log == null || hasLowSpace ? null : log.shareSegment(logPosition, length);
     if (segment == null) {
       return null;
     }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -59,7 +60,8 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public long getCapacityBytes() {
-    return path.toFile().getTotalSpace();
+    File file = path.toFile();
+    return file.getTotalSpace() - file.getFreeSpace() + file.getUsableSpace();
   }
 
   @Override

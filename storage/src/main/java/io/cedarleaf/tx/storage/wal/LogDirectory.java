@@ -50,7 +50,10 @@ public interface LogDirectory {
   /** Makes earlier creations, renames and deletions durable. */
   void sync() throws IOException;
 
-  /** Returns the size of the file system, or 0 if that is unknown. */
+  /**
+   * Returns the size of the file system without its reserved blocks, as df does, or 0 if that is
+   * unknown.
+   */
   long getCapacityBytes();
 
   long getAvailableBytes();

@@ -31,8 +31,11 @@ final class ReplicaComparator {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaComparator.class);
   private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** The rounds that a loop leads get this fraction of its rate, since it also follows others. */
-  private static final int RATE_DIVISOR = 4;
+  /**
+   * Led rounds get this fraction of the rate: a loop also follows others, and rows cost more than
+   * file bytes.
+   */
+  private static final int RATE_DIVISOR = 16;
 
   private record LedRound(
       ComparisonRound round,

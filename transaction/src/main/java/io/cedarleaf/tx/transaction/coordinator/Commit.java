@@ -334,7 +334,9 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
           .logIndex(call.logIndex)
           .commitTimestamp(commitTimestamp);
     }
-    records.markFinal(status, request.fingerprint, commitTimestamp, null);
+    leadership.runWhenPassed(
+        commitTimestamp,
+        () -> records.markFinal(status, request.fingerprint, commitTimestamp, null));
   }
 
   @Override

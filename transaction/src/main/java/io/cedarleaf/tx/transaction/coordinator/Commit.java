@@ -334,9 +334,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
           .logIndex(call.logIndex)
           .commitTimestamp(commitTimestamp);
     }
-    leadership.runWhenPassed(
-        commitTimestamp,
-        () -> records.markFinal(status, request.fingerprint, commitTimestamp, null));
+    records.markFinal(status, request.fingerprint, commitTimestamp, null);
   }
 
   @Override

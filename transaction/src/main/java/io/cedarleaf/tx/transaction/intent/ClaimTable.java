@@ -214,16 +214,8 @@ public final class ClaimTable {
   public void commitIntent(Intent intent, long commitTimestamp) {
     verify(!intent.isReleased(), "the intent at logIndex=%s was released", intent.logIndex);
     // A check writes nothing, but a later write of its key must still be ordered after it.
-    intent.committed = true;
-    intent.resumeWaiters(leadership.context);
-    leadership.runWhenPassed(
-        commitTimestamp,
-        () -> {
-          leadership.raiseFloor(commitTimestamp);
-          if (!intent.isReleased()) {
-            releaseClaim(intent);
-          }
-        });
+    leadership.raiseFloor(commitTimestamp);
+    releaseClaim(intent);
     for (KeyUse use = intent.firstUse; use != null; use = use.next) {
       if (use.writtenKind != null) {
         applyWrite(use.key, use.writtenKind, use.delta, commitTimestamp);

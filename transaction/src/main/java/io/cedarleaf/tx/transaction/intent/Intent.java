@@ -41,9 +41,6 @@ public final class Intent extends Claim implements Proposer {
   /** The home was asked to send the outcome at once. */
   boolean reportedContended;
 
-  /** The effects are applied, at a timestamp that no tick has passed yet. */
-  boolean committed;
-
   boolean blocksWriter;
   boolean blocksOlderWriter;
 
@@ -83,9 +80,7 @@ public final class Intent extends Claim implements Proposer {
 
   /** Returns the lowest snapshot, up to the floor, in which this intent may become a write. */
   public long getBlockedTimestamp() {
-    return unreported || committed
-        ? Long.MAX_VALUE
-        : Math.max(minCommitTimestamp, pushedTimestamp + 1);
+    return unreported ? Long.MAX_VALUE : Math.max(minCommitTimestamp, pushedTimestamp + 1);
   }
 
   /** Takes note of a reply to the home, and returns the least commit timestamp for it to name. */
@@ -95,7 +90,7 @@ public final class Intent extends Claim implements Proposer {
       pushedTimestamp = floor;
       reportedContended = isContended();
     }
-    return Math.max(floor, pushedTimestamp) + 1;
+    return floor + 1;
   }
 
   /** Returns whether this intent has outlasted a failover of its home. */
@@ -107,18 +102,6 @@ public final class Intent extends Claim implements Proposer {
   public boolean isContended() {
     for (KeyUse use = firstUse; use != null; use = use.next) {
       if (use.key.getUses().size() > 1) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns whether this intent adds to a contended counter that was read after timestamp. */
-  public boolean addsToReadCounter(long timestamp) {
-    for (KeyUse use = firstUse; use != null; use = use.next) {
-      if (use.access == Access.ADD
-          && use.key.readTimestamp > timestamp
-          && use.key.getUses().size() > 1) {
         return true;
       }
     }

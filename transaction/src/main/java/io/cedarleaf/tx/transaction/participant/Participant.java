@@ -11,22 +11,17 @@ import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Messages;
-import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidatedReplyEncoder;
 import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
-import java.time.Duration;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of transactions that a home shard coordinates. */
 public final class Participant {
-  private static final long FUTURE_INTERVAL =
-      Timestamps.toInterval(Duration.ofMillis(Integer.getInteger("cedartx.futureMillis", 10)));
-
   private final Validator validator;
   private final Leadership leadership;
   private final ValidateCallDecoder validateCall = new ValidateCallDecoder();
@@ -169,12 +164,7 @@ public final class Participant {
   private long reportMinTimestamp(Intent intent) {
     // A recent floor spares older reads from waiting for the intent.
     leadership.raiseFloor(leadership.ticks.getNewestTick());
-    long newestTick = leadership.ticks.getNewestTick();
-    long future =
-        intent.addsToReadCounter(newestTick - 10 * FUTURE_INTERVAL)
-            ? newestTick + FUTURE_INTERVAL + Timestamps.TICK_SPACING / 2
-            : 0;
-    return intent.recordReport(Math.max(leadership.getFloor(), future));
+    return intent.recordReport(leadership.getFloor());
   }
 
   /** Drops whatever this shard holds of a transaction whose record is ABORTED. */

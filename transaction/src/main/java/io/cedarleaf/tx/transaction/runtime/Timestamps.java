@@ -18,11 +18,6 @@ public final class Timestamps {
 
   private Timestamps() {}
 
-  /** Returns whether timestamp has an offset in the upper half, which marks a future commit. */
-  public static boolean mayBeFuture(long timestamp) {
-    return timestamp % TICK_SPACING > TICK_SPACING / 2;
-  }
-
   /** Returns the microseconds of the tick that corresponds to a wall clock reading. */
   public static long toTickMicros(long epochMicros) {
     return Math.clamp(epochMicros - ORIGIN_EPOCH_MICROS, 1, MAX_WALL_MICROS);

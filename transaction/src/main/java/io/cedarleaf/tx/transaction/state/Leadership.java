@@ -12,7 +12,6 @@ import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
-import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.List;
 import java.util.UUID;
@@ -80,15 +79,6 @@ public final class Leadership {
 
   public void raiseFloor(long timestamp) {
     floor = Math.max(floor, timestamp);
-  }
-
-  /** Runs callback once a tick above timestamp is known, at once unless that may be future. */
-  public void runWhenPassed(long timestamp, Runnable callback) {
-    if (!Timestamps.mayBeFuture(timestamp) || ticks.getNewestTick() > timestamp) {
-      callback.run();
-    } else {
-      ticks.fetchTick(this::isActive, _ -> runWhenPassed(timestamp, callback));
-    }
   }
 
   /** Wraps a callback of the store, so that it runs only during this term. */

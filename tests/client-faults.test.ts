@@ -9,9 +9,13 @@ import {
   type Step,
   UnknownOutcomeError,
 } from "../clients/typescript/src/index.js";
+import { hashIdPrefix } from "../clients/typescript/src/ids.js";
 import { createClient, createKey, restartNodes, signalNode, waitUntil } from "./cluster.js";
 
 type Fault = (send: () => Promise<Response>, signal: AbortSignal) => Promise<Response>;
+
+/** The slot of the partition "hot", as a node computes it. */
+const HOT_SLOT = 2715;
 
 const client = createClient();
 const createSteps = (key: Key): Step[] => [{ op: "add", ...key, delta: 1 }];
@@ -65,6 +69,19 @@ for (const [name, fault] of Object.entries({ loseReply, withholdReply, replaceRe
     assert.equal(await readCounter(key), 1);
   });
 }
+
+test("after a commit names a hot counter, an add to it determines the home", async () => {
+  const [first, hot] = [{ partition: "first" }, { partition: "hot" }];
+  const committed = { status: "COMMITTED", commit_timestamp: "1" };
+  const { faultyClient } = createFaultyClient([
+    async (send) => Response.json({ ...committed, hot_slot: HOT_SLOT }, await send()),
+  ]);
+  assert.deepEqual(await faultyClient.commit(generateId(), createSteps(createKey())), committed);
+
+  const id = faultyClient.generateId([...createSteps(first), ...createSteps(hot)]);
+  const bytes = Buffer.from(id.replaceAll("-", ""), "hex");
+  assert.equal((bytes.readUInt16BE(14) + hashIdPrefix(bytes)) & 0xffff, HOT_SLOT);
+});
 
 test("a refusal after a lost reply is an unknown outcome, which run does not rerun", async () => {
   const key = createKey();

@@ -4,6 +4,8 @@ import { ClusterBinding } from "./cluster-binding.js";
 import { Dispatcher } from "./dispatcher.js";
 import { Endpoint, PROBE_TIMEOUT_MILLIS } from "./endpoint.js";
 import { checkPositiveInteger, ConflictError, createOutcomeError, RefusalError } from "./errors.js";
+import { HotSlots } from "./hot-slots.js";
+import { generateId } from "./ids.js";
 import { ResumePoint } from "./resume-point.js";
 import { Transaction } from "./transaction.js";
 import type {
@@ -40,6 +42,7 @@ export interface ClientOptions {
 /** A client of one cluster. Use one per process; it needs no closing. */
 export class CedartxClient {
   readonly #dispatcher: Dispatcher;
+  readonly #hotSlots = new HotSlots();
   readonly #runTimeoutMillis: number;
 
   constructor(options: ClientOptions) {
@@ -139,11 +142,22 @@ export class CedartxClient {
     return Transaction.restore(this, id, new ResumePoint(id, stagedSteps, stepCount));
   }
 
+  /** Like the function generateId, but an add to a hot counter takes precedence over other writes. */
+  generateId(steps: readonly CommitStep[]): string {
+    const hotAdd = steps.find(
+      (step) =>
+        "op" in step && step.op === "add" && this.#hotSlots.containsPartition(step.partition),
+    );
+    return generateId(hotAdd ? [hotAdd] : steps);
+  }
+
   /** Commits steps at most once per id. Throws AbortedError if the transaction aborts. */
   async commit(id: string, steps: readonly CommitStep[], priority?: string): Promise<Committed> {
     const outcome = await this.#decideOutcome(id, "commit", { steps, priority });
     if (outcome.status !== "COMMITTED") throw createOutcomeError(id, outcome);
-    return outcome;
+    const { hot_slot, ...committed } = outcome as Committed & { hot_slot?: number };
+    if (hot_slot !== undefined) this.#hotSlots.addSlot(hot_slot);
+    return committed;
   }
 
   /** Stages step durably, and returns the digest that the commit lists at index. */

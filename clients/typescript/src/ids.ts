@@ -13,12 +13,19 @@ export function generateId(steps: readonly CommitStep[] = []): string {
   bytes.writeUInt8(0x70 | (bytes.readUInt8(6) & 0x0f), 6);
   bytes.writeUInt8(0x80 | (bytes.readUInt8(8) & 0x3f), 8);
   if (first) {
-    // An ID's slot is its last 16 bits plus the checksum of the rest, with two zero bytes inserted.
-    const hashed = Buffer.concat([bytes.subarray(0, 8), Buffer.alloc(2), bytes.subarray(8, 14)]);
-    const offset = computeCrc32c(Buffer.from(first.partition)) - computeCrc32c(hashed);
+    const offset = getSlot(first.partition) - hashIdPrefix(bytes);
     bytes.writeUInt16BE(offset & SLOT_MASK, 14);
   }
   return bytes.toString("hex").replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+/** An ID's slot is its last 16 bits plus this checksum of the rest, with two zero bytes inserted. */
+export function hashIdPrefix(id: Buffer): number {
+  return computeCrc32c(Buffer.concat([id.subarray(0, 8), Buffer.alloc(2), id.subarray(8, 14)]));
+}
+
+export function getSlot(partition: string): number {
+  return computeCrc32c(Buffer.from(partition)) & SLOT_MASK;
 }
 
 function computeCrc32c(bytes: Uint8Array): number {

@@ -6,7 +6,6 @@ import {
   CedartxError,
   RefusalError,
 } from "./errors.js";
-import { generateId } from "./ids.js";
 import { readKeys, scanRange } from "./paged-read.js";
 import type { ResumePoint } from "./resume-point.js";
 import { StepBuffer } from "./step-buffer.js";
@@ -73,7 +72,7 @@ export class Transaction {
 
   /** Returns the ID. The first call chooses it, so call this after the first write. */
   getId(): string {
-    return (this.#id ??= generateId(this.#buffer.steps));
+    return (this.#id ??= this.#client.generateId(this.#buffer.steps));
   }
 
   /** After stage has succeeded, returns the stepCount at which to resume. */

@@ -213,6 +213,7 @@
 
   <sbe:message name="CommittedReply" id="35">
     <field name="commitTimestamp" id="1" type="int64"/>
+    <field name="hotSlot" id="9" type="int32" description="As in cedartx.v1.Response, or -1."/>
   </sbe:message>
 
   <sbe:message name="ValidateCall" id="36">
@@ -230,6 +231,7 @@
     <field name="logIndex" id="2" type="int64"/>
     <field name="watermark" id="3" type="int64" description="The caller's intents up to this log index are resolved."/>
     <field name="flags" id="4" type="ValidatedFlags"/>
+    <field name="hotSlot" id="9" type="int32" description="As in cedartx.v1.Response, or -1."/>
   </sbe:message>
 
   <sbe:message name="SettleCall" id="38">

@@ -15,6 +15,8 @@ import java.util.zip.CRC32C;
 public final class Sharding {
   public static final int SLOT_COUNT = 1 << 16;
 
+  public static final int NO_SLOT = -1;
+
   private Sharding() {}
 
   /** Returns the CRC-32C of the partition's UTF-8 bytes. */

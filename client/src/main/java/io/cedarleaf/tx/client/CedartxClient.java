@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
@@ -91,8 +92,24 @@ public final class CedartxClient implements AutoCloseable {
     }
   }
 
-  /** Returns a new ID whose home is the shard of the first write, or else of the first step. */
+  /**
+   * Returns whether recent commits have shown that partition has a counter with many adds and
+   * reads.
+   */
+  public boolean hasHotCounter(String partition) {
+    return dispatcher.hotSlots.containsPartition(partition);
+  }
+
+  /**
+   * Returns a new ID whose home is the shard of the first add to a hot counter, or else of the
+   * first write, or else of the first step.
+   */
   public TransactionId generateId(List<Step> steps) {
+    for (Step step : steps) {
+      if (step.getOperation() == Operation.ADD && hasHotCounter(step.getKey().getPartition())) {
+        return generateId(step.getKey().getPartition());
+      }
+    }
     for (Step step : steps) {
       if (WriteOverlay.isWrite(step)) {
         return generateId(step.getKey().getPartition());

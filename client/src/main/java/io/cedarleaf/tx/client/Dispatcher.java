@@ -48,6 +48,8 @@ final class Dispatcher implements Transport.Listener {
   /** A request_id is the call's sequence number followed by this many bits of its send count. */
   private static final int SEND_COUNT_BITS = 16;
 
+  final HotSlots hotSlots;
+
   private final ClientOptions options;
   private final ClientEnvironment environment;
   private final long startNanos;
@@ -73,6 +75,7 @@ final class Dispatcher implements Transport.Listener {
     this.environment = environment;
     startNanos = environment.clock().getNanoTime();
     router = new Router(options.endpoints(), this::sendProbe);
+    hotSlots = new HotSlots(environment.clock());
     limiter = new LoadLimiter(options);
     outbox = new Outbox(environment.transport());
     binding = new ClusterBinding(options);
@@ -142,6 +145,9 @@ final class Dispatcher implements Transport.Listener {
     }
     boolean wasSearching = node.available && !wasAvailable && router.resetSearch();
     for (Response response : responses) {
+      if (response.hasHotSlot()) {
+        hotSlots.addSlot(response.getHotSlot());
+      }
       if (response.hasLeaderHint() && !router.applyHint(response.getLeaderHint())) {
         sendProbe(node); // Its answer is the node's map.
       }

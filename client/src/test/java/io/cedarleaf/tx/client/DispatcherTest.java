@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -48,6 +50,20 @@ class DispatcherTest {
     cluster.getResult(client.commit(ID, STEPS));
     assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:0", "n:2");
     assertThat(cluster.sends.get(0).request().getTimeoutMillis()).isEqualTo(9_750);
+  }
+
+  @Test
+  void putsHomeOnHotCounterForFiveSeconds() {
+    var client = cluster.createConnectedClient();
+    int hotSlot = Sharding.getSlot("hot");
+    var steps = List.of(Steps.add(Steps.key("first", ""), 1), Steps.add(Steps.key("hot", ""), 1));
+    cluster.handler = request -> COMMITTED.toBuilder().setHotSlot(hotSlot).build();
+    var _ = client.commit(ID, steps);
+    cluster.advanceMillis(100);
+
+    assertThat(Sharding.getSlot(client.generateId(steps))).isEqualTo(hotSlot);
+    cluster.advanceMillis(5_000);
+    assertThat(Sharding.getSlot(client.generateId(steps))).isEqualTo(Sharding.getSlot("first"));
   }
 
   @Test

@@ -107,7 +107,11 @@ final class Saver {
       Key noteKey = dataSet.getNoteKey(userIndex);
       int counterIndex = counterSet * Profile.COUNTER_COUNT + profile.sampleCounterIndex(random);
       Key counterKey = dataSet.getCounterKey(counterIndex);
-      Key homeKey = context.options().homeOnCounter ? counterKey : noteKey;
+      Key homeKey =
+          context.options().homeOnCounter
+                  || context.client().hasHotCounter(counterKey.getPartition())
+              ? counterKey
+              : noteKey;
       // Not from the seed: a repeated run must not reuse IDs.
       id =
           TransactionIds.generateId(

@@ -72,6 +72,9 @@ public final class JsonResponses {
   }
 
   private void writeResponse(Response response) {
+    if (response.hasHotSlot()) {
+      json.writeNumberProperty("hot_slot", response.getHotSlot());
+    }
     switch (response.getBodyCase()) {
       case REFUSAL ->
           writeError(response.getRefusal().getCode().name(), response.getRefusal().getMessage());

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
+import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.participant.Validation;
 import io.cedarleaf.tx.transaction.participant.ValidationRequest;
@@ -110,6 +111,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
           shared.validatedDecoder.wrap(
               reply.getBuffer(), reply.getBodyOffset(), ValidatedReplyDecoder.BLOCK_LENGTH, 0);
       logIndex = validated.logIndex();
+      status.hotSlot = Math.max(status.hotSlot, validated.hotSlot());
       isContended = validated.flags().isContended();
       minCommitTimestamp = Math.max(minCommitTimestamp, validated.minCommitTimestamp());
       resolver.recordWatermark(getShard(), validated.watermark());
@@ -334,6 +336,9 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
           .logIndex(call.logIndex)
           .commitTimestamp(commitTimestamp);
     }
+    status.hotSlot =
+        Math.max(
+            status.hotSlot, HotCounters.findHotSlot(homeIntent, leadership.ticks.getNewestTick()));
     records.markFinal(status, request.fingerprint, commitTimestamp, null);
   }
 

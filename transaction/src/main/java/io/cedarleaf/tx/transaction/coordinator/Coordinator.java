@@ -119,7 +119,7 @@ public final class Coordinator {
           RefusalCode.ID_REUSED,
           "the transaction ID was already used with different steps; use a new ID for a new transaction");
     } else if (status.abort == null) {
-      request.responder.sendCommitted(status.commitTimestamp);
+      request.responder.sendCommitted(status.commitTimestamp, status.hotSlot);
     } else {
       request.responder.sendResponse(status.createResponse());
     }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Response;
@@ -34,6 +35,9 @@ final class StatusRecord {
   long fingerprint;
   long commitTimestamp;
   @Nullable Outcome abort;
+
+  /** The slot of a hot counter to which the commit adds. */
+  int hotSlot = Sharding.NO_SLOT;
 
   @Nullable RecordRequest firstRequest;
   @Nullable RecordRequest lastRequest;

@@ -131,8 +131,10 @@ final class ClientRequest {
     gateway.finishRequest(this, gateway.prepareResponse(this).setMessage(response));
   }
 
-  void finishCommit(long commitTimestamp) {
-    gateway.finishRequest(this, gateway.prepareResponse(this).setCommitTimestamp(commitTimestamp));
+  void finishCommit(long commitTimestamp, int hotSlot) {
+    gateway.finishRequest(
+        this,
+        gateway.prepareResponse(this).setCommitTimestamp(commitTimestamp).setHotSlot(hotSlot));
   }
 
   /** Answers with a serialized ReadResult, which is copied during the call. */

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.gateway;
 import static io.cedarleaf.tx.transaction.runtime.WireWriter.computeDelimitedSize;
 import static io.cedarleaf.tx.transaction.runtime.WireWriter.computeVarintSize;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -30,6 +31,7 @@ public final class ClientResponse {
   private Request.BodyCase requestType = Request.BodyCase.BODY_NOT_SET;
   private int hintShard = NO_HINT;
   private int hintNodeId;
+  private int hotSlot = Sharding.NO_SLOT;
   private Response message = Response.getDefaultInstance();
   private long commitTimestamp;
   private @Nullable DirectBuffer readResult;
@@ -63,6 +65,9 @@ public final class ClientResponse {
     if (hintShard != NO_HINT) {
       size += computeDelimitedSize(Response.LEADER_HINT_FIELD_NUMBER, getHintSize());
     }
+    if (hotSlot != Sharding.NO_SLOT) {
+      size += computeVarintSize(Response.HOT_SLOT_FIELD_NUMBER, hotSlot);
+    }
     if (commitTimestamp != 0) {
       return size + computeDelimitedSize(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
     }
@@ -80,6 +85,9 @@ public final class ClientResponse {
       writer.beginDelimited(Response.LEADER_HINT_FIELD_NUMBER, getHintSize());
       writer.writeVarint(LeaderHint.SHARD_FIELD_NUMBER, hintShard);
       writer.writeVarint(LeaderHint.NODE_ID_FIELD_NUMBER, hintNodeId);
+    }
+    if (hotSlot != Sharding.NO_SLOT) {
+      writer.writeVarint(Response.HOT_SLOT_FIELD_NUMBER, hotSlot);
     }
     if (commitTimestamp != 0) {
       writer.beginDelimited(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
@@ -104,6 +112,7 @@ public final class ClientResponse {
     requestId = newRequestId;
     requestType = newRequestType;
     hintShard = NO_HINT;
+    hotSlot = Sharding.NO_SLOT;
     message = Response.getDefaultInstance();
     commitTimestamp = 0;
     readResult = null;
@@ -125,6 +134,11 @@ public final class ClientResponse {
     readResult = buffer;
     readResultOffset = offset;
     readResultLength = length;
+    return this;
+  }
+
+  ClientResponse setHotSlot(int slot) {
+    hotSlot = slot;
     return this;
   }
 

@@ -215,7 +215,7 @@ public final class Gateway {
     @Override
     protected void onReply(TransactionMessage reply) {
       if (reply.getType() == MessageType.COMMITTED) {
-        client.finishCommit(reply.getCommitTimestamp());
+        client.finishCommit(reply.getCommitTimestamp(), reply.getHotSlot());
       } else {
         finishForwarded(client, reply.getReply().getResponse(), isInDoubt());
       }

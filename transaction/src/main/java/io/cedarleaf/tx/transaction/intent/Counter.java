@@ -141,7 +141,7 @@ public final class Counter {
     System.arraycopy(totals, count, totals, 0, deltaCount);
   }
 
-  private int countDeltasUpTo(long timestamp) {
+  int countDeltasUpTo(long timestamp) {
     return SortedLongs.countUpTo(timestamps, 1, deltaCount, timestamp);
   }
 }

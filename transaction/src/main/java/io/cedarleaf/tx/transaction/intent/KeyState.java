@@ -22,6 +22,9 @@ public final class KeyState {
   public long version;
   public @Nullable Counter counter;
 
+  /** The highest snapshot at which the key was read while this object served it. */
+  public long readTimestamp;
+
   /** The adds that the store holds one by one. */
   int unfoldedCount;
 
@@ -60,6 +63,7 @@ public final class KeyState {
     setHead(Head.NEVER_WRITTEN);
     reusedCounter.reset(0, 0);
     loaded = false;
+    readTimestamp = 0;
   }
 
   public List<KeyUse> getUses() {

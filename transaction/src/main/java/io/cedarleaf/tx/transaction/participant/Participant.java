@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.participant;
 
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -156,6 +157,7 @@ public final class Participant {
         .wrap(buffer, TransactionMessage.BODY_OFFSET)
         .minCommitTimestamp(reportMinTimestamp(intent))
         .logIndex(intent.logIndex)
+        .hotSlot(HotCounters.findHotSlot(intent, leadership.ticks.getNewestTick()))
         .watermark(validator.claims.getWatermark(intent.homeShard));
     validatedReply.flags().clear().isContended(intent.isContended());
   }

@@ -100,6 +100,7 @@ abstract class SnapshotRead implements TickWaiter {
   }
 
   final void waitIfBlocked(KeyState key) {
+    key.readTimestamp = Math.max(key.readTimestamp, snapshot);
     if (ReadQueue.mayBeBlocked(key, snapshot)) {
       blockerCount++;
       reader.enqueueRead(this, key);

@@ -85,10 +85,13 @@ public final class Messenger {
         .timeoutMillis(timeoutMillis);
   }
 
-  void sendCommitted(Responder responder, long commitTimestamp) {
+  void sendCommitted(Responder responder, long commitTimestamp, int hotSlot) {
     MutableDirectBuffer buffer =
         reserveReply(responder, MessageType.COMMITTED, CommittedReplyEncoder.BLOCK_LENGTH);
-    committedReply.wrap(buffer, TransactionMessage.BODY_OFFSET).commitTimestamp(commitTimestamp);
+    committedReply
+        .wrap(buffer, TransactionMessage.BODY_OFFSET)
+        .commitTimestamp(commitTimestamp)
+        .hotSlot(hotSlot);
   }
 
   private boolean isLocalCall(int nodeId, int group) {

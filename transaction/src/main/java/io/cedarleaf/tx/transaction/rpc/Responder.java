@@ -23,8 +23,8 @@ public record Responder(
     sendReply(Reply.newBuilder().setResponse(response));
   }
 
-  public void sendCommitted(long commitTimestamp) {
-    messenger.sendCommitted(this, commitTimestamp);
+  public void sendCommitted(long commitTimestamp, int hotSlot) {
+    messenger.sendCommitted(this, commitTimestamp, hotSlot);
   }
 
   public void sendDone() {

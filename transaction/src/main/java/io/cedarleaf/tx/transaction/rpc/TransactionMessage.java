@@ -123,6 +123,11 @@ public final class TransactionMessage {
   }
 
   /** Requires the type COMMITTED. */
+  public int getHotSlot() {
+    return committedReply.wrap(buffer, bodyOffset, CommittedReplyDecoder.BLOCK_LENGTH, 0).hotSlot();
+  }
+
+  /** Requires the type COMMITTED. */
   public long getCommitTimestamp() {
     return committedReply
         .wrap(buffer, bodyOffset, CommittedReplyDecoder.BLOCK_LENGTH, 0)

@@ -174,17 +174,27 @@ class ReadTest extends Scenario {
 
   @Test
   void readOfContendedKeyAsksHomeOnlyWhenResolutionIsOverdue() {
-    participant.holdCommits();
-    startCommit(HOME, add(KEY, 1));
-    startCommit(OTHER, add(KEY, 10));
-    holdResolutions(PARTICIPANT);
-    participant.releaseCommits();
+    commitContendedAdds(2);
     PendingResponse read = startRead(KEY);
     assertThat(cluster.getEventCount(Event.SETTLE_REQUEST)).isZero();
     cluster.advanceMillis(10);
 
     assertThat(read.isDone()).isTrue();
-    assertThat(read.awaitRecord().getCounter()).isEqualTo(11);
+    assertThat(read.awaitRecord().getCounter()).isEqualTo(2);
+  }
+
+  @Test
+  void readWaitsLongerWhileResolutionsAreSlow() {
+    Filter resolutions = commitContendedAdds(50);
+    cluster.advanceMillis(30);
+    resolutions.release();
+    commitContendedAdds(2);
+    PendingResponse read = startRead(KEY);
+    cluster.advanceMillis(50);
+    assertThat(cluster.getEventCount(Event.SETTLE_REQUEST)).isZero();
+    cluster.advanceMillis(10);
+
+    assertThat(read.isDone()).isTrue();
   }
 
   @Test
@@ -217,6 +227,17 @@ class ReadTest extends Scenario {
         .extracting(KeyRecord::getCounter)
         .containsExactly(1L, 1L);
     startRead(KEY).awaitRefusal(UNAVAILABLE);
+  }
+
+  /** Returns the filter that holds their resolutions. */
+  private Filter commitContendedAdds(int addCount) {
+    participant.holdCommits();
+    for (int count = 0; count < addCount; count++) {
+      startCommit(HOME, add(KEY, 1));
+    }
+    Filter resolutions = holdResolutions(PARTICIPANT);
+    participant.releaseCommits();
+    return resolutions;
   }
 
   private void assertReadIsRepeatable(TestGroup group, Key key) {

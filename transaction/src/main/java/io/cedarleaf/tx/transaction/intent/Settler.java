@@ -29,8 +29,11 @@ public final class Settler {
 
   private static final int MAX_QUERY_COUNT = 4_096;
 
-  /** The age from which a read asks about an intent whose resolution it expects. */
-  private static final long RESOLUTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
+  // The bounds of the age from which a read asks about an intent whose resolution it expects.
+  private static final long MIN_RESOLUTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_RESOLUTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final int MEAN_SAMPLE_COUNT = 16;
 
   /** The intents to settle at one home, and the request to it. */
   private final class HomeQueue extends PendingCall {
@@ -118,6 +121,9 @@ public final class Settler {
   /** Intents that block a read, and whose resolution would arrive before the reply to a request. */
   private final List<Intent> awaitedIntents = new ArrayList<>();
 
+  /** The moving average of the age at which contended intents get their resolution. */
+  private long meanResolutionNanos;
+
   public Settler(Leadership leadership, ClaimTable claims) {
     this.leadership = leadership;
     this.claims = claims;
@@ -174,9 +180,13 @@ public final class Settler {
     delayedIntents.clear();
   }
 
+  /** With a fixed timeout, a slow cluster would get the load of these requests on top. */
   private boolean expectsResolution(Intent intent) {
+    long timeoutNanos =
+        Math.clamp(
+            2 * meanResolutionNanos, MIN_RESOLUTION_TIMEOUT_NANOS, MAX_RESOLUTION_TIMEOUT_NANOS);
     return intent.reportedContended
-        && !leadership.context.hasPassed(intent.createdNanos + RESOLUTION_TIMEOUT_NANOS);
+        && !leadership.context.hasPassed(intent.createdNanos + timeoutNanos);
   }
 
   private boolean settleIfOverdue(Intent intent) {
@@ -243,6 +253,10 @@ public final class Settler {
         && intent.logIndex == resolveCall.logIndex()
         && intent.attemptTerm == resolveCall.attemptTerm()
         && intent.attemptSequence == resolveCall.attemptSequence()) {
+      if (intent.reportedContended) {
+        long ageNanos = leadership.context.getNowNanos() - intent.createdNanos;
+        meanResolutionNanos += (ageNanos - meanResolutionNanos) / MEAN_SAMPLE_COUNT;
+      }
       proposeResolution(intent, resolveCall.commitTimestamp(), /* isFinal= */ true);
     }
   }

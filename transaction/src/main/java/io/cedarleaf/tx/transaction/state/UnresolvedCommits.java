@@ -195,7 +195,9 @@ public final class UnresolvedCommits {
     for (int shard = 0; shard < lengths.length; shard++) {
       if (lengths[shard] > 0) {
         row.putInt(shard).putInt(lengths[shard]);
-        Arrays.stream(fieldsByShard[shard], 0, lengths[shard]).forEach(row::putLong);
+        for (int offset = 0; offset < lengths[shard]; offset++) {
+          row.putLong(fieldsByShard[shard][offset]);
+        }
       }
     }
     if (row.flip().hasRemaining()) {

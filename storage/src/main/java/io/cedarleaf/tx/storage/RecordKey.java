@@ -30,10 +30,14 @@ final class RecordKey {
   /** What follows the record key in the key of a delta or a log entry. */
   static final int STEP_SUFFIX_BYTES = VERSION_BYTES + ID_BYTES + Integer.BYTES;
 
+  /** The key is the first keyLength bytes. */
   private final byte[] bytes;
 
-  private RecordKey(byte[] bytes) {
+  private final int keyLength;
+
+  private RecordKey(byte[] bytes, int keyLength) {
     this.bytes = bytes;
+    this.keyLength = keyLength;
   }
 
   static RecordKey encodeKey(int group, Key key) {
@@ -43,12 +47,12 @@ final class RecordKey {
   static RecordKey prependGroup(int group, EncodedKey key) {
     byte[] bytes = ByteBuffer.allocate(Integer.BYTES + key.getLength()).putInt(group).array();
     key.getBuffer().getBytes(key.getOffset(), bytes, Integer.BYTES, key.getLength());
-    return new RecordKey(bytes);
+    return new RecordKey(bytes, bytes.length);
   }
 
   static RecordKey extractFromRow(byte[] row) {
     int itemStart = findStringEnd(row, Table.PREFIX_BYTES) + 1;
-    return new RecordKey(Arrays.copyOf(row, findStringEnd(row, itemStart) + 1));
+    return new RecordKey(row, findStringEnd(row, itemStart) + 1);
   }
 
   Key decodeKey() {
@@ -61,12 +65,12 @@ final class RecordKey {
 
   /** Returns the lower bound of this key's rows. */
   byte[] getStart() {
-    return bytes;
+    return Arrays.copyOf(bytes, keyLength);
   }
 
   /** Returns the lower bound of the next key's rows. */
   byte[] createEnd() {
-    byte[] end = bytes.clone();
+    byte[] end = getStart();
     end[end.length - 1] = 1;
     return end;
   }
@@ -82,33 +86,33 @@ final class RecordKey {
 
   /** Returns a buffer that holds this key and has room for suffixBytes more. */
   ByteBuffer extendKey(int suffixBytes) {
-    return ByteBuffer.allocate(bytes.length + suffixBytes).put(bytes);
+    return ByteBuffer.allocate(keyLength + suffixBytes).put(bytes, 0, keyLength);
   }
 
   boolean containsRow(byte[] row) {
-    return matchesPrefix(row, bytes.length);
+    return matchesPrefix(row, keyLength);
   }
 
   /** Returns whether row has this key's partition and an item that starts with this key's item. */
   boolean isPrefixOfRow(byte[] row) {
-    return matchesPrefix(row, bytes.length - 1);
+    return matchesPrefix(row, keyLength - 1);
   }
 
   long getTimestamp(byte[] row) {
-    return ~ByteBuffer.wrap(row).getLong(bytes.length);
+    return ~ByteBuffer.wrap(row).getLong(keyLength);
   }
 
   byte getType(byte[] row) {
-    return row[bytes.length + Long.BYTES];
+    return row[keyLength + Long.BYTES];
   }
 
   TransactionId getTransactionId(byte[] row) {
-    var buffer = ByteBuffer.wrap(row, bytes.length + VERSION_BYTES, ID_BYTES);
+    var buffer = ByteBuffer.wrap(row, keyLength + VERSION_BYTES, ID_BYTES);
     return TransactionIds.createId(~buffer.getLong(), ~buffer.getLong());
   }
 
   int getStepIndex(byte[] row) {
-    return ~ByteBuffer.wrap(row).getInt(bytes.length + VERSION_BYTES + ID_BYTES);
+    return ~ByteBuffer.wrap(row).getInt(keyLength + VERSION_BYTES + ID_BYTES);
   }
 
   private boolean matchesPrefix(byte[] row, int length) {
@@ -124,7 +128,6 @@ final class RecordKey {
   }
 
   EncodedKey toEncodedKey() {
-    return new EncodedKey()
-        .wrap(new UnsafeBuffer(bytes), Integer.BYTES, bytes.length - Integer.BYTES);
+    return new EncodedKey().wrap(new UnsafeBuffer(bytes), Integer.BYTES, keyLength - Integer.BYTES);
   }
 }

@@ -31,7 +31,12 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
 
   /** Returns null if rowValue is the value itself. */
   static @Nullable BlobReference decodeRowValue(byte @Nullable [] rowValue) {
-    if (rowValue == null || !isAmbiguous(rowValue, 0, rowValue.length)) {
+    return rowValue == null ? null : decodeRowValue(rowValue, rowValue.length);
+  }
+
+  /** The row value is the first length bytes of rowValue. */
+  static @Nullable BlobReference decodeRowValue(byte[] rowValue, int length) {
+    if (!isAmbiguous(rowValue, 0, length)) {
       return null;
     }
     ByteBuffer fields = ByteBuffer.wrap(rowValue).position(1);

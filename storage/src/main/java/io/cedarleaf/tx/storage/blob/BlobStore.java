@@ -500,6 +500,8 @@ public final class BlobStore implements KeyValueStore {
 
   private final class BlobCursor implements Cursor {
     private final Cursor rowCursor;
+    private final byte[] rowValue =
+        new byte[Math.max(options.minBlobBytes(), BlobReference.ENCODED_BYTES)];
     private byte @Nullable [] rowKey;
 
     BlobCursor(Cursor rowCursor) {
@@ -525,13 +527,17 @@ public final class BlobStore implements KeyValueStore {
 
     @Override
     public ValueChecksum getValueChecksum() {
-      BlobReference reference = BlobReference.decodeRowValue(rowCursor.getValue());
+      int length = rowCursor.copyValue(rowValue);
+      if (length > rowValue.length) {
+        return rowCursor.getValueChecksum();
+      }
+      BlobReference reference = BlobReference.decodeRowValue(rowValue, length);
       if (reference != null && !files.hasFile(reference.fileNumber())) {
         throw new DamageException(
             requireNonNull(rowKey), new CorruptBlobException(reference.fileNumber(), "is missing"));
       }
       return reference == null
-          ? rowCursor.getValueChecksum()
+          ? ValueChecksum.computeChecksum(rowValue, length)
           : new ValueChecksum(reference.length(), reference.checksum());
     }
   }

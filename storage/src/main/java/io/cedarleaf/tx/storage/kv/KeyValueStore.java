@@ -44,9 +44,17 @@ public interface KeyValueStore extends AutoCloseable {
 
     byte[] getValue();
 
+    /** Copies as much of the value as fits to buffer, and returns its whole length. */
+    default int copyValue(byte[] buffer) {
+      byte[] value = getValue();
+      System.arraycopy(value, 0, buffer, 0, Math.min(value.length, buffer.length));
+      return value.length;
+    }
+
     /** Describes the result of getValue, without reading a blob. */
     default ValueChecksum getValueChecksum() {
-      return ValueChecksum.computeChecksum(getValue());
+      byte[] value = getValue();
+      return ValueChecksum.computeChecksum(value, value.length);
     }
   }
 

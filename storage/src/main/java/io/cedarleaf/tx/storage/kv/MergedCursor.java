@@ -44,6 +44,11 @@ final class MergedCursor implements Cursor {
     return newerSelected ? newer.getValue() : older.getValue();
   }
 
+  @Override
+  public int copyValue(byte[] buffer) {
+    return newerSelected ? Cursor.super.copyValue(buffer) : older.copyValue(buffer);
+  }
+
   private byte @Nullable [] selectRow() {
     newerSelected = false;
     while (newerKey != null && (endKey == null || Arrays.compareUnsigned(newerKey, endKey) < 0)) {

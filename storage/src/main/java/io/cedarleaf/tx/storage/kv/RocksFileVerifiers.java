@@ -100,7 +100,8 @@ final class RocksFileVerifiers {
       return false;
     }
     block.get(typeAndContent);
-    return ValueChecksum.computeChecksum(typeAndContent).checksum() == expected;
+    return ValueChecksum.computeChecksum(typeAndContent, typeAndContent.length).checksum()
+        == expected;
   }
 
   private static void verifyCurrentFile(Path file) throws IOException {

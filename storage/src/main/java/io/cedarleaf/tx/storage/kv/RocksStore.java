@@ -523,6 +523,11 @@ public final class RocksStore implements KeyValueStore {
       return iterator.value();
     }
 
+    @Override
+    public int copyValue(byte[] buffer) {
+      return iterator.value(buffer);
+    }
+
     private byte @Nullable [] readKey() {
       if (iterator.isValid()) {
         return iterator.key();

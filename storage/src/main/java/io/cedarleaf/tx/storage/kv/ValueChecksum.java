@@ -4,9 +4,10 @@ import java.util.zip.CRC32C;
 
 /** The length and CRC-32C of a value. */
 public record ValueChecksum(int length, int checksum) {
-  static ValueChecksum computeChecksum(byte[] value) {
+  /** Describes the first length bytes of value. */
+  public static ValueChecksum computeChecksum(byte[] value, int length) {
     var checksum = new CRC32C();
-    checksum.update(value);
-    return new ValueChecksum(value.length, (int) checksum.getValue());
+    checksum.update(value, 0, length);
+    return new ValueChecksum(length, (int) checksum.getValue());
   }
 }

@@ -26,7 +26,6 @@ An independent reading found these. Each needs a second fault, a sole replica, a
 | Limit | What would close it |
 |---|---|
 | A founder that is wiped during a move to it, and copies a map from before the move, takes the replica for new. It is now lost once a candidate names it while its log does not list it. It is not if a leader has first refilled part of its log, and that leader's disk is then lost too | A durable flag from the copy of a map until that map has been current |
-| A deleted newest log segment looks like an old disk, which loses commits on a sole replica or on two replicas | A durable record of the newest segment's number |
 | A replica whose digest differs from the majority's serves until the end of the scrub pass | A handover of its leadership at the second mismatch |
 | `trust-disk` without `--accept-data-loss` drops the map's committed position, which is evidence of a loss | Dropping it only with that option, and a status line that says so |
 

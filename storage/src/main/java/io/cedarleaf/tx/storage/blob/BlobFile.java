@@ -111,7 +111,11 @@ final class BlobFile {
   }
 
   byte[] readBytes(long offset, int length) throws IOException {
-    return readBytes(getFile(), offset, ByteBuffer.allocate(length)).array();
+    return readBytes(offset, ByteBuffer.allocate(length)).array();
+  }
+
+  ByteBuffer readBytes(long offset, ByteBuffer target) throws IOException {
+    return readBytes(getFile(), offset, target);
   }
 
   /** Fills target from source, which is this file or its index file, and flips it. */

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.blob;
 
 import static java.util.Comparator.comparingInt;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -26,6 +27,7 @@ final class BlobVerifier implements FileCheck.Verifier {
   /** The indexes of the blobs that remain to be verified, in file order. */
   private List<Integer> blobIndexes = List.of();
 
+  private byte[] bytes = {};
   private int damagedBlobCount;
 
   BlobVerifier(BlobStore store, BlobFile file, long sizeBytes) {
@@ -62,6 +64,8 @@ final class BlobVerifier implements FileCheck.Verifier {
     if (!blobIndexes.isEmpty()) {
       return end;
     }
+    // The scrubber keeps its checks until the end of a pass.
+    bytes = new byte[0];
     index = new BlobIndexReader();
     blobIndexes = List.of();
     if (damagedBlobCount > 0) {
@@ -72,9 +76,9 @@ final class BlobVerifier implements FileCheck.Verifier {
 
   private List<ByteString> findUnverifiedKeys(List<Integer> step, int start, int end)
       throws IOException {
-    byte[] bytes;
+    bytes = Bytes.ensureCapacity(bytes, end - start, (end - start) / 8);
     try {
-      bytes = file.readBytes(start, end - start);
+      file.readBytes(start, ByteBuffer.wrap(bytes, 0, end - start));
     } catch (CorruptBlobException unreadableRange) {
       return step.stream().map(index::copyKey).toList();
     }

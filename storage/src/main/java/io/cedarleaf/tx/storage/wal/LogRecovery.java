@@ -58,6 +58,10 @@ final class LogRecovery {
         index.markMissingStart();
       }
     }
+    if (files.getMarkedSequence() > (segments.isEmpty() ? 0 : segments.getLast().sequence)) {
+      recordProblem(files.getMarkedSequence(), "is missing");
+      index.markGap();
+    }
     directory.sync();
     return segments;
   }
@@ -70,7 +74,7 @@ final class LogRecovery {
   /** Without the header's salt no frame is valid, so the whole segment becomes a gap. */
   private Segment openSegment(String name) throws IOException {
     LogFile file = files.openFile(name);
-    long sequence = Long.parseLong(name, 0, name.indexOf('.'), 10);
+    long sequence = Segment.parseSequence(name);
     Segment segment = null;
     if (file.getSize() >= LogFormat.SEGMENT_HEADER_BYTES) {
       ByteBuffer header = readBytes(file, 0, LogFormat.SEGMENT_HEADER_BYTES);

@@ -56,6 +56,10 @@ final class Segment {
     return Strings.padStart(Long.toString(sequence), 16, '0') + suffix;
   }
 
+  static long parseSequence(String name) {
+    return Long.parseLong(name, 0, name.indexOf('.'), 10);
+  }
+
   String getName() {
     return formatName(sequence, SUFFIX);
   }

@@ -17,6 +17,7 @@ final class SegmentFiles {
   private static final int MAX_SPARE_COUNT = 16;
 
   private final LogDirectory directory;
+  private final NewestSegmentMark newestMark;
   private final Queue<LogFile> openFiles = new ConcurrentLinkedQueue<>();
   private final Queue<String> spareNames = new ConcurrentLinkedQueue<>();
 
@@ -26,8 +27,14 @@ final class SegmentFiles {
   /** The spares at the last deleteUnusedSpares. */
   private List<String> oldSpareNames = List.of();
 
-  SegmentFiles(LogDirectory directory) {
+  SegmentFiles(LogDirectory directory) throws IOException {
     this.directory = directory;
+    newestMark = new NewestSegmentMark(directory);
+  }
+
+  /** Returns the sequence of the {@link NewestSegmentMark}, or 0. */
+  long getMarkedSequence() {
+    return newestMark.getSequence();
   }
 
   LogFile openFile(String name) throws IOException {
@@ -51,6 +58,7 @@ final class SegmentFiles {
     writeAndSync(frame);
     directory.renameFile(name, segment.getName());
     directory.sync();
+    newestMark.storeSequence(segment.sequence);
   }
 
   void linkFile(Segment segment, LogDirectory target, String name) throws IOException {

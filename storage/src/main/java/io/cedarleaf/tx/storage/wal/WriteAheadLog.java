@@ -102,7 +102,8 @@ public final class WriteAheadLog implements AutoCloseable {
       log.segments.addAll(recovery.recoverSegments());
       log.recoveryProblem = recovery.getFirstProblem();
       // The new segment records where the last one ends, which cuts off a torn tail for good.
-      log.startSegment();
+      // It skips the sequence of a missing one, so that each later start finds that gap too.
+      log.startSegment(files.getMarkedSequence() + 1);
       log.closeFrame();
       files.writeFrame(log.writingFrame);
       log.finishWrite();
@@ -322,7 +323,7 @@ public final class WriteAheadLog implements AutoCloseable {
       last.closed = true;
     }
     if (last.closed && !isFrameOpen) {
-      startSegment();
+      startSegment(last.sequence + 1);
       sync(() -> {});
     }
     nextExpiredSequence = segments.getLast().sequence;
@@ -394,7 +395,7 @@ public final class WriteAheadLog implements AutoCloseable {
       return openFrame;
     }
     Segment last = segments.getLast();
-    return isFull(last) || last.closed ? startSegment() : startFrame();
+    return isFull(last) || last.closed ? startSegment(last.sequence + 1) : startFrame();
   }
 
   private Frame startFrame() {
@@ -404,13 +405,13 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /** Opens the new segment's first frame, which carries forward all but the entries. */
-  private Frame startSegment() {
+  private Frame startSegment(long minSequence) {
     Segment last = segments.peekLast();
     long salt = environment.getNowNanos();
     segments.add(
         last == null
-            ? new Segment(1, salt, 0)
-            : new Segment(last.sequence + 1, salt, last.sizeBytes));
+            ? new Segment(minSequence, salt, 0)
+            : new Segment(Math.max(minSequence, last.sequence + 1), salt, last.sizeBytes));
     Frame frame = startFrame();
     for (int group : index.getGroups()) {
       frame.addRecord(createRecord(group).setHardState(index.getHardState(group)).build());

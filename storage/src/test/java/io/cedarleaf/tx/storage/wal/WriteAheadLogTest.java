@@ -66,6 +66,7 @@ class WriteAheadLogTest {
       assertThat(environment.getFatalErrors()).allMatch(e -> e.getMessage().contains("injected"));
       directory.crash(random);
       openLog(directory);
+      assertThat(log.getRecoveryProblem()).isEmpty();
       for (int group = 0; group < GROUP_COUNT; group++) {
         states.set(group, readGroup(group, history));
       }
@@ -84,7 +85,9 @@ class WriteAheadLogTest {
       log.releaseEntries(0, index - 1);
     }
     environment.runUntilIdle();
-    assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(3);
+    assertThat(disk.listFiles())
+        .filteredOn(name -> !name.endsWith(".newest"))
+        .hasSizeLessThanOrEqualTo(3);
     assertThat(log.getSizeBytes()).isLessThan(3 * 4096);
     log.close();
     openLog(disk);
@@ -124,7 +127,7 @@ class WriteAheadLogTest {
     openLog(directory);
     log.appendEntries(1, List.of(createEntry(1, 1, 10)));
     IntStream.rangeClosed(1, 20).forEach(this::appendAndSync);
-    directory.deleteFile(directory.listFiles().get(position));
+    directory.deleteFile(listSegments(directory).get(position));
     openLog(directory);
     assertThat(log.getRecoveryProblem().orElseThrow()).contains("is missing");
     openLog(directory);
@@ -132,9 +135,21 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void reportsAMissingNewestSegmentAtEveryStart() throws IOException {
+    writeAllGroups();
+    directory.crash(random);
+    directory.deleteFile(listSegments(directory).getLast());
+    for (int startCount = 0; startCount < 2; startCount++) {
+      openLog(directory);
+      assertThat(findLostGroups(createCheckpoint(0, 0))).containsExactly(0, 1, 2);
+      assertThat(log.getRecoveryProblem().orElseThrow()).contains("2.wal in memory is missing");
+    }
+  }
+
+  @Test
   void reportsEveryGroupWhoseVoteAnUnreadableFrameMayHoldUntilItIsRecovered() throws IOException {
     writeAllGroups();
-    directory.openFile(directory.listFiles().getLast()).write(500, ByteBuffer.allocate(300));
+    directory.openFile(listSegments(directory).getLast()).write(500, ByteBuffer.allocate(300));
     SnapshotMetadata checkpoint = createCheckpoint(ENTRY_COUNT, 1);
     openLog(directory);
     assertThat(findLostGroups(checkpoint)).containsExactly(0, 1, 2);
@@ -153,7 +168,7 @@ class WriteAheadLogTest {
       log.appendEntries(0, List.of(createEntry(1, 1, dataBytes)));
       log.sync(() -> {});
       environment.runUntilIdle();
-      LogDirectory.LogFile file = disk.openFile(disk.listFiles().getFirst());
+      LogDirectory.LogFile file = disk.openFile(listSegments(disk).getFirst());
       file.write(file.getSize() / 512 * 512, ByteBuffer.allocate(512));
       openLog(disk);
       assertThat(log.getRecoveryProblem()).as("dataBytes=%s", dataBytes).isEmpty();
@@ -163,7 +178,7 @@ class WriteAheadLogTest {
   @Test
   void endsAReadBeforeADamagedEntry() throws IOException {
     writeEntries(3);
-    flipByte(directory, directory.listFiles().getFirst(), 1100);
+    flipByte(directory, listSegments(directory).getFirst(), 1100);
     List<Entry> entries = environment.awaitResult(done -> log.readEntries(0, 1, 3, 1 << 20, done));
     assertThat(entries).extracting(Entry::getIndex).containsExactly(1L);
   }
@@ -352,6 +367,10 @@ class WriteAheadLogTest {
   private void appendData(int group, Entry entry) {
     var data = new UnsafeBuffer(entry.getData().toByteArray());
     log.appendEntry(group, entry.getIndex(), entry.getTerm(), data, 0, data.capacity());
+  }
+
+  private static List<String> listSegments(LogDirectory source) throws IOException {
+    return source.listFiles().stream().filter(name -> name.endsWith(Segment.SUFFIX)).toList();
   }
 
   private void syncLog() {

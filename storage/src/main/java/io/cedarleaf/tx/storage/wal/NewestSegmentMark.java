@@ -1,0 +1,44 @@
+package io.cedarleaf.tx.storage.wal;
+
+import java.io.IOException;
+
+/**
+ * An empty file whose name holds the sequence of the newest segment. No other segment would reveal
+ * the loss of that one. Used by one thread at a time.
+ */
+final class NewestSegmentMark {
+  private static final String SUFFIX = ".newest";
+
+  private final LogDirectory directory;
+  private long sequence;
+
+  NewestSegmentMark(LogDirectory directory) throws IOException {
+    this.directory = directory;
+    for (String name : directory.listFiles().stream().sorted().toList()) {
+      if (name.endsWith(SUFFIX)) {
+        // A crash during a rename may leave both names.
+        if (sequence > 0) {
+          directory.deleteFile(Segment.formatName(sequence, SUFFIX));
+        }
+        sequence = Segment.parseSequence(name);
+      }
+    }
+  }
+
+  /** Returns 0 if there is no mark. */
+  long getSequence() {
+    return sequence;
+  }
+
+  /** Blocks until the mark is durable. The name of that segment must be durable already. */
+  void storeSequence(long newSequence) throws IOException {
+    String name = Segment.formatName(newSequence, SUFFIX);
+    if (sequence == 0) {
+      directory.openFile(name).close();
+    } else {
+      directory.renameFile(Segment.formatName(sequence, SUFFIX), name);
+    }
+    directory.sync();
+    sequence = newSequence;
+  }
+}

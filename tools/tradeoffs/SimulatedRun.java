@@ -20,12 +20,12 @@ final class SimulatedRun {
   private final Samples samples;
   private final CedartxClient client;
   private final SplittableRandom random;
-  private final boolean homeOnCounter;
+  private final String home;
   private int userCount;
   private boolean stopped;
 
-  private SimulatedRun(boolean homeOnCounter, long seed) {
-    this.homeOnCounter = homeOnCounter;
+  private SimulatedRun(String home, long seed) {
+    this.home = home;
     random = new SplittableRandom(seed);
     ClusterConfig defaults = ClusterConfig.create(Samples.CLUSTER_SIZE, Samples.SHARD_COUNT);
     var config =
@@ -50,9 +50,9 @@ final class SimulatedRun {
                         samples.intercept(request, r -> options.interceptor().intercept(r, next))));
   }
 
-  /** The arguments are the home (note or counter) and the seed. */
+  /** The arguments are the home (note, counter or hint) and the seed. */
   public static void main(String[] arguments) {
-    new SimulatedRun(arguments[0].equals("counter"), Long.parseLong(arguments[1])).runPhases();
+    new SimulatedRun(arguments[0], Long.parseLong(arguments[1])).runPhases();
   }
 
   private void runPhases() {
@@ -60,7 +60,7 @@ final class SimulatedRun {
     cluster.runFor(Duration.ofSeconds(5));
     Samples.FaultPlan plan = Samples.planFaults(cluster.getMap());
     generateLoad();
-    long steadyNanos = runForSeconds(1);
+    long steadyNanos = runForSeconds(2);
     long entryCount = -countEntries();
     Map<String, Long> countsBefore = cluster.getEventCounts();
     long cpuNanos = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
@@ -147,7 +147,9 @@ final class SimulatedRun {
             getKey("note/", user), createValue(profile.sampleNoteBytes(random)), Versions.ABSENT);
     Step add = Steps.add(getKey("citation/", profile.sampleCounterIndex(random)), 1);
     Step append = Steps.append(getKey("progress/", user), createValue(100));
-    TransactionId id = client.generateId((homeOnCounter ? add : put).getKey().getPartition());
+    TransactionId id =
+        client.generateId(
+            home.equals("hint") ? List.of(put, add) : List.of(home.equals("note") ? put : add));
     if (random.nextDouble() >= profile.getStagedFraction()) {
       sendCommit(id, List.of(put, add, append));
       return;

@@ -16,6 +16,8 @@ It is not the default for three reasons:
 
 The choice is only the transaction ID: see [choosing the home shard](../docs/java-client.md#choosing-the-home-shard), and `workload run --home-on-counter`.
 
+Clients have since learned to make this choice by themselves, on a hint from the server: see [viral-reads.md](viral-reads.md).
+
 ## Method
 
 As in [parallel-commit.md](parallel-commit.md#method), in the same alternating series, with `tools/tradeoffs/run simulated|processes note|counter SEED`. Both sides use the flip. Each cell lists all three runs, times are in milliseconds, and a failed request counts as ∞. With `counter`, every save has its home on its own counter's shard, viral or not.

@@ -7,6 +7,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 WRITE_KINDS = {"put": "value", "add": "counter", "append": "log", "delete": "absent"}
+EXPIRED_OUTCOMES = {("ABORTED", "SNAPSHOT_EXPIRED"), ("ABORTED", "TIMED_OUT")}
 
 
 class State(NamedTuple):
@@ -70,7 +71,9 @@ class Checker:
                 self.check_no_majority(event)
             elif event["kind"] == "backup":
                 self.check_restore(event, [other for other in history if other.get("restored")])
-            if event.get("code") in (400, 500):
+            if event.get("outlives_snapshot") and get_outcome(event) in EXPIRED_OUTCOMES:
+                self.violations["staged conditions stay checkable"].append(event)
+            if event.get("code") in ((500,) if event.get("may_be_invalid") else (400, 500)):
                 self.violations["unexpected error"].append(event)
         self.check_real_time_order()
 

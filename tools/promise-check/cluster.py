@@ -12,18 +12,18 @@ from collections import Counter
 from pathlib import Path
 
 from concurrency import FORK
-from proxy import Proxies
+from proxy import HOST, TWIN, TWIN_HOST, Proxies
 
 CEDARTX = str(Path(__file__).resolve().parents[2] / "bin" / "cedartx")
-HOST = "127.0.0.1"
 MAX_NODE_COUNT = 32
 PORT_COUNT = 3 * MAX_NODE_COUNT
+SUPERSEDED_EXIT_CODE = 80
 EVENT_PATTERN = re.compile(r'^cedartx_events_total{event="(\w+)"} (\S+)', re.MULTILINE)
 
 
-def send_request(port, method, path, body=None, timeout_seconds=3.0):
+def send_request(port, method, path, body=None, timeout_seconds=3.0, host=HOST):
     """Returns the HTTP code and the reply as a dict. Code 0 means that no reply arrived."""
-    connection = http.client.HTTPConnection(HOST, port, timeout=timeout_seconds)
+    connection = http.client.HTTPConnection(host, port, timeout=timeout_seconds)
     try:
         connection.request(method, path, None if body is None else json.dumps(body).encode())
         response = connection.getresponse()
@@ -54,21 +54,25 @@ class Cluster:
         directory.mkdir(parents=True)
         for node in range(node_count + 1):
             port = base_port + MAX_NODE_COUNT + node
-            self.proxies.start_proxy(node, (HOST, port), (HOST, port + MAX_NODE_COUNT))
+            self.proxies.start_proxy(node, port, port + MAX_NODE_COUNT)
+        for host in (HOST, TWIN_HOST):
+            (directory / f"hosts-{host}").write_text(f"{host} localhost\n")
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        self.kill_nodes(*self.processes)
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
         self.proxies.stop_proxies()
 
     @property
     def members(self):
         return [node for node, is_member in enumerate(self.member_flags) if is_member]
 
-    def get_address(self, block, node):
-        return f"{HOST}:{self.base_port + block * MAX_NODE_COUNT + node}"
+    def get_address(self, block, node, host=HOST):
+        return f"{host}:{self.base_port + block * MAX_NODE_COUNT + node}"
 
     def get_data_directory(self, node):
         return self.directory / f"node-{node}"
@@ -89,34 +93,47 @@ class Cluster:
         self.start_nodes(*self.members)
 
     def start_nodes(self, *nodes):
-        founders = ",".join(self.get_address(1, founder) for founder in self.founders)
+        """Starts each of nodes. TWIN starts a second process of proxies.twin_node."""
+        founders = ",".join(self.get_address(1, founder, "localhost") for founder in self.founders)
         for node in nodes:
+            host, node_id = self.locate_process(node)
             options = {
                 "data-directory": self.get_data_directory(node),
-                "client-address": self.get_address(0, node),
-                "peer-address": self.get_address(1, node),
-                "peer-bind-address": self.get_address(2, node),
-                "peers" if node in self.founders else "join": founders,
-                "machine-id": f"machine-{node}",
+                "client-address": self.get_address(0, node_id),
+                "client-bind-address": self.get_address(0, node_id, host),
+                "peer-address": self.get_address(1, node_id, "localhost"),
+                "peer-bind-address": self.get_address(2, node_id, host),
+                "peers" if node_id in self.founders else "join": founders,
+                "machine-id": f"machine-{node_id}",
                 "loops": 2,
                 "store-memory-mib": 128,
+                "scrub-interval": "10s",
             } | self.node_options
+            java_options = "-Xmx1g -XX:ActiveProcessorCount=3"
+            java_options += f" -Djdk.net.hosts.file={self.directory}/hosts-{host}"
             with open(self.directory / f"node-{node}.log", "ab") as log:
                 self.processes[node] = subprocess.Popen(
                     [CEDARTX, "node", "start", *(f"--{k}={v}" for k, v in options.items())],
                     stdout=log,
                     stderr=log,
-                    env=os.environ | {"CEDARTX_JAVA_OPTIONS": "-Xmx1g -XX:ActiveProcessorCount=3"},
+                    env=os.environ | {"CEDARTX_JAVA_OPTIONS": java_options},
                 )
+
+    def locate_process(self, node):
+        """Returns the host and the node ID of node, which may be TWIN."""
+        return (TWIN_HOST, self.proxies.twin_node.value) if node == TWIN else (HOST, node)
 
     def signal_nodes(self, signal_number, *nodes):
         for node in nodes:
             self.processes[node].send_signal(signal_number)
 
-    def kill_nodes(self, *nodes):
+    def kill_nodes(self, *nodes, allowed_exit_code=None):
+        """Fails if one of nodes has already exited, unless with allowed_exit_code."""
         self.signal_nodes(signal.SIGKILL, *nodes)
         for node in nodes:
-            self.processes[node].wait()
+            exit_code = self.processes[node].wait()
+            if exit_code not in (-signal.SIGKILL, allowed_exit_code):
+                raise RuntimeError(f"node={node} crashed: exit_code={exit_code}")
 
     def replace_disk(self, node, replacement=None):
         shutil.rmtree(self.get_data_directory(node))
@@ -130,7 +147,8 @@ class Cluster:
     def wait_until_ready(self, nodes=None, path="/readyz", timeout_seconds=120):
         deadline = time.monotonic() + timeout_seconds
         for node in nodes or self.members:
-            while send_request(self.base_port + node, "GET", path)[0] != 200:
+            host, node_id = self.locate_process(node)
+            while send_request(self.base_port + node_id, "GET", path, host=host)[0] != 200:
                 exit_code = self.processes[node].poll()
                 if exit_code is not None or time.monotonic() > deadline:
                     raise RuntimeError(f"node={node} is not ready: exit_code={exit_code}")

@@ -15,7 +15,11 @@ def generate_corruptions(history):
         c for c in checker.commits.values() if c.steps[0]["partition"].startswith("citation/")
     )
     acknowledgment = next(e for e in checker.requests[commit.id] if get_outcome(e))
-    edit = next(c for c in checker.commits.values() if c.steps[0]["partition"].startswith("note/"))
+    edit = next(
+        c
+        for c in checker.commits.values()
+        if c.steps[0]["partition"].startswith("note/") and c.steps[0]["expected_version"] != "any"
+    )
     last_timestamp = max(c.timestamp for c in checker.commits.values())
 
     def add_commit(steps, timestamp, code=200, **reply):
@@ -30,6 +34,9 @@ def generate_corruptions(history):
     yield "write skew", "stale version refused", add_commit([check], last_timestamp + 1)
     conflict = {"status": "ABORTED", "reason": "CONFLICT", "conflicts": commit.steps}
     yield "false conflict", "no false conflict", add_commit(commit.steps, 0, 409, **conflict)
+    expired = add_commit(commit.steps, 0, 409, status="ABORTED", reason="SNAPSHOT_EXPIRED")
+    expired[-1]["outlives_snapshot"] = True
+    yield "expired staged condition", "staged conditions stay checkable", expired
     aborted = acknowledgment | {"reply": {"status": "ABORTED", "reason": "REQUESTED"}}
     yield "changed outcome", "one final outcome", [*events, aborted]
     read = next(filter(is_fresh_read, events))

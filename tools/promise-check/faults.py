@@ -7,6 +7,11 @@ import shutil
 import signal
 import time
 
+from cluster import SUPERSEDED_EXIT_CODE
+from damage import flip_random_bytes, flip_value_bytes
+from proxy import TWIN
+from workload import ARCHIVE_KEYS, ARCHIVE_PARTITIONS, NOTES, create_id, create_put, retry_request
+
 
 @contextlib.contextmanager
 def record_interval(workload, kind):
@@ -36,6 +41,20 @@ def wake_isolated_leader(cluster, workload, node):
     cluster.preferred_node.value = -1
 
 
+def pause_nodes_in_turn(cluster, _workload, _node):
+    """Each pause lasts about one election timeout, so leaders resume while they are replaced."""
+    for node in random.choices(cluster.members, k=8):
+        cluster.signal_nodes(signal.SIGSTOP, node)
+        time.sleep(random.uniform(0.4, 1.2))
+        cluster.signal_nodes(signal.SIGCONT, node)
+        time.sleep(random.uniform(0, 0.8))
+
+
+def block_links_across(cluster, side):
+    nodes = [*cluster.members, TWIN]
+    cluster.proxies.block_links((a, b) for a in nodes for b in nodes if (a in side) != (b in side))
+
+
 def change_partitions(cluster, _workload, _node):
     links = [(a, b) for a in cluster.members for b in cluster.members if a != b]
     for _ in range(6):
@@ -46,10 +65,7 @@ def change_partitions(cluster, _workload, _node):
 def split_cluster(cluster, _workload, node):
     """Separates node and up to half of the cluster from the rest. Clients reach both sides."""
     side = {node, *random.sample(cluster.members, len(cluster.members) // 2 - 1)}
-    members = cluster.members
-    cluster.proxies.block_links(
-        (a, b) for a in members for b in members if (a in side) != (b in side)
-    )
+    block_links_across(cluster, side)
     time.sleep(4)
 
 
@@ -102,6 +118,80 @@ def roll_back_disk(cluster, workload, _node):
     cluster.start_nodes(*current)
 
 
+def run_twin(cluster, node, is_admitted):
+    """Splits the cluster between node and its twin, which has an empty or a cloned disk.
+
+    If is_admitted, the twin has replaced the paused node before the split.
+    """
+    others = [member for member in cluster.members if member != node]
+    twin_side = {TWIN, *random.sample(others, len(others) // 2)}
+    twin_directory = cluster.get_data_directory(TWIN)
+    cluster.signal_nodes(signal.SIGSTOP, node)
+    if random.random() < 0.6:
+        time.sleep(0.2)  # Running system calls finish after the signal.
+        shutil.copytree(cluster.get_data_directory(node), twin_directory)
+    if is_admitted:
+        cluster.proxies.route_to_twin(node, {TWIN, *others})
+        cluster.start_nodes(TWIN)
+        cluster.wait_until_ready([TWIN])
+    cluster.proxies.route_to_twin(node, twin_side)
+    block_links_across(cluster, twin_side)
+    cluster.signal_nodes(signal.SIGCONT, node)
+    if not is_admitted:
+        cluster.start_nodes(TWIN)
+    time.sleep(6 if is_admitted else 12)
+    cluster.proxies.block_links([])
+    time.sleep(3)
+    cluster.kill_nodes(node, TWIN, allowed_exit_code=SUPERSEDED_EXIT_CODE)
+    print(f"  exit_codes={[cluster.processes[n].returncode for n in (node, TWIN)]}", flush=True)
+    cluster.proxies.route_to_twin(-1, ())
+    cluster.replace_disk(node, twin_directory)
+    cluster.start_nodes(node)
+
+
+def split_after_twin_starts(cluster, _workload, node):
+    run_twin(cluster, node, is_admitted=True)
+
+
+def split_before_twin_starts(cluster, _workload, node):
+    run_twin(cluster, node, is_admitted=False)
+
+
+def restart_during_outage(cluster, workload, node):
+    """Once node is demoted, the shards must serve after a restart of another, even a wiped one."""
+    other = random.choice([member for member in cluster.members if member != node])
+    cluster.kill_nodes(node)
+    time.sleep(30)
+    random.choice([kill_node, wipe_disk])(cluster, workload, other)
+    workload.read_all_keys()
+    steps = [create_put(note, "any") for note in NOTES]
+    retry_request(lambda: workload.send_commit(create_id(), steps))
+    cluster.start_nodes(node)
+
+
+def damage_files(cluster, workload, node):
+    flip_random_bytes(cluster.get_data_directory(node))
+    workload.read_all_keys()
+    kill_node(cluster, workload, node)
+
+
+def damage_values(cluster, workload, _node):
+    """Damages the values of three shards, each on another node, and then restarts all nodes."""
+    nodes = random.sample(cluster.members, len(cluster.members))
+    for partition in ARCHIVE_PARTITIONS:
+        reply = workload.read_with_retry([k for k in ARCHIVE_KEYS if k["partition"] == partition])
+        values = [record["value"] for record in reply["records"] if "value" in record][:8]
+        for node in nodes:
+            if flip_count := flip_value_bytes(cluster.get_data_directory(node), values):
+                print(f"  partition={partition} node={node} flip_count={flip_count}", flush=True)
+                nodes.remove(node)
+                break
+    workload.read_all_keys()
+    restart_all_nodes(cluster, workload, None)
+    cluster.wait_until_ready()
+    workload.read_all_keys()
+
+
 def take_backup(cluster, workload, node):
     with record_interval(workload, "backup") as event:
         cluster.kill_nodes(node)
@@ -134,11 +224,17 @@ REPEATED_FAULTS = [
     restart_all_nodes,
     wipe_disk,
     roll_back_disk,
+    pause_nodes_in_turn,
+    split_after_twin_starts,
+    split_before_twin_starts,
+    restart_during_outage,
 ]
+# Damage can stay undetected, so repeating it could reach every replica of a shard.
+SINGLE_FAULTS = [take_backup, replace_node, damage_files, damage_values]
 
 
 def inject_faults(cluster, workload, round_count):
-    faults = [*REPEATED_FAULTS * round_count, take_backup, replace_node]
+    faults = [*REPEATED_FAULTS * round_count, *SINGLE_FAULTS]
     random.shuffle(faults)
     for fault in faults:
         time.sleep(2)

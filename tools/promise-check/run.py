@@ -8,7 +8,6 @@ import random
 import subprocess
 import sys
 import tempfile
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,22 +17,9 @@ from cluster import CEDARTX, MAX_NODE_COUNT, PORT_COUNT, Cluster
 from concurrency import start_tasks
 from corruptions import check_corruptions
 from faults import inject_faults
-from workload import ALL_KEYS, Workload
+from workload import Workload, retry_request
 
 PROCESS_COUNT = 4
-
-
-def retry_request(request, expected_codes=(200,), timeout_seconds=60):
-    deadline = time.monotonic() + timeout_seconds
-    while (response := request())[0] not in expected_codes:
-        if time.monotonic() > deadline:
-            raise RuntimeError(f"no final reply in timeout_seconds={timeout_seconds}: {response}")
-    return response[1]
-
-
-def read_all_keys(workload, **fields):
-    body = {"keys": ALL_KEYS, "entry_limit": 10_000}
-    retry_request(lambda: workload.record_request("read", "POST", "/v1/read", body, **fields))
 
 
 def start_recording(workload, function, inputs):
@@ -60,8 +46,9 @@ def report_coverage(cluster):
     for (_, name), count in cluster.event_counts.items():
         counts[name] += count
     counts["blob_files"] = len(list(cluster.directory.rglob("*.values*")))
+    counts["sst_files"] = len(list(cluster.directory.rglob("*.sst")))
     print(json.dumps({"server_events": +counts}, sort_keys=True), flush=True)
-    for name in ("counter_folded", "blob_files"):
+    for name in ("counter_folded", "blob_files", "sst_files"):
         if not counts[name]:
             raise RuntimeError(f"the run did not cover event={name}")
 
@@ -97,6 +84,8 @@ def record_history(directory, arguments, history):
         workload = Workload(cluster, history)
         clients = [workload.run_client] * arguments.clients
         clients += [workload.run_hot_client] * arguments.hot_clients
+        clients += [workload.run_visibility_client] * 4 + [workload.run_archive_client] * 2
+        clients += [workload.run_stalling_client] * 16
         wait_for_clients = start_recording(workload, lambda run_client: run_client(), clients)
         try:
             inject_faults(cluster, workload, arguments.rounds)
@@ -104,7 +93,9 @@ def record_history(directory, arguments, history):
             workload.stopped.set()
             wait_for_clients()
         transaction_ids = settle_transactions(workload)
-        read_all_keys(workload)
+        workload.read_all_keys()
+        cluster.sample_event_counts()
+        cluster.kill_nodes(*cluster.members)
     report_coverage(cluster)
     restored_port = arguments.base_port + PORT_COUNT
     with Cluster(directory / "restored", restored_port, 3, {"shards": 7}) as restored:
@@ -112,7 +103,7 @@ def record_history(directory, arguments, history):
         restored.wait_until_ready()
         restored.run_command("restore", cluster.directory / "backup")
         workload = Workload(restored, history)
-        read_all_keys(workload, restored=True)
+        workload.read_all_keys(restored=True)
 
         def inspect_transaction(transaction_id):
             retry_request(lambda: workload.query_outcome(transaction_id, "inspect", restored=True))

@@ -1,5 +1,6 @@
 """HTTP clients that record every request and reply in a history."""
 
+import functools
 import hashlib
 import random
 import time
@@ -7,6 +8,7 @@ import uuid
 
 from cluster import send_request
 from concurrency import FORK, start_thread
+from proxy import HOST, TWIN_HOST
 
 
 def create_keys(prefix, count):
@@ -25,6 +27,12 @@ HOT_COUNTER, RESET_COUNTER, *HOT_VALUES = HOT_KEYS
 ALL_KEYS = NOTES + COUNTERS + LOGS + SKEW_KEYS + MIXED_KEYS + RANGE_KEYS + HOT_KEYS
 # Blob files hold values from 256 bytes, and an event loop reads up to 64 KiB itself.
 VALUE_SIZES = [50, 255, 256, 257, 2000, 2000, 9000, 70_000]
+# Rarely written, so that their values outlast flushes and restarts. The partitions hash to
+# consecutive slots, and so to different shards.
+ARCHIVE_PARTITIONS = ["archive/966", "archive/4211", "archive/2388"]
+ARCHIVE_KEYS = [{"partition": p, "item": f"i{i}"} for p in ARCHIVE_PARTITIONS for i in range(30)]
+ARCHIVE_VALUE_SIZES = [300, 2000, 2000, 9000, 65_536, 65_537, 300_000, 1_200_000]
+LONG_STALL_SECONDS = 75  # A snapshot lasts 60 s.
 
 
 def create_id():
@@ -76,6 +84,14 @@ def run_concurrently(*tasks):
         thread.join()
 
 
+def retry_request(request, expected_codes=(200,), timeout_seconds=60):
+    deadline = time.monotonic() + timeout_seconds
+    while (response := request())[0] not in expected_codes:
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"no final reply in timeout_seconds={timeout_seconds}: {response}")
+    return response[1]
+
+
 class Workload:
     def __init__(self, cluster, history):
         self.cluster = cluster
@@ -88,6 +104,9 @@ class Workload:
         node = random.choice(self.cluster.members)
         if (preferred_node := self.cluster.preferred_node.value) >= 0 and random.random() < 0.5:
             node = preferred_node
+        node = fields.pop("node", node)
+        has_twin = node == self.cluster.proxies.twin_node.value
+        host = TWIN_HOST if has_twin and random.random() < 0.5 else HOST
         timeout_millis = fields.pop("timeout_millis", random.choice([20, 1000, 1000, 2000, 2000]))
         # A short socket timeout abandons a request that is still running.
         timeout_seconds = 0.01 if random.random() < 0.03 else timeout_millis / 1000 + 0.5
@@ -95,8 +114,8 @@ class Workload:
         event = {"kind": kind, "node": node, "body": body, "start": time.monotonic(), **fields}
         port = self.cluster.base_port + node
         wire_body = map_values(body, expand_value)
-        code, reply = send_request(port, method, path, wire_body, timeout_seconds)
-        event |= {"end": time.monotonic(), "code": code}
+        code, reply = send_request(port, method, path, wire_body, timeout_seconds, host)
+        event |= {"end": time.monotonic(), "code": code, "host": host}
         self.history.append(event | {"reply": map_values(reply, abbreviate_value)})
         if code in (0, 429, 503):
             time.sleep(0.05)
@@ -119,6 +138,17 @@ class Workload:
         if code == 200:
             self.snapshots.append(reply["snapshot"])
         return [record["version"] for record in reply["records"]] if code == 200 else None
+
+    def read_with_retry(self, keys, **fields):
+        body = {"keys": keys, "entry_limit": 10_000}
+        return retry_request(
+            lambda: self.record_request("read", "POST", "/v1/read", body, **fields)
+        )
+
+    def read_all_keys(self, **fields):
+        for index in range(0, len(ARCHIVE_KEYS), 10):
+            self.read_with_retry(ARCHIVE_KEYS[index : index + 10], **fields)
+        self.read_with_retry(ALL_KEYS, **fields)
 
     def commit_with_retry(self, steps, transaction_id=None, wire_steps=None):
         transaction_id = transaction_id or create_id()
@@ -245,6 +275,58 @@ class Workload:
             keys = [HOT_COUNTER, *random.sample(HOT_KEYS[1:], random.choice([0, 0, 1, 1, 4]))]
             self.read_keys(random.sample(keys, len(keys)), **options)
 
+    def read_future_snapshot(self):
+        """The read must be refused, or include every commit up to its snapshot."""
+        if self.snapshots:
+            snapshot = int(self.snapshots[-1]) + 2 ** random.randint(0, 40)
+            body = {"keys": [HOT_COUNTER, *COUNTERS], "snapshot": str(snapshot)}
+            self.record_request("read", "POST", "/v1/read", body, may_be_invalid=True)
+
+    def run_visibility_client(self):
+        """Reads each commit at once on three nodes. Short timeouts keep it active during faults."""
+        while not self.stopped.is_set():
+            keys = [random.choice(NOTES), random.choice(COUNTERS)]
+            steps = [create_put(keys[0], "any"), keys[1] | {"op": "add", "delta": 1}]
+            code, reply = self.send_commit(create_id(), steps, timeout_millis=300)
+            if code == 200:
+                options = random.choice([{}, {"snapshot": reply["commit_timestamp"]}])
+                body = {"keys": random.sample(keys, random.randint(1, 2))} | options
+                read = functools.partial(
+                    self.record_request, "read", "POST", "/v1/read", body, timeout_millis=200
+                )
+                nodes = random.sample(self.cluster.members, 3)
+                run_concurrently(*(functools.partial(read, node=node) for node in nodes))
+
+    def run_archive_client(self):
+        while not self.stopped.wait(0.03):
+            key = random.choice(ARCHIVE_KEYS)
+            if random.random() < 0.2:
+                value = create_value(ARCHIVE_VALUE_SIZES)
+                self.commit_with_retry([create_put(key, "any") | {"value": value}])
+            self.read_keys([key, *random.sample(ARCHIVE_KEYS, 2)])
+
+    def run_stalling_client(self):
+        """Commits a staged condition after its snapshot has expired. Half of them must conflict."""
+        while not self.stopped.wait(random.uniform(0, 5)):
+            transaction_id = create_id()
+            key = {"partition": f"stall/{transaction_id}", "item": "a"}
+            if not (versions := self.read_keys([key])):
+                continue
+            range_check = {"op": "check_range", "partition": key["partition"], "prefix": ""}
+            range_check["snapshot"] = versions[0].removeprefix("absent@")
+            step = random.choice([create_put(key, versions[0]), range_check])
+            path = f"/v1/transactions/{transaction_id}/steps/0"
+            code, reply = self.record_request("stage", "PUT", path, step, id=transaction_id)
+            if code != 200:
+                continue
+            if random.random() < 0.5:
+                self.commit_with_retry([create_put(key, "any")])
+                self.commit_with_retry([key | {"op": "delete", "expected_version": "any"}])
+            if not self.stopped.wait(LONG_STALL_SECONDS):
+                steps = [step, *create_commuting_steps()]
+                wire_steps = [{"staged": reply["digest"]}, *steps[1:]]
+                self.send_commit(transaction_id, steps, wire_steps, outlives_snapshot=True)
+
     def run_hot_client(self):
         operations = [self.add_to_hot_counters, self.read_hot_keys, self.reset_hot_counter]
         while not self.stopped.is_set():
@@ -262,6 +344,7 @@ class Workload:
             self.attempt_write_skew,
             self.attempt_phantom,
             self.write_mixed_kinds,
+            self.read_future_snapshot,
         ]
         while not self.stopped.is_set():
             random.choice(operations)()

@@ -68,6 +68,8 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Whether a batch is scheduled or being written. */
   private boolean syncing;
 
+  private int tickCount;
+  private String mode = "loop";
   private long syncIntervalNanos;
   private long nextSyncNanos;
   private long syncCount;
@@ -190,7 +192,9 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public long findDataPosition(int group, long entryIndex, long term) {
     EntryLocations locations = index.getLocations(group);
-    return locations.findTerm(entryIndex) == term ? locations.findDataPosition(entryIndex) : 0;
+    return locations.findTerm(entryIndex) == term && !mode.equals("copy")
+        ? locations.findDataPosition(entryIndex)
+        : 0;
   }
 
   /**
@@ -246,7 +250,14 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Replaces minSyncIntervalNanos from the next sync on. */
   public void setSyncInterval(long intervalNanos) {
-    syncIntervalNanos = intervalNanos;
+    if (tickCount++ % 20 == 0) {
+      SharedWriterPrototype.intervalNanos = SharedWriterPrototype.reloadSettings();
+      if (!mode.equals(SharedWriterPrototype.mode)) {
+        mode = SharedWriterPrototype.mode;
+        segments.getLast().closed = true;
+      }
+      syncIntervalNanos = mode.equals("file") ? 0 : SharedWriterPrototype.intervalNanos;
+    }
   }
 
   /**
@@ -457,7 +468,11 @@ public final class WriteAheadLog implements AutoCloseable {
     }
     closeFrame();
     syncCount++;
-    environment.executeOnLogThread(writeBatchTask);
+    switch (mode) {
+      case "pool" -> environment.executeInBackground(writeBatchTask);
+      case "loop", "copy" -> environment.executeOnLogThread(writeBatchTask);
+      default -> SharedWriterPrototype.submitWrite(writeBatchTask);
+    }
   }
 
   private void closeFrame() {
@@ -472,7 +487,7 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Runs on the log thread. */
   private void writeBatch() throws IOException {
     files.writeFrame(writingFrame);
-    environment.execute(finishBatchTask);
+    SharedWriterPrototype.completeWrite(() -> environment.execute(finishBatchTask));
   }
 
   private void finishBatch() {

@@ -53,9 +53,6 @@ final class SegmentFiles {
     String spareName = spareNames.poll();
     String name = spareName == null ? segment.getSpareName() : spareName;
     segment.setFile(openFile(name));
-    if (SharedWriterPrototype.mode.equals("file")) {
-      segment.setFile(SharedWriterPrototype.openExtentFile(directory));
-    }
     recycledBytes = segment.getFile().getSize();
     segment.getFile().write(0, LogFormat.encodeSegmentHeader(segment));
     writeAndSync(frame);

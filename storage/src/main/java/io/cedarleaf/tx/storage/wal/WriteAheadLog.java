@@ -68,8 +68,6 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Whether a batch is scheduled or being written. */
   private boolean syncing;
 
-  private int tickCount;
-  private String mode = "loop";
   private long syncIntervalNanos;
   private long nextSyncNanos;
   private long syncCount;
@@ -192,9 +190,7 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public long findDataPosition(int group, long entryIndex, long term) {
     EntryLocations locations = index.getLocations(group);
-    return locations.findTerm(entryIndex) == term && !mode.equals("copy")
-        ? locations.findDataPosition(entryIndex)
-        : 0;
+    return locations.findTerm(entryIndex) == term ? locations.findDataPosition(entryIndex) : 0;
   }
 
   /**
@@ -250,14 +246,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Replaces minSyncIntervalNanos from the next sync on. */
   public void setSyncInterval(long intervalNanos) {
-    if (tickCount++ % 20 == 0) {
-      SharedWriterPrototype.intervalNanos = SharedWriterPrototype.reloadSettings();
-      if (!mode.equals(SharedWriterPrototype.mode)) {
-        mode = SharedWriterPrototype.mode;
-        segments.getLast().closed = true;
-      }
-      syncIntervalNanos = mode.equals("file") ? 0 : SharedWriterPrototype.intervalNanos;
-    }
+    syncIntervalNanos = intervalNanos;
   }
 
   /**
@@ -468,11 +457,7 @@ public final class WriteAheadLog implements AutoCloseable {
     }
     closeFrame();
     syncCount++;
-    switch (mode) {
-      case "pool" -> environment.executeInBackground(writeBatchTask);
-      case "loop", "copy" -> environment.executeOnLogThread(writeBatchTask);
-      default -> SharedWriterPrototype.submitWrite(writeBatchTask);
-    }
+    environment.executeOnLogThread(writeBatchTask);
   }
 
   private void closeFrame() {
@@ -487,7 +472,7 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Runs on the log thread. */
   private void writeBatch() throws IOException {
     files.writeFrame(writingFrame);
-    SharedWriterPrototype.completeWrite(() -> environment.execute(finishBatchTask));
+    environment.execute(finishBatchTask);
   }
 
   private void finishBatch() {

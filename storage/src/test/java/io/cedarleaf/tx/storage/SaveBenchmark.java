@@ -124,7 +124,7 @@ public final class SaveBenchmark {
   private final WriteAheadLog log;
   private Map<String, Long> startCpuNanos = Map.of();
   private long nextTurnNanos;
-  private long unflushedBytes;
+
   private int saveCount;
   private int stallCount;
 
@@ -212,7 +212,6 @@ public final class SaveBenchmark {
             : 1024;
     var entry = Entry.newBuilder().setTerm(1).setIndex(++logIndexes[group]);
     log.appendEntries(group, List.of(entry.setData(generateValue(noteBytes + 500)).build()));
-    unflushedBytes += noteBytes + 500;
 
     var record = FinalRecord.newBuilder().setFingerprint(random.nextLong());
     store.putFinalRecord(id, record.setCommitTimestamp(timestamp).build());
@@ -248,7 +247,7 @@ public final class SaveBenchmark {
     ReplicaStore store = stores[counter % GROUP_COUNT];
     var add = Mutation.newBuilder().setKey(key).setKind(RecordKind.COUNTER).setDelta(1);
     Mutations.applyMutation(store, add.build(), timestamp, id);
-    if (++counterTotals[counter] % 32 == 0) {
+    if (++counterTotals[counter] % 128 == 0) {
       store.foldCounter(encodeKey(key), timestamp, counterTotals[counter]);
     }
   }
@@ -302,8 +301,7 @@ public final class SaveBenchmark {
             getTimestamp(saveCount - SNAPSHOT_LIFETIME_SECONDS * SAVES_PER_SECOND));
       }
     }
-    if (unflushedBytes > 256 << 20) {
-      unflushedBytes = 0;
+    if (loopStore.isWriteBufferAlmostFull()) {
       long[] flushedIndexes = logIndexes.clone();
       loopStore.flush(
           () -> {

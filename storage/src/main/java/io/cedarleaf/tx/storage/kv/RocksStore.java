@@ -48,8 +48,8 @@ import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteOptions;
 
 /**
- * A RocksDB instance with one column family per table. Its own log is off, and all column families
- * flush atomically, so its durable state is always a prefix of the batches.
+ * A RocksDB instance with one column family per table. Its own log is off. A sorted write is
+ * ingested as a file, and so is durable at once; other batches are durable after a flush.
  */
 public final class RocksStore implements KeyValueStore {
   /** In the metadata table, above the rows of all groups. */

@@ -45,7 +45,7 @@ The old code was not run on these machines, and the new code not on 2-core ones.
 committed 14,416 (one second only) and 18,832 before; 20,666 and 20,250 with pacing and laziness off; and 18,141 and 12,946 with them on
 and a budget of 10,000. Packets fell by about a quarter. Those machines were short of cores, not packets; see
 [loop-count.md](loop-count.md) and [collector.md](collector.md). On one machine, the p50 of an unloaded read rose from about 0.7 to
-1.0 ms over the day's changes, and the cause was not found.
+1.0 ms over the day's changes; the cause was [the round pacer](turn-pacing.md).
 
 ## Options not built
 

@@ -20,7 +20,7 @@ Seed 1, each row on top of the one before.
 
 - **The reply names the floor.** A home cannot commit before the participant's reply. So the reply can name the floor of that moment, and reads can pass an intent until then.
 - **Reads wait instead of asking.** Most settle requests arrived when the commit record was already proposed, and were answered together with the resolution, which the home of a contended intent sends at once anyway. I expected no loss of latency. It cost 0.9 ms at p99, because the other requests had pushed their attempts. It stays because the requests grow with the number of homes and all come from one event loop.
-- A read first asked when an intent was 10 ms old. With processes on a busy machine, commits took 43 ms at the median, and the requests were back at 0.23 per save. The age is now twice the moving average, from 10 to 100 ms. Only a scripted test covers that change.
+- A read first asked when an intent was 10 ms old. With processes on a busy machine, commits took 43 ms at the median, and the requests were back at 0.23 per save. The age is now twice the moving average, from 10 to 100 ms. That change was not measured by itself.
 
 Neither reaches the goal of 1.5 times a note's read.
 
@@ -60,3 +60,5 @@ The second row is best only because the simulated loop never saturates.
 ## Processes
 
 One run each at 10,000 saves/s on 3 x 3 cores, with a load average above 50 on 32 cores. Both were overloaded and void, so only the ratios say anything. In three windows of 4 s, the median viral read took 2.2, 2.2 and 2.6 times a note's without the hint, and 1.1, 1.4 and 1.4 times with it. The run with the hint committed less, 8,550 against 9,590 saves/s, but its JIT compiler took 228 µs per save against 77, and its loops 201 against 199. **Whether the hint lowers the saturation throughput is still open.**
+
+One run of `hot-counter` at 12,000 adds/s and 10,000 reads/s, with one loop per node, was void too (load average 60, commit p99 340 ms), but verified without a failure in its measured phase. The counter's loop used 0.70 cores, and the others 0.68 and 0.64. The passes over the counter's intents took 0.02 cores, and settle requests were 0.09 per save. 50,000 adds/s was not run with processes.

@@ -90,7 +90,6 @@ final class AsyncStore {
   private final List<Runnable> collectionCallbacks = new ArrayList<>();
   private Batch openBatch = new Batch(new WriteBatch());
   private List<Runnable> readyCallbacks = new ArrayList<>();
-  private long unflushedBytes;
   private boolean submitRequested;
   private boolean timerStarted;
   private boolean collectingBlobs;
@@ -178,13 +177,7 @@ final class AsyncStore {
         callback);
   }
 
-  /** The write buffer needs the remaining quarter for its lists. */
-  boolean isWriteBufferAlmostFull() {
-    return unflushedBytes >= store.getWriteBufferBytes() / 4 * 3;
-  }
-
   void flush(Runnable callback) {
-    unflushedBytes = 0;
     openBatch.barriers.add(
         _ ->
             flushWorker.submitTask(
@@ -303,7 +296,6 @@ final class AsyncStore {
     }
     openBatch = new Batch(requireNonNullElseGet(freeWriteBatches.poll(), WriteBatch::new));
     submittedBytes.addAndGet(batch.writes.getSizeBytes());
-    unflushedBytes += batch.writes.getSizeBytes();
     synchronized (submittedBatches) {
       submittedBatches.add(batch);
       if (submittedBatches.size() > 1) {

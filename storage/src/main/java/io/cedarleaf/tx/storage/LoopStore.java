@@ -74,7 +74,7 @@ public final class LoopStore implements AutoCloseable {
    * Returns whether a drain is due soon. A flush now takes its place, and so costs no extra file.
    */
   public boolean isWriteBufferAlmostFull() {
-    return store.isWriteBufferAlmostFull();
+    return store.getBlobs().isWriteBufferAlmostFull();
   }
 
   /** Returns whether a flush may free disk space, even if nothing was written since the last. */

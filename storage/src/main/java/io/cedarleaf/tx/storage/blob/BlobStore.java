@@ -55,7 +55,7 @@ public final class BlobStore implements KeyValueStore {
 
   private final BlobOptions options;
   private final BlobFiles files;
-  private final KeyValueStore rows;
+  private final BufferedStore rows;
   private final SegmentBlobs segmentBlobs;
   private final GarbageMarks garbageMarks = new GarbageMarks();
   private final BlobCollector collector;
@@ -186,6 +186,10 @@ public final class BlobStore implements KeyValueStore {
     view.wrap(cachedBlob, 0, length);
     return files.readCachedBytes(location, cachedBlob.clear().limit(length))
         && BlobReference.computeChecksum(cachedBlob.flip()) == checksum;
+  }
+
+  public boolean isWriteBufferAlmostFull() {
+    return rows.isAlmostFull();
   }
 
   /** Returns whether further flushes may free space, even without further writes. */

@@ -39,6 +39,7 @@ public final class BufferedStore implements KeyValueStore {
   private WriteBuffer active = new WriteBuffer();
   private @Nullable WriteBuffer frozen;
   private @Nullable WriteBuffer drained;
+  private volatile long activeBytes;
 
   /** Takes ownership of base. beforeDrain runs after a buffer's last write and before its drain. */
   public BufferedStore(KeyValueStore base, Executor backgroundExecutor, Runnable beforeDrain) {
@@ -70,6 +71,11 @@ public final class BufferedStore implements KeyValueStore {
   @Override
   public List<FileCheck> listFileChecks(Runnable requestRepairFiles) {
     return base.listFileChecks(requestRepairFiles);
+  }
+
+  /** Takes no lock, so a loop may call it. */
+  public boolean isAlmostFull() {
+    return activeBytes >= getWriteBufferBytes() / 8 * 7;
   }
 
   @Override
@@ -116,7 +122,8 @@ public final class BufferedStore implements KeyValueStore {
 
   private synchronized long addWrites(WriteBatch batch) {
     active.addWrites(batch);
-    return active.getSizeBytes();
+    activeBytes = active.getSizeBytes();
+    return activeBytes;
   }
 
   /** Drains no active buffer, which would block the writes of all groups for too long. */
@@ -165,6 +172,7 @@ public final class BufferedStore implements KeyValueStore {
       frozen = active;
       active = drained != null && drained.readerCount == 0 ? drained : new WriteBuffer();
       active.clear();
+      activeBytes = 0;
       drained = null;
     }
     return true;

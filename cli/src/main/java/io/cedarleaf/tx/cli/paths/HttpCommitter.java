@@ -1,13 +1,15 @@
 package io.cedarleaf.tx.cli.paths;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Verify;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Step;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -16,26 +18,26 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Commits over HTTP/1.1 as a client without routing would: a random UUID, to a random node. */
-final class HttpCommitter implements Saves.Committer, AutoCloseable {
+/**
+ * Commits over HTTP/1.1 as a client without routing would: a random UUID, to a random node. The
+ * newer HttpClient needs so much CPU time that it limits the rate.
+ */
+final class HttpCommitter implements Saves.Committer {
   private static final int MAX_SEND_COUNT = 3;
 
   private final JsonMapper mapper = new JsonMapper();
   private final List<String> endpoints;
 
-  /** One for each endpoint, because a client's single selector thread limits its throughput. */
-  private final List<HttpClient> clients;
+  private record Reply(int statusCode, String body) {}
 
-  HttpCommitter(List<String> endpoints) {
+  HttpCommitter(List<String> endpoints, int clientCount) {
     this.endpoints = endpoints;
-    clients =
-        endpoints.stream()
-            .map(_ -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build())
-            .toList();
+    // By default, only 5 idle connections to an endpoint stay open.
+    System.setProperty("http.maxConnections", Integer.toString(clientCount));
   }
 
   @Override
-  public long commitSteps(List<Step> steps) throws IOException, InterruptedException {
+  public long commitSteps(List<Step> steps) throws IOException {
     ObjectNode body = mapper.createObjectNode();
     ArrayNode array = body.putArray("steps");
     for (Step step : steps) {
@@ -56,20 +58,26 @@ final class HttpCommitter implements Saves.Committer, AutoCloseable {
     }
     int index = ThreadLocalRandom.current().nextInt(endpoints.size());
     String url = "http://" + endpoints.get(index) + "/v1/transactions/" + UUID.randomUUID();
-    var request =
-        HttpRequest.newBuilder(URI.create(url + "/commit"))
-            .POST(HttpRequest.BodyPublishers.ofByteArray(mapper.writeValueAsBytes(body)));
-    HttpResponse<String> response;
+    byte[] content = mapper.writeValueAsBytes(body);
+    Reply reply;
     int sendCount = 0;
     do {
-      response = clients.get(index).send(request.build(), HttpResponse.BodyHandlers.ofString());
-    } while (response.statusCode() == 503 && ++sendCount < MAX_SEND_COUNT);
-    Verify.verify(response.statusCode() == 200, "the commit failed: %s", response.body());
-    return Long.parseLong(mapper.readTree(response.body()).get("commit_timestamp").asString());
+      reply = postContent(url + "/commit", content);
+    } while (reply.statusCode() == 503 && ++sendCount < MAX_SEND_COUNT);
+    Verify.verify(reply.statusCode() == 200, "the commit failed: %s", reply.body());
+    return Long.parseLong(mapper.readTree(reply.body()).get("commit_timestamp").asString());
   }
 
-  @Override
-  public void close() {
-    clients.forEach(HttpClient::close);
+  private static Reply postContent(String url, byte[] content) throws IOException {
+    var connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
+    connection.setDoOutput(true);
+    try (OutputStream output = connection.getOutputStream()) {
+      output.write(content);
+    }
+    int statusCode = connection.getResponseCode();
+    try (InputStream input =
+        statusCode == 200 ? connection.getInputStream() : connection.getErrorStream()) {
+      return new Reply(statusCode, new String(input.readAllBytes(), UTF_8));
+    }
   }
 }

@@ -67,11 +67,10 @@ public final class PathsCommand implements Callable<Integer> {
     try (var client = CedartxClient.connect(endpointOptions.createClientOptions()).asBlocking()) {
       List<String> endpoints =
           client.getClusterMap().getNodesList().stream().map(n -> n.getClientAddress()).toList();
-      try (var http = new HttpCommitter(endpoints)) {
-        for (RequestPath path : paths.isEmpty() ? List.of(RequestPath.values()) : paths) {
-          Result result = measureLoads(path, createLoads(path, client, http), client, endpoints);
-          output.printResult(result, formatResult(result));
-        }
+      var http = new HttpCommitter(endpoints, SAVE_CLIENT_COUNT);
+      for (RequestPath path : paths.isEmpty() ? List.of(RequestPath.values()) : paths) {
+        Result result = measureLoads(path, createLoads(path, client, http), client, endpoints);
+        output.printResult(result, formatResult(result));
       }
     }
     return 0;

@@ -11,6 +11,8 @@ import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import org.agrona.BitUtil;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A shard's validated intents. Each is a copy of its command, in a pooled array. */
@@ -27,8 +29,11 @@ public final class IntentTable {
           + ValidateCommandDecoder.BLOCK_LENGTH
           + ValidateCommandDecoder.effectsHeaderLength();
 
-  private static final int POOLED_ROW_BYTES = 512;
-  private static final int MAX_POOLED_ROW_COUNT = 4_096;
+  /** The length of a pooled array is a power of two between these. */
+  private static final int MIN_POOLED_ROW_BYTES = 256;
+
+  private static final int MAX_POOLED_ROW_BYTES = 8 << 10;
+  private static final int MAX_POOL_BYTES = 512 << 10;
 
   /** Receives an intent, whose arguments are valid during the call. */
   public interface Visitor {
@@ -38,7 +43,7 @@ public final class IntentTable {
   private final ShardStore store;
   private final CheckpointTable<byte[]> rows =
       new CheckpointTable<>(STATE_TABLE, this::encodeRow, IntentTable::decodeRow);
-  private final ArrayDeque<byte[]> freeRows = new ArrayDeque<>();
+  private final Int2ObjectHashMap<ArrayDeque<byte[]>> poolsByLength = new Int2ObjectHashMap<>();
 
   // Views of the row that wrapRow got last.
   private final UnsafeBuffer rowBuffer = new UnsafeBuffer();
@@ -73,10 +78,7 @@ public final class IntentTable {
   /** Reads command to its end. logPosition is that of its first byte, or 0. */
   void addIntent(long logIndex, ValidateCommandDecoder command, long logPosition) {
     int rowLength = EFFECTS_OFFSET + command.skipEffects();
-    byte[] row = rowLength > POOLED_ROW_BYTES ? null : freeRows.pollLast();
-    if (row == null) {
-      row = new byte[Math.max(rowLength, POOLED_ROW_BYTES)];
-    }
+    byte[] row = allocateRow(rowLength);
     rowBuffer.wrap(row);
     rowBuffer.putLong(
         LOG_POSITION_OFFSET,
@@ -111,10 +113,24 @@ public final class IntentTable {
       effects.writeRows(store, timestamp, idHigh, idLow, rowBuffer.getLong(LOG_POSITION_OFFSET));
     }
     rows.remove(idHigh, idLow);
-    if (row.length == POOLED_ROW_BYTES && freeRows.size() < MAX_POOLED_ROW_COUNT) {
-      freeRows.add(row);
-    }
+    releaseRow(row);
     return timestamp != 0;
+  }
+
+  private byte[] allocateRow(int minLength) {
+    if (minLength > MAX_POOLED_ROW_BYTES) {
+      return new byte[minLength];
+    }
+    int length = BitUtil.findNextPositivePowerOfTwo(Math.max(minLength, MIN_POOLED_ROW_BYTES));
+    byte[] row = poolsByLength.computeIfAbsent(length, _ -> new ArrayDeque<>()).pollLast();
+    return row == null ? new byte[length] : row;
+  }
+
+  private void releaseRow(byte[] row) {
+    ArrayDeque<byte[]> pool = poolsByLength.get(row.length);
+    if (pool != null && pool.size() * row.length < MAX_POOL_BYTES) {
+      pool.add(row);
+    }
   }
 
   /** Points the views at row, and returns its log index. */

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.raft;
 
+import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.raft.sbe.AppendRequestEncoder;
 import io.cedarleaf.tx.raft.sbe.AppendResponseDecoder;
 import java.util.ArrayList;
@@ -222,7 +223,8 @@ final class Replicator {
         && inflightBytes < options.maxInflightBytes()) {
       LogEntry entry = reader.peekEntry(nextIndex);
       if (entry == null) {
-        reader.fetchIfMissing(effects, nextIndex, options.maxMessageBytes());
+        // With one message per disk read, a peer could fall further behind while it catches up.
+        reader.fetchIfMissing(effects, nextIndex, Ints.saturatedCast(options.maxInflightBytes()));
         return;
       }
       int sizeBytes = 0;

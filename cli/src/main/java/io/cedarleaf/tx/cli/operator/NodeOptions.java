@@ -94,7 +94,7 @@ final class NodeOptions {
       names = "--loops",
       paramLabel = "COUNT",
       description =
-          "Event loops, fixed when the data directory is created. Default: one for every three"
+          "Event loops, fixed when the data directory is created. Default: one for every two"
               + " cores, at most 4.")
   private @Nullable Integer loopCount;
 

@@ -102,9 +102,9 @@ public record NodeConfig(
     }
   }
 
-  /** Returns one loop for every three cores, because disk and client threads need the others. */
+  /** Returns one loop for every two cores, because disk and client threads need the others. */
   public static int computeDefaultLoopCount(int coreCount) {
-    return Math.clamp(coreCount / 3, 1, MAX_DEFAULT_LOOP_COUNT);
+    return Math.clamp(coreCount / 2, 1, MAX_DEFAULT_LOOP_COUNT);
   }
 
   /** Returns the ID of a founding node, or -1 for a node that gets its ID by joining. */

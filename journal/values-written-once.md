@@ -58,3 +58,13 @@ fit the figures, and were fixed together:
 - Each step allocated two new batches, and 5 ms pauses let each loop use most of a core.
 
 A file is now cheap to collect at 10% live, not 20%, which by calculation halves the copies of that rule.
+
+## Not yet shown
+
+At most 10 KB per save, collection included, is unconfirmed. One run after those fixes had 12,000 saves/s,
+200,000 notes and two loops, and verified. In phases of 15 s from 50 s of load on, it dirtied 8.7, 11.1,
+10.0, 20.6, 21.8, 27.9, 28.8, 22.6 and 16.3 KB per save, and refused saves in the worst of them.
+
+The excess is about all live notes plus all new ones, which is what a node that is short of space copies.
+Other programs wrote heavily to that disk meanwhile, and it was nearly full near the end. But the free space was not
+recorded, and the rise also begins when the first files become collectable. A run on an otherwise idle disk must decide.

@@ -19,15 +19,15 @@ shown here to be impossible to enforce. Statements that describe only a refusal,
 | A read returns the newest 1,000 log entries | Inside a transaction it is complete or fails ([client-defaults.md](client-defaults.md)) |
 | Keep clients away from a cluster before its restore | Running clients refuse the new cluster ID, and `restore` refuses a cluster that was written to |
 
-## Enforceable, but not yet enforced
+## Found by a second reading
 
-An independent reading found these. Each needs a second fault, a sole replica, a memory error or an operator.
+Each needed a second fault, a memory error or an operator. Each now has a test and a rule-removal patch.
 
-| Limit | What would close it |
+| Gap | Now |
 |---|---|
-| A founder that is wiped during a move to it, and copies a map from before the move, takes the replica for new. It is now lost once a candidate names it while its log does not list it. It is not if a leader has first refilled part of its log, and that leader's disk is then lost too | A durable flag from the copy of a map until that map has been current |
-| A replica whose digest differs from the majority's serves until the end of the scrub pass | A handover of its leadership at the second mismatch |
-| `trust-disk` without `--accept-data-loss` drops the map's committed position, which is evidence of a loss | Dropping it only with that option, and a status line that says so |
+| A founder that is wiped during a move to it, and copies a map from before the move, takes the replica for new | A durable mark lasts from the creation of an empty replica to its admission. If a candidate names another of its processes meanwhile, it is lost. A first fix looked only at the log, which a leader can partly refill |
+| A replica whose digest differs from the majority's served until the end of the scrub pass | It hands over its leadership at the second mismatch |
+| `trust-disk` dropped the map's committed position, which is evidence of a loss | Only `--accept-data-loss` drops it |
 
 ## Impossible to enforce
 

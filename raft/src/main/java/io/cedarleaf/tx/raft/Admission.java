@@ -12,6 +12,7 @@ final class Admission {
   private ReplicaProcess process;
   private boolean recovering = true;
   private boolean lost;
+  private boolean addedEmpty;
   private boolean superseded;
   private long admissionIndex;
   private long lastIndexWhenTrusted;
@@ -44,6 +45,10 @@ final class Admission {
     lost = true;
   }
 
+  void markAddedEmpty() {
+    addedEmpty = true;
+  }
+
   void markSuperseded() {
     superseded = true;
   }
@@ -74,6 +79,13 @@ final class Admission {
         request.getTargetNonce() != Memberships.VACANT
             && !process.trusted()
             && !Memberships.getMemberIds(log.getMembership()).contains(nodeId);
+    // A leader may have refilled that entry since, without the later ones.
+    lost |=
+        addedEmpty
+            && admissionIndex == 0
+            && !process.trusted()
+            && request.getTargetNonce() != Memberships.VACANT
+            && request.getTargetNonce() != process.nonce();
   }
 
   /** Follows the memberships in the log. */

@@ -241,6 +241,14 @@ public final class RaftReplica {
     admission.markLost();
   }
 
+  /**
+   * Reports, at every start until the replica has recovered, that it was created empty for a move.
+   * It is lost if a candidate then names another of its processes.
+   */
+  public void reportAddedEmpty() {
+    admission.markAddedEmpty();
+  }
+
   /** Returns whether this replica was reported lost, and has not recovered since. */
   public boolean isLost() {
     return admission.isLost();

@@ -4,24 +4,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Disk loss beyond the tolerated bound, in groups that have moved. */
 class LostGroupTest {
+  private static final MoveSettings SETTINGS =
+      MoveSettings.newBuilder()
+          .setRebuildDelayMillis(1_000)
+          .setMaxMoveCount(4)
+          .setBytesPerSecond(1 << 20)
+          .build();
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(ClusterConfig.create(3, 1).withMoves(1, SETTINGS), 1);
+
+  @Test
+  void trustedDisksFromBeforeAMoveServeOnlyIfDataLossIsAccepted() {
+    cluster.waitUntilReady();
+    List<SimulatedNode> nodes = List.of(cluster.getNode(1), cluster.getNode(2));
+    List<NodeDisk> oldDisks = nodes.stream().map(SimulatedNode::copyDisk).toList();
+    replaceNodeZero();
+
+    cluster.getMembers().forEach(SimulatedNode::kill);
+    nodes.forEach(
+        node -> node.replaceDisk(oldDisks.get(nodes.indexOf(node)).withMap(cluster.getMap())));
+    nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(2));
+    nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ false));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findLeader(0)).isEmpty();
+
+    nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+    cluster.waitForLeader(0);
+  }
+
   @Test
   void servesWithoutItsDataOnlyAfterTheDisksAreTrusted() {
-    MoveSettings settings =
-        MoveSettings.newBuilder()
-            .setRebuildDelayMillis(1_000)
-            .setMaxMoveCount(4)
-            .setBytesPerSecond(1 << 20)
-            .build();
-    var cluster = new SimulatedCluster(ClusterConfig.create(3, 1).withMoves(1, settings), 1);
-    var operator = new SimulatedOperator(cluster);
     cluster.waitUntilReady();
-    cluster.getNode(0).destroy();
-    operator.joinSpareNodes();
-    operator.waitUntilSettled();
+    replaceNodeZero();
 
     for (SimulatedNode node : cluster.getMembers()) {
       node.kill();
@@ -37,5 +58,12 @@ class LostGroupTest {
     cluster.getMembers().forEach(SimulatedNode::start);
     cluster.waitUntilReady();
     assertThat(cluster.findLeader(0)).isPresent();
+  }
+
+  private void replaceNodeZero() {
+    var operator = new SimulatedOperator(cluster);
+    cluster.getNode(0).destroy();
+    operator.joinSpareNodes();
+    operator.waitUntilSettled();
   }
 }

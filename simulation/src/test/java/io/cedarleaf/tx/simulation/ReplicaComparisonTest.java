@@ -88,6 +88,22 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  void divergedLeaderHandsOverBeforeThePassEnds() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(0, NOTE_COUNT / 2, "wrong");
+    cluster.moveLeader(0, 0);
+    pause.stop();
+    cluster.runUntil(
+        () -> cluster.getEventCounts().getOrDefault(MISMATCH, 0L) == 2, SECOND.multipliedBy(10));
+
+    dropRequests();
+    cluster.runFor(SECOND.multipliedBy(5));
+
+    assertThat(cluster.getEventCounts()).containsEntry(MISMATCH, 2L).containsEntry(DAMAGED, 0L);
+    assertThat(cluster.findLeader(0).orElseThrow()).isNotZero();
+  }
+
+  @Test
   void keepsReplicaAfterOneMismatch() {
     MessageRule pause = dropRequests();
     replaceStoredNote(2, NOTE_COUNT - 1, "wrong");

@@ -79,6 +79,7 @@ final class LeaderBalancer {
   void tick(long tickNumber) {
     if (tickNumber % PeerReports.REPORT_INTERVAL_TICKS == 0) {
       replicas.forEach(this::sendReport);
+      replicas.stream().filter(this::hasDiverged).forEach(this::evacuateLeader);
     }
     if (stopping || disk.isStoreStalled()) {
       replicas.forEach(this::evacuateLeader);
@@ -92,12 +93,18 @@ final class LeaderBalancer {
     }
   }
 
+  /** Such a replica is repaired only at the end of the comparison's pass. */
+  private boolean hasDiverged(ReplicaDriver replica) {
+    return replica.getComparison().divergedIds.contains(context.getNodeId());
+  }
+
   private void sendReport(ReplicaDriver replica) {
     RaftReplica raft = replica.getRaft();
     // A replica that has received the log but is still applying it could not serve as leader.
     boolean caughtUp =
         replica.isRunning()
             && !raft.isRecovering()
+            && !hasDiverged(replica)
             && !disk.isStoreBacklogFull()
             && raft.getCommitIndex() - raft.getAppliedIndex() <= MAX_UNAPPLIED_COUNT;
     ReplicaReport report =

@@ -148,7 +148,7 @@ final class ReplicaSet {
         continue;
       }
       if (!replica.isDamaged()) {
-        trustReplica(replica);
+        trustReplica(replica, acceptDataLoss);
       } else if (replica.getLeaderId() == RaftReplica.NO_NODE
           && !snapshotReceiver.isInstalling(group)) {
         closeReplica(replica);
@@ -159,9 +159,9 @@ final class ReplicaSet {
     }
   }
 
-  private void trustReplica(ReplicaDriver replica) {
+  private void trustReplica(ReplicaDriver replica, boolean acceptDataLoss) {
     if (replica.isRecovering()) {
-      if (isStaying(replica.getGroup())) {
+      if (acceptDataLoss && isStaying(replica.getGroup())) {
         // The operator accepts that the entry at the map's committed position may be lost.
         replica.getRaft().reportCommittedEntry(0, 0);
       }
@@ -251,6 +251,8 @@ final class ReplicaSet {
       logger.warn("The replica of group {} has lost data, and waits for its peers", group);
       context.countEvent(LoopEvent.REPLICA_LOST);
       disk.getMarks().addMark(group, Kind.LOST, start);
+    } else if (!disk.getLog().hasTerm(group)) {
+      disk.getMarks().addMark(group, Kind.ADDED, start);
     } else {
       start.run();
     }
@@ -305,7 +307,7 @@ final class ReplicaSet {
     }
     followPlacement(group);
     if (trustedGroups.remove(group)) {
-      trustReplica(replica);
+      trustReplica(replica, /* acceptDataLoss= */ true);
     }
     reportIfLoaded();
   }
@@ -313,6 +315,8 @@ final class ReplicaSet {
   private void restoreReplica(ReplicaDriver replica, Optional<String> damage) {
     if (disk.getMarks().hasMark(replica.getGroup(), Kind.LOST)) {
       replica.getRaft().reportLostData();
+    } else if (disk.getMarks().hasMark(replica.getGroup(), Kind.ADDED)) {
+      replica.getRaft().reportAddedEmpty();
     }
     if (damage.isPresent() || disk.getMarks().hasMark(replica.getGroup(), Kind.DAMAGED)) {
       replica.reportDamage(damage.orElse("damage was found before the node restarted"));

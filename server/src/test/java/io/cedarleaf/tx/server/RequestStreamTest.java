@@ -64,6 +64,24 @@ class RequestStreamTest {
   }
 
   @Test
+  void sendsPendingResponseAfterInputHasEnded() throws Exception {
+    TestCall call =
+        startCall(
+            "identity",
+            (_, receiver) -> {
+              Runnable answer =
+                  () ->
+                      answerRequest(
+                          receiver, Request.BodyCase.COMMIT, Response.getDefaultInstance());
+              CompletableFuture.delayedExecutor(1, SECONDS).execute(answer);
+              return 1;
+            });
+    call.sendBatch(List.of());
+
+    assertThat(call.readToEnd()).extracting(Response::getRequestId).containsExactly(7L);
+  }
+
+  @Test
   void failsCallWithTooManyRequestsInBatch() {
     TestCall call = startCall("identity", this::dispatchBatch);
     call.sendBatch(Collections.nCopies(65_537, Request.getDefaultInstance()));

@@ -32,6 +32,9 @@ public final class TestCluster {
 
   final TestNetwork network = new TestNetwork(this::runUntilIdle);
 
+  /** Clears every record index after each action of a test, and after each tick. */
+  boolean invalidatesHeads;
+
   private final List<TestNode> nodes = new ArrayList<>();
   private final List<TestGroup> groups = new ArrayList<>();
   private final ClusterMap map = createMap();
@@ -117,6 +120,9 @@ public final class TestCluster {
   }
 
   void runUntilIdle() {
+    if (invalidatesHeads) {
+      groups.forEach(group -> group.replicas.forEach(replica -> replica.store.invalidateHeads()));
+    }
     int turnCount = 0;
     while (turnCount < MAX_TURN_COUNT && runTurn()) {
       turnCount++;

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.LoopStore;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore;
@@ -43,7 +44,10 @@ final class TestReplica implements ReplicatedLog {
     restoreCheckpoint();
   }
 
-  /** Loads of this ShardStore method still read at once, but report only at releaseLoads. */
+  /**
+   * Loads of this ShardStore method still read at once, but report only at releaseLoads. loadHead
+   * starts only then, since its result includes every write before its callback.
+   */
   void holdLoads(String methodName) {
     heldLoadMethod = methodName;
   }
@@ -88,6 +92,13 @@ final class TestReplica implements ReplicatedLog {
             new Class<?>[] {ShardStore.class},
             (_, method, arguments) -> {
               if (method.getName().equals(heldLoadMethod)) {
+                if (heldLoadMethod.equals("loadHead")) {
+                  heldLoads.add(
+                      () ->
+                          store.loadHead(
+                              (EncodedKey) arguments[0], (Consumer<ShardStore.Head>) arguments[1]));
+                  return null;
+                }
                 var callback = (Consumer<Object>) arguments[arguments.length - 1];
                 Consumer<Object> holder = result -> heldLoads.add(() -> callback.accept(result));
                 arguments[arguments.length - 1] = holder;

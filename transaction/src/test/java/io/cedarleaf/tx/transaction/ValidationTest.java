@@ -15,6 +15,7 @@ import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_REQUESTED;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_WRONG_KIND;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,6 +141,23 @@ class ValidationTest extends Scenario {
         .awaitAbort(ABORT_REASON_SNAPSHOT_EXPIRED);
     startCommit(HOME, checkRange(KEY.getPartition(), "", snapshot))
         .awaitAbort(ABORT_REASON_SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void writeAppliedDuringLoadOfKeyIsSeen() {
+    holdResolutions(PARTICIPANT);
+    commit(HOME, put(KEY, OLD, ABSENT));
+    Filter settlement = network.hold(isCall(SETTLE, HOME));
+    participant.replicas.forEach(replica -> replica.store.invalidateHeads());
+    participant.replicas.get(1).holdLoads("loadHead");
+    participant.replaceLeader();
+    PendingResponse second = startCommit(PARTICIPANT, put(KEY, NEW, ABSENT));
+    settlement.release();
+    assertThat(read(KEY).getValue()).isEqualTo(OLD);
+    assertThat(second.isDone()).isFalse();
+    participant.getLeader().releaseLoads();
+
+    second.awaitConflict();
   }
 
   @Test

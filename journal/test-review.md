@@ -37,3 +37,45 @@ wrote none of it compared each with its predecessor: does every fault still occu
 
 `ByteFlipTest` reached 16 of its 17 required repairs with three damaged nodes, because timing decides which groups a
 file holds. It now runs further seeds of the kind that is short, up to four times as many. Every seed must still pass.
+
+# Review of the tests that the new data path changed
+
+Another reviewer asked the same of the changes after c14d96f. To find filters that stopped matching when messages
+became SBE, every message filter and held load of the transaction tests counted its matches once. Of 117, four matched
+nothing, and all four check that something does not happen. The filters of the other modules were only read.
+
+## Weaker, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| All transaction scenarios | A cache of four keys made them load from the store. The record index holds all their keys | `IndexMissTest` repeats six classes and clears the index after every action. A leader that ignores a loaded head fails nine tests, and not two. With no index at all, only the test of the index failed, so the gap hid no defect |
+| `ValidationTest#writeAppliedDuringLoadOfKeyIsSeen` | Deleted. Its successor in `MemoryStoreTest` covers the store, but not the leader | Restored |
+| `RequestStreamTest` | No response was pending when the input ended, so a stream that closed early passed | `#sendsPendingResponseAfterInputHasEnded`, the only test of the class that fails without the rule |
+
+## Weaker, and not restored
+
+The simulation's fault for one kind of message draws from about 24 kinds, and not 12, because replies now count. Its
+fault for resolutions no longer includes aborts, which became `drop_intents`. Every kind is still drawn, but less often.
+Other weights would change the faults of the existing seeds.
+
+## As strict
+
+"Patch" means that the reviewer applied the test's rule-removal patch and saw the test fail.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `deposedParticipantDoesNotAcknowledgeResolution`, `resolutionIsAcknowledgedOnlyOnceApplied` | Deleted with the acknowledgment | `WatermarkTest#deposedParticipantDoesNotReportUnseenIntentResolved` and `#proposedResolutionDoesNotAdvanceWatermark` have the same faults and final read. Patches |
+| `deposedParticipantDoesNotReadPastIntentReportedDead` | It waits for a watermark | It still requires the dead answer and the right read. Patch |
+| `readWaitsForProposedIntent` | Renamed to `proposedIntentCommitsAboveRead` | The same body. Patch |
+| `settleRequestsDoNotGrowWithReaders` | The intents are 10 ms older | Still exactly one request for 100 readers |
+| `StrandedIntentsTest` and its scenario | They also drop `drop_intents` | The same messages as before, and the same intent counts |
+| `ReplicationTest`, `TwinTest` | Three forged messages are SBE | The same fields. Patches |
+| `BatchingTest` | A burst of two rounds, and not four | Still exact counts and timers. A new test covers the lone client |
+| `ArchitectureTest` | It allows `ByteBuf` and its allocator | Neither gives access to a thread, a clock or a socket |
+| `StagedConditionTest` | It builds its format 1 entries | The same commands and assertions |
+| `HotKeySamplerTest` | Conflicts arrive by a second call | The same assertions |
+| `HeadTableTest` | Deleted with the table | `RecordIndexTest` compares its successor with a model, with evictions |
+| `ByteFlip`, `AffectedGroups` | Index files, and blob files that are log segments | An index file may cost no group. A segment may cost the log's groups only while it has the log's name too |
+| `NodeFiles.damageText` | It damages every occurrence | More damage. It still fails if it finds none |
+| `FileScrubberTest` | It reopens the store, and damages the table at 0.3 of its length | The same group must be reported |
+| `WriteAheadLogTest` | It does not count the newest-segment mark | The same bound on segments. A crash must now also report no problem |

@@ -88,3 +88,9 @@ Seeds 1 to 100,008 ran at 5749829, and 27 failed. The 5,500 seeds of development
 | 94500 | **A lost commit.** One bit flipped in the last log frame of a one-node cluster. Recovery took it for a torn write, and served without that add | No test on the bytes can separate all damage from a torn write. An only voter now commits after a further frame is durable, which proves the earlier one complete |
 | 43188, 62700 | A wiped node copied a stale map in which it was a group's only voter. It refused to start, and so never learned the current map | In a cluster of several nodes, such a replica starts as lost |
 | 24 others | A voter was destroyed while another was installing a snapshot. `trust-disk` needed `--accept-data-loss` for an erased replica, and the simulated operator did not pass it | Such a replica has lost nothing, and is trusted without it. Passing the option would also have hidden replicas that are wrongly lost |
+
+A review then found the last fix too weak: an interrupted install loses no entry, so `trust-disk` now accepts it without the
+option, and the operator does not pass it ([test-review.md](test-review.md)).
+
+Seeds 1 to 48,000 ran at a18053a, during the rewrite of the data path, and seed 7227 failed. A follower caught up at 64 entries/s
+while the load wrote 230. The leader read one message's worth of entries from its log at a time; it now reads a whole window.

@@ -25,7 +25,7 @@ Each needed a second fault, a memory error or an operator. Each now has a test a
 
 | Gap | Now |
 |---|---|
-| A founder that is wiped during a move to it, and copies a map from before the move, takes the replica for new | A durable mark lasts from the creation of an empty replica to its admission. If a candidate names another of its processes meanwhile, it is lost. A first fix looked only at the log, which a leader can partly refill |
+| A founder that is wiped during a move to it, and copies a map from before the move, takes the replica for new | It is lost if a candidate names another of its processes while its log does not list it, or while the process that created it runs. After a partial refill and a further restart it is a rolled-back disk, which the one-disk assumption covers. A durable mark (c68e039) caught that case too, but also condemned new voters that had merely restarted: about 35 of 50,000 seeds stalled |
 | A replica whose digest differs from the majority's served until the end of the scrub pass | It hands over its leadership at the second mismatch |
 | `trust-disk` dropped the map's committed position, which is evidence of a loss | Only `--accept-data-loss` drops it |
 

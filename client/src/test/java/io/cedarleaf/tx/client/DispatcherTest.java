@@ -58,7 +58,7 @@ class DispatcherTest {
     int hotSlot = Sharding.getSlot("hot");
     var steps = List.of(Steps.add(Steps.key("first", ""), 1), Steps.add(Steps.key("hot", ""), 1));
     cluster.handler = request -> COMMITTED.toBuilder().setHotSlot(hotSlot).build();
-    var _ = client.commit(ID, steps);
+    assertThat(client.commit(ID, steps)).isNotDone();
     cluster.advanceMillis(100);
 
     assertThat(Sharding.getSlot(client.generateId(steps))).isEqualTo(hotSlot);

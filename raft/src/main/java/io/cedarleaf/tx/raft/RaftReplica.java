@@ -242,8 +242,8 @@ public final class RaftReplica {
   }
 
   /**
-   * Reports, at every start until the replica has recovered, that it was created empty for a move.
-   * It is lost if a candidate then names another of its processes.
+   * Reports that this process has created the replica, empty, for a move. It is lost if a candidate
+   * then names another of its processes.
    */
   public void reportAddedEmpty() {
     admission.markAddedEmpty();

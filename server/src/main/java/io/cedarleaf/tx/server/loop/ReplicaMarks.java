@@ -21,8 +21,6 @@ public final class ReplicaMarks {
   enum Kind {
     /** Nothing, although it is empty: the cluster is being founded. Ends before its first start. */
     NEW,
-    /** Probably nothing: a move has added it, but the map may be stale. Ends at its admission. */
-    ADDED,
     /** Log entries or votes. Ends when the replica is readmitted. */
     LOST,
     /** Rows of the store. Ends when a snapshot has replaced them. */
@@ -89,14 +87,13 @@ public final class ReplicaMarks {
             boolean applies =
                 switch (kind) {
                   case NEW -> true;
-                  case ADDED -> replica.isRecovering();
                   case LOST -> replica.getRaft().isLost();
                   case DAMAGED -> replica.isDamaged();
                   case ERASED -> replica.isErased();
                 };
             if (!applies && hasMark(group, kind)) {
               removeMark(group, kind);
-              if (kind == Kind.LOST || kind == Kind.DAMAGED) {
+              if (kind != Kind.ERASED) {
                 context.countEvent(LoopEvent.REPLICA_REPAIRED);
               }
             }

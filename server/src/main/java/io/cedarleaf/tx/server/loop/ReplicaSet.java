@@ -251,8 +251,6 @@ final class ReplicaSet {
       logger.warn("The replica of group {} has lost data, and waits for its peers", group);
       context.countEvent(LoopEvent.REPLICA_LOST);
       disk.getMarks().addMark(group, Kind.LOST, start);
-    } else if (!disk.getLog().hasTerm(group)) {
-      disk.getMarks().addMark(group, Kind.ADDED, start);
     } else {
       start.run();
     }
@@ -315,7 +313,7 @@ final class ReplicaSet {
   private void restoreReplica(ReplicaDriver replica, Optional<String> damage) {
     if (disk.getMarks().hasMark(replica.getGroup(), Kind.LOST)) {
       replica.getRaft().reportLostData();
-    } else if (disk.getMarks().hasMark(replica.getGroup(), Kind.ADDED)) {
+    } else if (!disk.getLog().hasTerm(replica.getGroup())) {
       replica.getRaft().reportAddedEmpty();
     }
     if (damage.isPresent() || disk.getMarks().hasMark(replica.getGroup(), Kind.DAMAGED)) {

@@ -94,3 +94,13 @@ option, and the operator does not pass it ([test-review.md](test-review.md)).
 
 Seeds 1 to 48,000 ran at a18053a, during the rewrite of the data path, and seed 7227 failed. A follower caught up at 64 entries/s
 while the load wrote 230. The leader read one message's worth of entries from its log at a time; it now reads a whole window.
+
+## The last three failures
+
+At 42f2a19, three of seeds 1 to 100,000 failed. None had an anomaly, and all three were errors of the simulator.
+
+| Seed | Finding | Change | What the change gives up |
+|---|---|---|---|
+| 37200 | A corrupted log segment had become a blob file. The loss budget took the node for repaired and damaged the only other voter, so the group correctly refused service | A node with a corrupted blob file counts against the budget | Fewer faults follow such a corruption |
+| 54973 | A snapshot was still advancing after two minutes: 256-byte chunks, 15 ms per disk operation, 14,000 commits | The wait for readiness is six minutes | A stall that ends by itself within six minutes passes that wait |
+| 64792 | All three replicas were wiped between moves, beyond the bound. Each had different voters, so each reported `lost` and none `blocked_by_data_loss` | A leaderless group whose replicas all report `lost` counts as refusing | `status` does not call such a group blocked |

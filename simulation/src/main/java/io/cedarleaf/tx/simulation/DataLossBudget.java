@@ -67,7 +67,10 @@ final class DataLossBudget {
         groups.stream()
             .filter(
                 group ->
-                    listLostNodeIds(group).filter(id -> id != node.getId()).count()
+                    IntStream.concat(listLostNodeIds(group), listBlobDamagedNodeIds(group))
+                            .distinct()
+                            .filter(id -> id != node.getId())
+                            .count()
                         >= getBound(group))
             .toList();
     if (unbounded) {
@@ -95,6 +98,13 @@ final class DataLossBudget {
                 .filter(node -> node.canStart() && node.hasDamage(group))
                 .mapToInt(SimulatedNode::getId))
         .distinct();
+  }
+
+  /** A corrupted log segment outlives the log as a blob file, unnoticed until a value is read. */
+  private IntStream listBlobDamagedNodeIds(int group) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.canStart() && node.getDisk().getStore(group).hasCorruptedBlobFile())
+        .mapToInt(SimulatedNode::getId);
   }
 
   private boolean isRepaired(Loss loss) {

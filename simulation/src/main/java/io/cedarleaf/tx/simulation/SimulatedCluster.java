@@ -49,6 +49,10 @@ public final class SimulatedCluster {
   private static final long START_EPOCH_MICROS =
       Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+
+  /** With chunks of 256 bytes on a slow disk, a snapshot of a few megabytes takes minutes. */
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(6);
+
   private static final Duration REPORT_EXPIRY = Duration.ofMillis(1_300);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -180,7 +184,11 @@ public final class SimulatedCluster {
 
   /** Tests condition every 20 ms, and fails if it does not hold within two minutes. */
   public void waitUntil(String description, BooleanSupplier condition) {
-    long deadlineNanos = events.getNowNanos() + WAIT_TIMEOUT.toNanos();
+    waitUntil(description, condition, WAIT_TIMEOUT);
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = events.getNowNanos() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (events.getNowNanos() > deadlineNanos) {
         throw new SimulationFailure("timeout while waiting until " + description);
@@ -199,7 +207,10 @@ public final class SimulatedCluster {
 
   /** Runs until every node is ready and every group has a serving leader. */
   public void waitUntilReady() {
-    waitUntil("every node is ready", () -> getMembers().stream().allMatch(SimulatedNode::isReady));
+    waitUntil(
+        "every node is ready",
+        () -> getMembers().stream().allMatch(SimulatedNode::isReady),
+        READY_TIMEOUT);
     for (int group = 0; group <= config.shardCount(); group++) {
       waitForLeader(group);
     }

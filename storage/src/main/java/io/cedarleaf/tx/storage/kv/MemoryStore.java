@@ -91,6 +91,11 @@ public final class MemoryStore implements KeyValueStore {
         .anyMatch(rows -> rows.containsValue(DAMAGED_VALUE));
   }
 
+  /** Returns whether a corrupted log segment serves as a blob file. */
+  public boolean hasCorruptedBlobFile() {
+    return blobDirectory.hasCorruptedFile();
+  }
+
   public int getRowCount(Table table) {
     return current.getRows(table).size();
   }

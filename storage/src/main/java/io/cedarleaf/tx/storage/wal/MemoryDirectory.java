@@ -44,7 +44,13 @@ public final class MemoryDirectory implements LogDirectory {
     if (!candidates.isEmpty()) {
       MemoryFile file = candidates.get(random.nextInt(candidates.size()));
       file.content[random.nextInt(file.size)] ^= (byte) (1 << random.nextInt(8));
+      file.corrupted = true;
     }
+  }
+
+  /** Returns whether corruptBlock has changed one of the files, through any link to it. */
+  public boolean hasCorruptedFile() {
+    return files.values().stream().anyMatch(file -> file.corrupted);
   }
 
   /** Makes the next sync fail, leaving its writes unsynced. */
@@ -146,6 +152,7 @@ public final class MemoryDirectory implements LogDirectory {
     private byte[] content = {};
     private int size;
     private int durableSize;
+    private boolean corrupted;
 
     @Override
     public long getSize() {

@@ -120,3 +120,12 @@ These three are arguments from the code, not measurements. The two rules about t
 | transaction-wait-for-resolution | After the answer "dead", readers wait until the resolving entry is applied. | `SettlementTest#deposedParticipantDoesNotReadPastIntentReportedDead` | caught by an assertion |
 | transaction-writer-proposed-flip | A validation waits for flips that are proposed but not applied. | `ValidationTest#writerWaitsForProposedFlip` | caught by an assertion |
 | transaction-writer-proposed-intent | A validation waits for intents that are proposed but not applied. | `ValidationTest#writerWaitsForProposedIntent` | caught by an assertion |
+
+## After the rewrite of the data path
+
+At 42f2a19, 206 of 208 patches were caught. The other two rules had gained a second defense, so their scenarios passed without them.
+
+| Patch | Why it survived | Its test now |
+|---|---|---|
+| `transaction-entry-names-intent` | The leader checks the attempt and log index before it proposes a resolution | Applies mismatched resolutions to the state directly |
+| `membership-committed-position` | Probably because a replica that is added again now detects its lost log; not traced | Also checks that the new learner takes the map's committed term |

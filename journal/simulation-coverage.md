@@ -97,10 +97,13 @@ while the load wrote 230. The leader read one message's worth of entries from it
 
 ## The last three failures
 
-At 42f2a19, three of seeds 1 to 100,000 failed. None had an anomaly, and all three were errors of the simulator.
+At 42f2a19, three of seeds 1 to 100,000 failed. None had an anomaly.
 
-| Seed | Finding | Change | What the change gives up |
-|---|---|---|---|
-| 37200 | A corrupted log segment had become a blob file. The loss budget took the node for repaired and damaged the only other voter, so the group correctly refused service | A node with a corrupted blob file counts against the budget | Fewer faults follow such a corruption |
-| 54973 | A snapshot was still advancing after two minutes: 256-byte chunks, 15 ms per disk operation, 14,000 commits | The wait for readiness is six minutes | A stall that ends by itself within six minutes passes that wait |
-| 64792 | All three replicas were wiped between moves, beyond the bound. Each had different voters, so each reported `lost` and none `blocked_by_data_loss` | A leaderless group whose replicas all report `lost` counts as refusing | `status` does not call such a group blocked |
+| Seed | Finding | Change |
+|---|---|---|
+| 37200 | A corrupted log segment had become a blob file. The loss budget took the node for repaired and damaged the only other voter, so the group correctly refused service | In a run within the bound, a node with a corrupted blob file counts against the budget |
+| 54973 | A snapshot was still advancing after two minutes: 256-byte chunks, 15 ms per disk operation, 14,000 commits | The wait for readiness continues while a snapshot advances in every second |
+| 64792 | All three replicas were wiped between moves, and started with different voters. Each told only its own voters of the loss, so none reported `blocked_by_data_loss` | A lost replica answers the start notice of a node that is not among its voters |
+
+The first fix (24df129) relaxed the simulator for all three: six minutes for every wait, and `lost` accepted in place of
+`blocked_by_data_loss`. A review rejected both, and showed that the third seed was a defect of the product.

@@ -178,6 +178,14 @@ final class Leader {
     return hasRecentMajorityContact();
   }
 
+  void extendAbsences(long tickCount) {
+    for (Replicator replicator : peers.getReplicators()) {
+      if (!replicator.isResponsive()) {
+        replicator.setAbsentTicks(replicator.getAbsentTicks() + tickCount);
+      }
+    }
+  }
+
   void flush(RaftEffects effects) {
     if (membershipChanging) {
       advanceMembership();

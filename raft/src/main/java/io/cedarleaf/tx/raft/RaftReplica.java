@@ -66,6 +66,16 @@ public final class RaftReplica {
     advanceRole();
   }
 
+  /**
+   * Reports ticks that a slow caller has skipped. They count only toward the demotion of voters
+   * that were already unresponsive.
+   */
+  public void reportSkippedTicks(long tickCount) {
+    if (leader != null) {
+      leader.extendAbsences(tickCount);
+    }
+  }
+
   public void receive(RaftMessage message) {
     if (message.getControl().hasSupersededNotice()
         && message.getControl().getSupersededNotice().getNonce() == state.nonce) {
@@ -464,6 +474,10 @@ public final class RaftReplica {
   }
 
   private void handleStartNotice(int sourceId, boolean isNewProcess) {
+    if (isLost() && !state.getVoterIds().contains(sourceId)) {
+      // The sender counts this replica as a voter, and gets no start notice that reports the loss.
+      state.queueMessage(sourceId, ControlMessage.newBuilder());
+    }
     Replicator replicator = getReplicator(sourceId);
     if (replicator != null) {
       replicator.requestHeartbeat();

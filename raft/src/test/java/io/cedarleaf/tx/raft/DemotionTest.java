@@ -61,6 +61,18 @@ final class DemotionTest {
   }
 
   @Test
+  void countsSkippedTicksOnlyForUnresponsiveVoters() {
+    nodeC.stop();
+    nodeA.runTurn(raft -> raft.reportSkippedTicks(DEMOTION_TICKS));
+    cluster.runTicks(100);
+    assertThat(nodeA.replica.getMembership().getDemotedIdsList()).isEmpty();
+
+    nodeA.runTurn(raft -> raft.reportSkippedTicks(DEMOTION_TICKS));
+    cluster.runTicks(100);
+    assertThat(nodeA.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
+  }
+
+  @Test
   void keepsTheDemotionDeadlineAcrossATransfer() {
     nodeC.stop();
     cluster.runTicks(DEMOTION_TICKS / 2);

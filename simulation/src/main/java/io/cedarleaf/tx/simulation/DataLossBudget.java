@@ -100,10 +100,17 @@ final class DataLossBudget {
         .distinct();
   }
 
-  /** A corrupted log segment outlives the log as a blob file, unnoticed until a value is read. */
+  /**
+   * A corrupted log segment outlives the log as a blob file, unnoticed until a value is read. It
+   * may spare group, so it only prevents faults, and never excuses a refusal.
+   */
   private IntStream listBlobDamagedNodeIds(int group) {
     return cluster.getNodes().stream()
-        .filter(node -> node.canStart() && node.getDisk().getStore(group).hasCorruptedBlobFile())
+        .filter(
+            node ->
+                !unbounded
+                    && node.canStart()
+                    && node.getDisk().getStore(group).hasCorruptedBlobFile())
         .mapToInt(SimulatedNode::getId);
   }
 

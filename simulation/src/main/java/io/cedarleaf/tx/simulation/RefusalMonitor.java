@@ -2,7 +2,6 @@ package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import java.time.Duration;
-import java.util.List;
 
 /** Ends a run once a group that lost more data than it tolerates refuses service, and says so. */
 final class RefusalMonitor {
@@ -34,13 +33,7 @@ final class RefusalMonitor {
   private boolean isRefusing() {
     return cluster.getReplicaNodes(group).stream().anyMatch(SimulatedNode::hasRefusedStart)
         || (cluster.findLeader(group).isEmpty()
-            && isLossReported(cluster.getReplicaStatuses(group)));
-  }
-
-  /** Replicas wiped between moves have different voters, so none may count a lost majority. */
-  private boolean isLossReported(List<ReplicaStatus> statuses) {
-    return statuses.stream().anyMatch(ReplicaStatus::getBlockedByDataLoss)
-        || statuses.stream().filter(ReplicaStatus::getLost).count()
-            == cluster.getReplicaNodes(group).size();
+            && cluster.getReplicaStatuses(group).stream()
+                .anyMatch(ReplicaStatus::getBlockedByDataLoss));
   }
 }

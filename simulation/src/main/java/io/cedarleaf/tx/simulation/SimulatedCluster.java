@@ -49,10 +49,7 @@ public final class SimulatedCluster {
   private static final long START_EPOCH_MICROS =
       Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
-
-  /** With chunks of 256 bytes on a slow disk, a snapshot of a few megabytes takes minutes. */
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(6);
-
+  private static final int MAX_SNAPSHOT_SECONDS = 300;
   private static final Duration REPORT_EXPIRY = Duration.ofMillis(1_300);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -184,17 +181,41 @@ public final class SimulatedCluster {
 
   /** Tests condition every 20 ms, and fails if it does not hold within two minutes. */
   public void waitUntil(String description, BooleanSupplier condition) {
-    waitUntil(description, condition, WAIT_TIMEOUT);
+    if (!pollCondition(condition, WAIT_TIMEOUT)) {
+      throw new SimulationFailure("timeout while waiting until " + description);
+    }
   }
 
-  private void waitUntil(String description, BooleanSupplier condition, Duration timeout) {
+  private boolean pollCondition(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = events.getNowNanos() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (events.getNowNanos() > deadlineNanos) {
-        throw new SimulationFailure("timeout while waiting until " + description);
+        return false;
       }
       runFor(POLL_INTERVAL);
     }
+    return true;
+  }
+
+  /**
+   * Waits for condition while a snapshot advances in every second. With chunks of 256 bytes on a
+   * slow disk, a snapshot of a few megabytes takes minutes.
+   */
+  private boolean waitForSnapshots(BooleanSupplier condition) {
+    for (int second = 0; second < MAX_SNAPSHOT_SECONDS; second++) {
+      long chunkCount = getSnapshotChunkCount();
+      if (pollCondition(condition, Duration.ofSeconds(1))) {
+        return true;
+      }
+      if (getSnapshotChunkCount() == chunkCount) {
+        return second > 0 && pollCondition(condition, WAIT_TIMEOUT);
+      }
+    }
+    return false;
+  }
+
+  private long getSnapshotChunkCount() {
+    return getEventCounts().getOrDefault("snapshot_chunk_read", 0L);
   }
 
   /** Runs until future is done, and returns its result or throws CompletionException. */
@@ -207,10 +228,10 @@ public final class SimulatedCluster {
 
   /** Runs until every node is ready and every group has a serving leader. */
   public void waitUntilReady() {
-    waitUntil(
-        "every node is ready",
-        () -> getMembers().stream().allMatch(SimulatedNode::isReady),
-        READY_TIMEOUT);
+    BooleanSupplier isReady = () -> getMembers().stream().allMatch(SimulatedNode::isReady);
+    if (!pollCondition(isReady, WAIT_TIMEOUT) && !waitForSnapshots(isReady)) {
+      throw new SimulationFailure("timeout while waiting until every node is ready");
+    }
     for (int group = 0; group <= config.shardCount(); group++) {
       waitForLeader(group);
     }

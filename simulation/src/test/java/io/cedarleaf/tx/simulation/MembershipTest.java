@@ -202,6 +202,10 @@ class MembershipTest {
     cluster.waitUntil(
         "shard 0 adds nodes 1 and 2", () -> listGroups(1).contains(0) && listGroups(2).contains(0));
     cluster.runFor(SECOND);
+    assertThat(cluster.getNode(1).getReplicaStatuses().getFirst().getTerm())
+        .as("term of a new learner that has only the map")
+        .isPositive()
+        .isEqualTo(cluster.getMap().getShards(0).getCommittedTerm());
     MessageRule staleMap =
         cluster
             .getNetwork()

@@ -53,6 +53,22 @@ class NodeLoopTest {
   }
 
   @Test
+  void demotesOnTimeDespiteSkippedTicks() {
+    startCluster(SMALL_LOG_BYTES);
+    cluster.getNode(2).kill();
+    for (int pauseCount = 0; pauseCount < 140; pauseCount++) {
+      cluster.getNode(0).setPaused(true);
+      cluster.runFor(Duration.ofMillis(100));
+      cluster.getNode(0).setPaused(false);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(cluster.getNode(0).getReplicaStatuses())
+        .isNotEmpty()
+        .allSatisfy(status -> assertThat(status.getDemotedIdsList()).containsExactly(2));
+  }
+
+  @Test
   void truncatesTheLogDespiteIdleGroups() {
     startCluster(LoopOptions.DEFAULT.retention().maxLogBytes());
     writeValue(1);

@@ -71,6 +71,7 @@ public final class NodeLoop implements AutoCloseable {
   private boolean started;
   private long tickNumber;
   private long nextTickNanos;
+  private long skippedNanos;
 
   /**
    * Recovers the log, which blocks. Takes ownership of store unless it throws. All loops of a node
@@ -264,10 +265,14 @@ public final class NodeLoop implements AutoCloseable {
     // before the heartbeats that arrived meanwhile are read.
     long nowNanos = context.getNowNanos();
     long delayNanos = Math.clamp(nextTickNanos + TICK_NANOS - nowNanos, TICK_NANOS / 2, TICK_NANOS);
+    skippedNanos += nowNanos + delayNanos - nextTickNanos - TICK_NANOS;
+    long skippedTickCount = Math.max(0, skippedNanos / TICK_NANOS);
+    skippedNanos %= TICK_NANOS;
     nextTickNanos = nowNanos + delayNanos;
     context.schedule(delayNanos, this::tick);
     tickNumber++;
     for (ReplicaDriver replica : replicasByGroup.values()) {
+      replica.getRaft().reportSkippedTicks(skippedTickCount);
       replica.getRaft().tick(tickNumber);
       transactions.setBlockedByDataLoss(replica.getGroup(), replica.isBlockedByDataLoss());
       replica.markRaftChanged();

@@ -185,6 +185,7 @@ final class SnapshotSender {
       rows.readChunk(
           context.getOptions().snapshotChunkBytes(),
           chunk -> {
+            context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
             lastProgressNanos = context.getNowNanos();
             if (!chunk.isEmpty()) {
               verifyChunks(rows, verifiedBytes + chunk.size());
@@ -235,6 +236,7 @@ final class SnapshotSender {
     }
 
     private void sendChunk(ByteString chunk) {
+      context.countEvent(LoopEvent.SNAPSHOT_CHUNK_READ);
       reading = false;
       exhausted = chunk.isEmpty();
       send(SnapshotMessage.newBuilder().setChunk(chunk));

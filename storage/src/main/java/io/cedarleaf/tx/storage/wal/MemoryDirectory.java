@@ -81,6 +81,7 @@ public final class MemoryDirectory implements LogDirectory {
           MemoryFile fileCopy = copy.new MemoryFile();
           fileCopy.content = file.content.clone();
           fileCopy.size = file.size;
+          fileCopy.corrupted = file.corrupted;
           fileCopy.durableSize = file.size;
           copy.files.put(name, fileCopy);
         });

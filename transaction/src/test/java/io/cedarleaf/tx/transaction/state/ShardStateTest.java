@@ -168,6 +168,19 @@ class ShardStateTest {
   }
 
   @Test
+  void resolutionSkipsIntentOfOtherAttemptOrLogIndex() {
+    entry.writeValidation(1, 2, 3, 4, 0, 800, createValueEffect());
+    applyEntry(LOG_INDEX, 0);
+    entry.writeResolution(1, 2, 2, 4, LOG_INDEX, TIMESTAMP, true);
+    entry.writeResolution(1, 2, 3, 3, LOG_INDEX, TIMESTAMP, true);
+    entry.writeResolution(1, 2, 3, 4, LOG_INDEX - 1, TIMESTAMP, true);
+    applyEntry(LOG_INDEX + 1, 0);
+
+    assertThat(writes).isEmpty();
+    assertThat(state.validatedIntents.size()).isOne();
+  }
+
+  @Test
   void watermarkDropsOnlyIntentsAtOrBelowIt() {
     for (long logIndex : new long[] {30, 10, 21, 20}) {
       writeCommit(logIndex, logIndex);

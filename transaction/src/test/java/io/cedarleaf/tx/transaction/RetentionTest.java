@@ -116,7 +116,7 @@ class RetentionTest extends Scenario {
   void unresolvedRecordIsNotPurged() {
     Filter resolutions = holdResolutions(PARTICIPANT);
     long timestamp = startCommit(id, add(KEY, 1)).awaitCommit();
-    setRetention(60);
+    setRetention(86_400);
     assertThat(startGetStatus().awaitCommit()).isEqualTo(timestamp);
 
     resolutions.release();

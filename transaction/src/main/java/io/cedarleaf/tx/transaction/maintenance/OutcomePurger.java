@@ -13,6 +13,7 @@ import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Purge;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's background work for outcome retention: raises the horizon, and purges below it. */
@@ -37,6 +38,9 @@ public final class OutcomePurger {
   /** The horizon of the latest pass. Each pass starts at the lowest ID, to retry what was kept. */
   private long passHorizonMillis;
 
+  /** Whether the latest pass met a record that stays until its participants report a watermark. */
+  private boolean hasKeptRecord;
+
   /** Null between passes. */
   private @Nullable ByteString cursor;
 
@@ -58,7 +62,8 @@ public final class OutcomePurger {
       return;
     }
     advanceHorizon(state);
-    if (cursor == null && passHorizonMillis < state.getOutcomeHorizonMillis()) {
+    if (cursor == null && (hasKeptRecord || passHorizonMillis < state.getOutcomeHorizonMillis())) {
+      hasKeptRecord = false;
       passHorizonMillis = state.getOutcomeHorizonMillis();
       cursor = ByteString.EMPTY;
     }
@@ -103,6 +108,8 @@ public final class OutcomePurger {
     if (purge.getIdsCount() == 0) {
       stepRunning = false;
     } else {
+      hasKeptRecord |=
+          !Collections.disjoint(leadership.state.unresolvedCommits.copyIds(), purge.getIdsList());
       leadership.proposals.propose(Command.newBuilder().setPurge(purge), _ -> stepRunning = false);
     }
   }

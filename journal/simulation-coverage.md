@@ -107,3 +107,13 @@ At 42f2a19, three of seeds 1 to 100,000 failed. None had an anomaly.
 
 The first fix (24df129) relaxed the simulator for all three: six minutes for every wait, and `lost` accepted in place of
 `blocked_by_data_loss`. A review rejected both, and showed that the third seed was a defect of the product.
+
+## Open: seed 35452
+
+At 5ed6d9a, 99,999 of 100,000 seeds pass. In seed 35452, node 1 has an empty disk, and node 5 loses power while a move adds it to a
+group. It restarts as lost, presumably because its stored map listed a replica that had no term yet, as on a wiped disk. All nodes
+lose power while its admission is uncommitted. Two of four voters then count as lost, and the group reports `blocked_by_data_loss`.
+
+The refusal is safe but needless, and the check stays as it is. A fix must record, before the map is stored, that the replica is new.
+The `NEW` mark cannot do that as it stands: it stores a term, which disables the rule that detects a node wiped during a move.
+The same fix would let `isLostNewReplica` go from the simulated operator.

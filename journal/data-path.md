@@ -1,0 +1,44 @@
+# The data path as a whole
+
+## Problem
+
+The goal is 40,000 `cedarleaf` saves/s on three nodes of six cores, at 220 µs, 5 KB allocated and 10 KB written per save. On a busy
+machine, 4b2d922 reached 26,800 of an offered 30,000, at 436 µs, 75 KB and 19 KB, and 18,300 with a node down. No part dominated its profile.
+
+Each design has its own entry, with what it gained alone:
+
+| Area | Entries |
+|---|---|
+| Encoding | [Shard entries](shard-entries.md), [calls](call-encoding.md), [frames](frame-records.md) |
+| Storage | [Record index](record-index.md), [write path](write-path.md), [values written once](values-written-once.md), [log writer](log-writer.md) |
+| Protocol | [Watermarks](watermarks.md), [read ceiling](read-ceiling.md), [home shard](home-shard.md) |
+| Scheduling | [Turn pacing](turn-pacing.md), [fast failover](fast-failover.md) |
+
+## Choosing the defaults
+
+`tools/benchmark/headline` on an idle machine at 40,000 saves/s, with shortened phases and a pre-touched heap of 6 GiB. Each row is one
+run, so small differences mean nothing.
+
+| Commit | Collector | Loops | Commit p50 / p99, ms | CPU per save, µs | With a node down |
+|---|---|---:|---|---:|---|
+| 2d8f95e | G1 | 3 | p99 291 | 293 | 39,700/s at p99 133 ms |
+| 2d8f95e | ZGC | 3 | | 289 | |
+| 2d8f95e | ZGC | 4 | | 361 | |
+| About 43e44be | G1 | 4 | 23 / 103 | 314 | Saves failed |
+| About 43e44be | G1 | 3, without turn pacing | 11.8 / 63 | 280 | Saves failed |
+| About 43e44be | ZGC | | Saves failed | | Saves failed |
+| About 43e44be | Shenandoah | | Saves failed; the host withheld CPU | | Saves failed |
+
+The default is one loop per two cores, and stays G1. The run with G1 and four loops allocated 11.7 KB and wrote 9.8 KB per save, and
+its longest pause was 19 ms.
+
+## What remains
+
+There is no new roofline yet. These are the leads, none of them confirmed by an experiment:
+
+- **Blob collection.** The three nodes share a disk of about 80 GB. Below 25% of free space, the collector relocates files until 80% is
+  live, and log segments are no longer shared. The failures with a node down came late in the runs, which fits. In a local profile,
+  the collector had 17% of the CPU.
+- Turn pacing and the sync interval of 4 ms trade latency for CPU, and were tuned for CPU alone.
+- New page-cache pages for the log, the write buffer and its drains, and counter deltas that reach RocksDB before they are folded.
+- G1's pauses exceed the goal of 5 ms.

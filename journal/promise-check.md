@@ -111,3 +111,58 @@ machine, one contending client reached 150/s at that commit and 139/s at `0275f9
 
 Large values are now covered. Still unchecked by this tool: whether `WRONG_KIND` and `SNAPSHOT_EXPIRED` have a cause, and the
 Java client's failover, which only `cedartx faults` exercises.
+
+## Repeat after repair, twins, demotion and the rebuilt data path
+
+The promises were listed again from the manual, and the tool was extended to those that it could not reach.
+
+| Promise | Added |
+|---|---|
+| Of two processes with one node ID, one counts | A twin from an empty or cloned disk, started before or after a split that gives each process half of the other nodes. Clients reach both |
+| A restart during an outage needs no operator | One node is dead for 30 s, and another is then restarted or wiped. Every key must be readable, and a commit of 24 notes must succeed |
+| Damage is repaired or refused | Random byte flips in one node's log, blob, index and SST files. Flips in the live values of three shards, each on another node, and then a restart of all nodes |
+| Reads need no leadership confirmation | Clients that read each commit at once on three nodes, fresh or at its timestamp, and pauses of about one election timeout |
+| Values in log segments survive | 90 rarely written values of up to 1.2 MB |
+| Staged conditions outlive their snapshot | Stalls of 75 s, half of them with a put and a delete that must cause a conflict |
+| Unissued snapshots and foreign cursors are refused | Reads up to 2^40 above a known snapshot must be refused or exact. `curl-check` sends two foreign cursors |
+
+A node that exits by itself now fails the run, unless it is a superseded twin or was decommissioned.
+
+All runs are listed. Seeds 1 and 2 preceded the last changes to the data path. Load averages were 40 to 100.
+
+| Seed | Server | Nodes | Shards | Faults | Reads checked | Committed | Aborted | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 9a66d0c | 3 | 12 | 18 | 64,660 | 69,052 | 45,852 | 0 |
+| 2 | 670a5ad | 5 | 20 | 18 | 74,766 | 79,329 | 39,461 | 0 |
+| 3 | 3d08dcd | 3 | 60 | 18 | 69,402 | 75,489 | 41,487 | 0 |
+| 4 | 3d08dcd | 5 | 20 | 18 | 83,848 | 89,273 | 39,880 | 0 |
+| 5 | 3d08dcd | 3 | 3 | 15 | 30,799 | 32,036 | 38,593 | 0 wrong answers, **1 stall** |
+| 6 | 3d08dcd | 7 | 12 | 18 | 66,259 | 69,701 | 41,824 | 0 |
+
+Each history check detected all 12 corruptions. Two runs also had gRPC load, which passed its own verification: seed 3 the
+`random` profile of release 0.1.0 for 200 s (34,638 commits, 78,659 reads), and seed 5 2,000 `viral` saves/s for 220 s
+(378,569 commits; 61,533 failed, mostly as refusals).
+
+At 3d08dcd, `curl-check` passed its 79 requests. Release 0.1.0's TypeScript client passed its own 17 tests against those
+nodes, and its Java client the `random` and `cedarleaf` profiles.
+
+Two servers with a removed rule each failed their first run, of five faults:
+
+| Removed rule | Violations |
+|---|---|
+| `transaction-watermark-oldest-intent` | 1,023 wrong records, 1 stale condition accepted |
+| `index-late-add` | 1 wrong record |
+
+### The stall: demotion counted ticks, not time
+
+In seed 5, a node restarted 30 s after another had died, and two shards then refused service for the 60 s that the tool
+waits. The promised limit is 25 s. The cluster was afterward started from the same disks. It healed once the dead node ran,
+and the history was completed and checked there, without the restore.
+
+There were two guesses: an election had restarted the timer, or the timer was slow. The surviving node's log excluded the
+first. One shard kept its term throughout, and its retire entry was the log's last record, 30 s after the kill. Both stalled
+shards were on one loop; the other loop's groups had demoted just in time. The 25 s were 2,500 ticks, and a loop that runs
+late skips ticks. Pausing both survivors for 60 ms of every 200 ms reproduced it without load: 0 of 6 shards served.
+
+Still not covered: power loss, clock jumps, founding without `node init`, damage to the manifest or to several replicas of
+one shard, full disks, and rates at which pooled buffers run out.

@@ -138,8 +138,9 @@ All runs are listed. Seeds 1 and 2 preceded the last changes to the data path. L
 | 4 | 3d08dcd | 5 | 20 | 18 | 83,848 | 89,273 | 39,880 | 0 |
 | 5 | 3d08dcd | 3 | 3 | 15 | 30,799 | 32,036 | 38,593 | 0 wrong answers, **1 stall** |
 | 6 | 3d08dcd | 7 | 12 | 18 | 66,259 | 69,701 | 41,824 | 0 |
+| 5 | 5ed6d9a | 3 | 3 | 8 | 59,882 | 63,456 | 30,465 | 0 |
 
-Each history check detected all 12 corruptions. Two runs also had gRPC load, which passed its own verification: seed 3 the
+Each history check detected all 12 corruptions. Two runs at 3d08dcd also had gRPC load, which passed its own verification: seed 3 the
 `random` profile of release 0.1.0 for 200 s (34,638 commits, 78,659 reads), and seed 5 2,000 `viral` saves/s for 220 s
 (378,569 commits; 61,533 failed, mostly as refusals).
 
@@ -163,6 +164,10 @@ There were two guesses: an election had restarted the timer, or the timer was sl
 first. One shard kept its term throughout, and its retire entry was the log's last record, 30 s after the kill. Both stalled
 shards were on one loop; the other loop's groups had demoted just in time. The 25 s were 2,500 ticks, and a loop that runs
 late skips ticks. Pausing both survivors for 60 ms of every 200 ms reproduced it without load: 0 of 6 shards served.
+
+Since 5ed6d9a, skipped ticks count toward the demotion of a voter that is already unresponsive. The same reproduction then
+left 6 of 6 shards serving. Seed 5 was repeated with the `viral` load, but with only 8 of the faults, this one among them.
+The machine was less loaded, so the reproduction is the evidence for the fix, and that run is not.
 
 Still not covered: power loss, clock jumps, founding without `node init`, damage to the manifest or to several replicas of
 one shard, full disks, and rates at which pooled buffers run out.

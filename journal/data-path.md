@@ -32,6 +32,15 @@ run, so small differences mean nothing.
 The default is one loop per two cores, and stays G1. The run with G1 and four loops allocated 11.7 KB and wrote 9.8 KB per save, and
 its longest pause was 19 ms.
 
+## The first full comparison
+
+[performance.md](../docs/performance.md#headline) has the runs of aa8d444 against 4b2d922. Three of each were planned. The third of 4b2d922
+ended when no node served the metadata group at the leader lookup, and the machine failed during the third of aa8d444.
+
+The short runs had been too optimistic. With full phases and the default heap, saves failed with all nodes up, and each wrote 14 KB instead of
+9.8. The nodes kept only 10 to 11 of 18 cores busy and the median was 19 ms, which suggests stalls and not a lack of CPU. Three results are
+worse than at 4b2d922 and unexplained: disk use (1.5 times), a gap of 5.4 s in one run, and the generator's lag (28 to 57 ms against 6 to 12).
+
 ## What remains
 
 There is no new roofline yet. These are the leads, none of them confirmed by an experiment:

@@ -60,7 +60,10 @@ class AbortDetailsTest extends Scenario {
     cluster.advanceMillis(Duration.ofMinutes(2).toMillis());
     runRestoreStep(RestoreRequest.newBuilder().setBeginSnapshot(1));
     runRestoreStep(RestoreRequest.newBuilder().setLoad(page));
-    long tick = runMaintenance(HOME, MaintenanceRequest.newBuilder().setDescribe(true)).getTick();
+    var describe = MaintenanceRequest.newBuilder().setDescribe(true);
+    startMaintenance(HOME, describe).awaitResponse(); // Makes the oracle change its residue.
+    cluster.advanceMillis(50);
+    long tick = runMaintenance(HOME, describe).getTick();
     runRestoreStep(
         RestoreRequest.newBuilder().setFinish(RestoreFinish.newBuilder().setHorizon(tick)));
 

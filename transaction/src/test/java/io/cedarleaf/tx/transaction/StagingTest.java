@@ -22,6 +22,8 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -190,7 +192,7 @@ class StagingTest extends Scenario {
   @Test
   void transactionAbortsAtEndOfItsLifetime() {
     startStage(0, step, 3).awaitResponse();
-    cluster.advanceMillis(2_000);
+    advancePastLifetime(2);
     startInspect().awaitOutcome(OPEN);
     cluster.advanceMillis(1_000);
 
@@ -213,7 +215,7 @@ class StagingTest extends Scenario {
   void expiredIntentStaysWhileRecordIsOpen() {
     startStage(0, step, 1).awaitResponse();
     home.holdCommits();
-    cluster.advanceMillis(3_000);
+    advancePastLifetime(3);
 
     assertThat(startInspect().awaitOutcome(OPEN).getStagedSteps(0).getStep()).isEqualTo(step);
     home.releaseCommits();
@@ -229,8 +231,24 @@ class StagingTest extends Scenario {
     intent.release();
     assertThat(participant.getLeader().getStatus().getStagedIntentCount()).isEqualTo(1);
 
+    advancePastLifetime(0);
     assertDrained();
     startGetStatus().awaitCommit();
+  }
+
+  private void advancePastLifetime(int seconds) {
+    cluster.advanceMillis(Timestamps.addMargin(Duration.ofSeconds(seconds)).toMillis());
+  }
+
+  @Test
+  void oracleFailoversDoNotShortenLifetime() {
+    startStage(0, step, 10).awaitResponse();
+    for (int count = 0; count < 49; count++) {
+      cluster.advanceMillis(200);
+      oracle.replaceLeader();
+    }
+
+    startCommit(id, createReference(step)).awaitCommit();
   }
 
   @Test

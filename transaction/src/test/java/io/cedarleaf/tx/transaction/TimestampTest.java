@@ -65,14 +65,30 @@ class TimestampTest extends Scenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 999, 1001", "24, 1099, 1101", "-24, 899, 901"})
-  void ticksStayWithinTenPercentOfMonotonicClock(int stepHours, int minMillis, int maxMillis) {
+  @CsvSource({"0, 999, 1001", "24, 1009, 1011", "-24, 899, 901"})
+  void ticksStayNearRateOfMonotonicClock(int stepHours, int minMillis, int maxMillis) {
     long first = takeSnapshot();
     cluster.stepWallClock(Duration.ofHours(stepHours));
     cluster.advanceMillis(1_000);
 
     assertThat((takeSnapshot() - first) / Timestamps.toInterval(Duration.ofMillis(1)))
         .isBetween((long) minMillis, (long) maxMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "24"})
+  void oracleFailoversKeepTicksWithinMargin(int wallClockStepHours) {
+    cluster.stepWallClock(Duration.ofHours(wallClockStepHours));
+    long first = takeSnapshot();
+    for (int count = 0; count < 50; count++) {
+      cluster.advanceMillis(200);
+      oracle.replaceLeader();
+    }
+    cluster.advanceMillis(20);
+
+    assertThat(takeSnapshot() - first)
+        .isLessThanOrEqualTo(
+            Timestamps.toInterval(Timestamps.addMargin(Duration.ofMillis(10_020))));
   }
 
   @Test

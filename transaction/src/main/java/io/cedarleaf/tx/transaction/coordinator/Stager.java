@@ -195,7 +195,9 @@ public final class Stager {
     OpenRecord addition =
         OpenRecord.newBuilder()
             .setId(status.createId())
-            .setDeadline(leadership.ticks.getNewestTick() + Timestamps.toInterval(lifetime))
+            .setDeadline(
+                leadership.ticks.getNewestTick()
+                    + Timestamps.toInterval(Timestamps.addMargin(lifetime)))
             .addSteps(call.step)
             .setSizeBytes(sizeBytes)
             .setConditionSnapshot(call.getConditionSnapshot())

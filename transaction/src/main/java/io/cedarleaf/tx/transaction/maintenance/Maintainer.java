@@ -32,6 +32,9 @@ import java.util.function.Consumer;
 public final class Maintainer {
   private static final int MAX_PIN_COUNT = 64;
 
+  /** Exceeds the advance of ticks until a shard's report has reached the oracle. */
+  private static final long RESTORE_SKIP_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(1));
+
   private final Leadership leadership;
   private final MaintenanceTable table;
 
@@ -86,14 +89,21 @@ public final class Maintainer {
 
   private void describeShard(long tick, Responder responder) {
     MaintenanceState state = table.getState();
-    if (tick > state.getBackupSnapshot()) {
+    boolean hasSourceResidue =
+        state.getRestoring()
+            && Timestamps.getResidue(tick) == Timestamps.getResidue(state.getBackupSnapshot());
+    if (tick > state.getBackupSnapshot() && !hasSourceResidue) {
       responder.sendResponse(
           Response.newBuilder().setMaintenanceState(state.toBuilder().setTick(tick)).build());
       return;
     }
     // The oracle issues a tick only below its replicated ceiling, so the first tick above the
-    // backup's snapshot proves that no later one will be below it.
-    leadership.ticks.reportUsedTimestamp(state.getBackupSnapshot());
+    // backup's snapshot proves that no later one will be below it. It adopts the residue of a used
+    // timestamp that is above its ticks.
+    leadership.ticks.reportUsedTimestamp(
+        Timestamps.findTickAbove(
+            Math.max(tick, state.getBackupSnapshot()) + RESTORE_SKIP_INTERVAL,
+            Timestamps.getResidue(tick) + (hasSourceResidue ? 1 : 0)));
     leadership.sendRefusal(
         responder,
         RefusalCode.UNAVAILABLE,
@@ -124,7 +134,7 @@ public final class Maintainer {
     leadership.raiseFloor(request.getSnapshot());
     boolean releases = request.getLifetimeSeconds() == 0;
     Duration delay =
-        Duration.ofSeconds(request.getLifetimeSeconds())
+        Timestamps.addMargin(Duration.ofSeconds(request.getLifetimeSeconds()))
             .minus(leadership.context.options.snapshotLifetime());
     Pin.Builder pin =
         Pin.newBuilder()

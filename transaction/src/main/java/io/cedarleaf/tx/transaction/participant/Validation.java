@@ -363,6 +363,9 @@ public final class Validation implements Waiter {
       oldest = Math.min(oldest, steps.getOldestSnapshot());
     }
     for (RangeCheck check : rangeChecks) {
+      if (leadership.isForeignSnapshot(check.snapshot)) {
+        return failOnSnapshot(check.snapshot);
+      }
       oldest = Math.min(oldest, check.snapshot);
     }
     if (oldest >= leadership.state.getTombstoneHorizon()) {
@@ -371,9 +374,13 @@ public final class Validation implements Waiter {
       }
       return false;
     }
+    return failOnSnapshot(oldest);
+  }
+
+  private boolean failOnSnapshot(long snapshot) {
     leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
     finishValidation();
-    takeListener().onFailed(leadership.createExpiryAbort(oldest));
+    takeListener().onFailed(leadership.createExpiryAbort(snapshot));
     return true;
   }
 

@@ -138,7 +138,7 @@ abstract class SnapshotRead implements TickWaiter {
 
   /** Must be called after the records are read, since garbage collection may overtake a read. */
   private boolean refuseExpiredSnapshot() {
-    if (snapshot >= leadership.state.getHorizon()) {
+    if (snapshot >= leadership.state.getHorizon() && !leadership.isForeignSnapshot(snapshot)) {
       return false;
     }
     leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);

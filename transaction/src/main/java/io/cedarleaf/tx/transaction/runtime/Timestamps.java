@@ -6,10 +6,19 @@ import java.time.Duration;
 
 /**
  * The timestamp format. A tick is microseconds since 2025 times {@link #TICK_SPACING}, and a commit
- * timestamp is a tick plus an offset below that spacing.
+ * timestamp is a tick plus an offset below that spacing. The microseconds of a cluster's ticks all
+ * have one residue modulo {@link #RESIDUE_COUNT}, which tells them from those of a backup's source.
  */
 public final class Timestamps {
   public static final long TICK_SPACING = 4096;
+
+  public static final int RESIDUE_COUNT = 16;
+
+  /** How far the oracle's ceiling, and so any tick, can be ahead of the oracle's clock. */
+  public static final Duration MAX_TICK_LEAD = Duration.ofSeconds(2);
+
+  /** The oracle's clock gains at most this fraction on the monotonic clock. */
+  public static final int GAIN_DIVISOR = 100;
 
   private static final long ORIGIN_EPOCH_MICROS = 1_735_689_600_000_000L;
 
@@ -25,6 +34,21 @@ public final class Timestamps {
 
   public static long toEpochMicros(long tick) {
     return tick / TICK_SPACING + ORIGIN_EPOCH_MICROS;
+  }
+
+  public static int getResidue(long timestamp) {
+    return (int) (timestamp / TICK_SPACING % RESIDUE_COUNT);
+  }
+
+  /** Returns the lowest tick above timestamp that has the given residue. */
+  public static long findTickAbove(long timestamp, int residue) {
+    long micros = timestamp / TICK_SPACING + 1;
+    return (micros + Math.floorMod(residue - micros, RESIDUE_COUNT)) * TICK_SPACING;
+  }
+
+  /** Returns the most that ticks can advance while duration passes. */
+  public static Duration addMargin(Duration duration) {
+    return duration.plus(duration.dividedBy(GAIN_DIVISOR)).plus(MAX_TICK_LEAD);
   }
 
   /** Returns the difference between two timestamps that are duration apart. */

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Settings of the transaction protocol on one event loop.
  *
- * @param snapshotLifetime how long a snapshot stays readable
+ * @param snapshotLifetime how far ticks advance before a snapshot expires
  * @param maxRequestCount client requests waiting or in progress, beyond which new ones get
  *     OVERLOADED
  * @param maxRequestBytes the total size of those requests
@@ -20,5 +20,6 @@ public record TransactionOptions(
     int foldDeltaCount,
     int maxDirectTickNodeCount) {
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(Duration.ofSeconds(60), 65_536, 256 << 20, 128, 12);
+      new TransactionOptions(
+          Timestamps.addMargin(Duration.ofSeconds(60)), 65_536, 256 << 20, 128, 12);
 }

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.List;
 import java.util.UUID;
@@ -129,7 +130,20 @@ public final class Leadership {
         .build();
   }
 
+  /** Returns whether a restored shard's ticks show that another cluster has issued snapshot. */
+  public boolean isForeignSnapshot(long snapshot) {
+    int residue = Timestamps.getResidue(ticks.getNewestTick());
+    // The snapshot of a stale read is one below a commit timestamp.
+    return state.maintenance.isRestored()
+        && Timestamps.getResidue(snapshot) != residue
+        && Timestamps.getResidue(snapshot + 1) != residue;
+  }
+
   public String describeExpiry(long snapshot) {
+    if (isForeignSnapshot(snapshot)) {
+      return "snapshot %d was not issued since this cluster was restored from a backup"
+          .formatted(snapshot);
+    }
     return "snapshot %d has expired; snapshots stay readable for %d s"
         .formatted(snapshot, context.options.snapshotLifetime().toSeconds());
   }

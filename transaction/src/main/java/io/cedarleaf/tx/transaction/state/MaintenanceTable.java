@@ -39,6 +39,10 @@ public final class MaintenanceTable {
     return state.getRestoring();
   }
 
+  boolean isRestored() {
+    return !state.getRestoring() && !state.getBackupId().isEmpty();
+  }
+
   public boolean canBeginRestore() {
     return !state.getWritten() && state.getBackupId().isEmpty();
   }

@@ -18,7 +18,6 @@ import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.TickCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.TickReplyEncoder;
 import io.cedarleaf.tx.transaction.sbe.TickReplyEncoder.VotersEncoder;
-import java.time.Duration;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -26,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The oracle's part of the metadata group. Its leader issues ticks below a replicated ceiling. */
 public final class Oracle implements GroupReplica {
-  /** How far the ceiling runs ahead. Ticks jump by at most this much when the leader changes. */
-  private static final long CEILING_INTERVAL = Timestamps.toInterval(Duration.ofSeconds(2));
+  private static final long CEILING_INTERVAL = Timestamps.toInterval(Timestamps.MAX_TICK_LEAD);
 
-  /** Ticks follow the wall clock, but within a tenth of the rate of the monotonic clock. */
-  private static final int SLEW_DIVISOR = 10;
+  /** The clock follows the wall clock, but loses at most this fraction on the monotonic clock. */
+  private static final int LOSS_DIVISOR = 10;
 
   /** How far ticks may run ahead of the oracle's clock in order to pass read ceilings. */
   private static final long MAX_LEAD_MICROS = 1_000_000;
@@ -49,7 +47,11 @@ public final class Oracle implements GroupReplica {
   private boolean leading;
   private boolean ceilingProposed;
   private long lastTick;
+  private int residue;
+
+  /** A follower derives it from the ceiling, so that a change of leader never advances it. */
   private long clockMicros;
+
   private long clockReadMicros;
 
   public Oracle(LoopContext context, ReplicatedLog log, ShardStore store) {
@@ -77,6 +79,14 @@ public final class Oracle implements GroupReplica {
   private void applyState(ByteString data) {
     ceiling = Math.max(ceiling, Protos.parse(MetadataState.parser(), data).getTickCeiling());
     ceilingProposed = false;
+    if (!leading) {
+      setClock((ceiling - CEILING_INTERVAL) / Timestamps.TICK_SPACING);
+    }
+  }
+
+  private void setClock(long micros) {
+    clockMicros = micros;
+    clockReadMicros = NANOSECONDS.toMicros(context.getNowNanos());
   }
 
   @Override
@@ -89,8 +99,10 @@ public final class Oracle implements GroupReplica {
     leading = true;
     ceilingProposed = false;
     lastTick = ceiling;
-    clockMicros = ceiling == 0 ? getWallMicros() : ceiling / Timestamps.TICK_SPACING;
-    clockReadMicros = NANOSECONDS.toMicros(context.getNowNanos());
+    if (ceiling == 0) {
+      setClock(getWallMicros());
+    }
+    residue = Timestamps.getResidue(ceiling == 0 ? readClock() : ceiling);
     log.requestProposal();
   }
 
@@ -105,7 +117,9 @@ public final class Oracle implements GroupReplica {
       return null;
     }
     ceilingProposed = true;
-    return new UnsafeBuffer(encodeState(getNextTick() + CEILING_INTERVAL).toByteArray());
+    long nextCeiling =
+        Timestamps.findTickAbove(Math.max(ceiling, readClock() + CEILING_INTERVAL), residue);
+    return new UnsafeBuffer(encodeState(nextCeiling).toByteArray());
   }
 
   @Override
@@ -133,7 +147,7 @@ public final class Oracle implements GroupReplica {
     }
   }
 
-  /** Returns 0 if the next tick is above the replicated ceiling. */
+  /** Returns 0 unless the replicated ceiling covers the next tick, and has its residue. */
   private long issueTick(TransactionMessage message) {
     TickCallDecoder call =
         callDecoder.wrap(
@@ -141,11 +155,15 @@ public final class Oracle implements GroupReplica {
     long usedMicros = call.usedTimestamp() / Timestamps.TICK_SPACING;
     if (usedMicros * Timestamps.TICK_SPACING > lastTick) {
       lastTick = usedMicros * Timestamps.TICK_SPACING;
+      residue = Timestamps.getResidue(lastTick);
       clockMicros = Math.max(clockMicros, usedMicros);
     }
     skipToReadCeiling(call.readCeiling());
     long tick = getNextTick();
     if (tick > ceiling) {
+      return 0;
+    }
+    if (isResidueNew()) {
       return 0;
     }
     lastTick = tick;
@@ -174,16 +192,31 @@ public final class Oracle implements GroupReplica {
   public void finishTurn() {}
 
   private boolean needsCeiling() {
-    return leading && !ceilingProposed && ceiling - getNextTick() < CEILING_INTERVAL / 2;
+    return leading
+        && !ceilingProposed
+        && (isResidueNew() || ceiling - getNextTick() < CEILING_INTERVAL / 2);
+  }
+
+  /** The next leader takes its residue from the ceiling. */
+  private boolean isResidueNew() {
+    return residue != Timestamps.getResidue(ceiling);
   }
 
   private long getNextTick() {
+    return Timestamps.findTickAbove(Math.max(lastTick, readClock()), residue);
+  }
+
+  /** Returns the clock as a timestamp. */
+  private long readClock() {
     long elapsedMicros = NANOSECONDS.toMicros(context.getNowNanos()) - clockReadMicros;
-    long slewMicros = elapsedMicros / SLEW_DIVISOR;
     clockReadMicros += elapsedMicros;
     clockMicros += elapsedMicros;
-    clockMicros = Math.clamp(getWallMicros(), clockMicros - slewMicros, clockMicros + slewMicros);
-    return Math.max(lastTick + Timestamps.TICK_SPACING, clockMicros * Timestamps.TICK_SPACING);
+    clockMicros =
+        Math.clamp(
+            getWallMicros(),
+            clockMicros - elapsedMicros / LOSS_DIVISOR,
+            clockMicros + elapsedMicros / Timestamps.GAIN_DIVISOR);
+    return clockMicros * Timestamps.TICK_SPACING;
   }
 
   private long getWallMicros() {

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes until it is closed. */
 public final class DataDirectory implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String METADATA_FILE = "node.meta";
   private static final String METADATA_COPY_FILE = "node.meta.copy";
   private static final String LOOP_PREFIX = "loop-";
@@ -132,9 +132,9 @@ public final class DataDirectory implements Closeable {
       return Optional.empty();
     }
     NodeMetadata metadata = NodeMetadata.parseFrom(content);
-    if (metadata.getFormatVersion() != FORMAT_VERSION) {
+    if (metadata.getFormatVersion() < 1 || metadata.getFormatVersion() > FORMAT_VERSION) {
       throw new ConfigurationException(
-          "%s has format version %d; this build reads version %d"
+          "%s has format version %d; this build reads versions 1 to %d"
               .formatted(metadataFile, metadata.getFormatVersion(), FORMAT_VERSION));
     }
     replaceMetadataFiles(content);

@@ -1,55 +1,95 @@
 package io.cedarleaf.tx.server.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The peer addresses of the nodes that have joined a single founder. The file is outside the data
- * directory, so that it outlives a rollback to a copy from before the growth.
+ * directory, so that it outlives a rollback to a copy from before the growth. It exists from the
+ * founding on and has an end marker, so that neither its loss nor a truncation means "no peers".
+ *
+ * <p>A data directory that has moved keeps updating its earlier files, because an old copy may be
+ * restored beside any of them.
  */
 final class GrowthRecord {
+  static final String END_MARKER = "end";
+
   /** Names another directory than the parent of the data directory, which may be read-only. */
   private static final String DIRECTORY_VARIABLE = "CEDARTX_GROWTH_DIRECTORY";
 
-  private final Path directory;
-  private final Path file;
+  private final Path currentFile;
+  private final List<String> recordedFiles;
 
-  GrowthRecord(Path dataDirectory, String clusterId) {
+  /** recordedFiles is the list in node.meta, which is empty before format version 2. */
+  GrowthRecord(Path dataDirectory, String clusterId, List<String> recordedFiles) {
     String configured = System.getenv(DIRECTORY_VARIABLE);
-    directory =
-        configured == null
-            ? dataDirectory.toAbsolutePath().resolve("..").normalize()
-            : Path.of(configured);
-    file = directory.resolve("cedartx-" + clusterId + ".peers");
+    Path directory = configured == null ? dataDirectory.resolve("..") : Path.of(configured);
+    currentFile = directory.toAbsolutePath().normalize().resolve("cedartx-" + clusterId + ".peers");
+    this.recordedFiles = recordedFiles;
   }
 
-  Path getFile() {
-    return file;
+  Path getCurrentFile() {
+    return currentFile;
   }
 
-  List<String> readAddresses() throws IOException {
-    return Files.exists(file) ? Files.readAllLines(file) : List.of();
+  /** Returns the current file, and the recorded files that still exist. */
+  List<Path> listFiles() {
+    Set<Path> files = new LinkedHashSet<>(List.of(currentFile));
+    recordedFiles.stream().map(Path::of).filter(Files::exists).forEach(files::add);
+    return List.copyOf(files);
   }
 
-  /** Replaces the file atomically and durably. */
+  /** Returns whether the data directory has had a record, of which no complete file is left. */
+  boolean isLost() throws IOException {
+    for (Path file : listFiles()) {
+      if (readLines(file).contains(END_MARKER)) {
+        return false;
+      }
+    }
+    return !recordedFiles.isEmpty();
+  }
+
+  Set<String> readAddresses() throws IOException {
+    Set<String> addresses = new TreeSet<>();
+    for (Path file : listFiles()) {
+      addresses.addAll(readLines(file));
+    }
+    addresses.removeAll(List.of(END_MARKER, ""));
+    return addresses;
+  }
+
+  /** Replaces each file atomically and durably. */
   void writeAddresses(List<String> addresses) throws IOException {
-    if (Files.exists(file) && readAddresses().equals(addresses)) {
-      return;
+    List<String> lines = Stream.concat(addresses.stream(), Stream.of(END_MARKER)).toList();
+    for (Path file : listFiles()) {
+      try {
+        if (!readLines(file).equals(lines)) {
+          Path temporaryFile = Files.write(Path.of(file + ".tmp"), lines);
+          DataDirectory.syncPath(temporaryFile);
+          Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        }
+        DataDirectory.syncPath(requireNonNull(file.getParent()));
+      } catch (IOException e) {
+        throw new IOException(
+            ("a single founder cannot record the cluster's growth in %s (%s); set %s to a writable,"
+                    + " persistent directory outside the data directory, and move that file there"
+                    + " if it exists")
+                .formatted(file, e, DIRECTORY_VARIABLE),
+            e);
+      }
     }
-    try {
-      Path temporaryFile = Files.write(Path.of(file + ".tmp"), addresses);
-      DataDirectory.syncPath(temporaryFile);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      DataDirectory.syncPath(directory);
-    } catch (IOException e) {
-      throw new IOException(
-          ("the only node cannot record the cluster's growth in %s (%s); restart it with %s set to a"
-                  + " writable directory outside its data directory")
-              .formatted(file, e, DIRECTORY_VARIABLE),
-          e);
-    }
+  }
+
+  private static List<String> readLines(Path file) throws IOException {
+    return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }
 }

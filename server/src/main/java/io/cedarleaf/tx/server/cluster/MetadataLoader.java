@@ -8,10 +8,14 @@ import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides with which node ID and cluster map a node starts, from its disk, options and peers. */
 public final class MetadataLoader {
@@ -19,6 +23,8 @@ public final class MetadataLoader {
   public interface FounderInitializer {
     void initializeReplicas(ClusterMap map, int nodeId) throws IOException;
   }
+
+  private static final Logger logger = LoggerFactory.getLogger(MetadataLoader.class);
 
   private final NodeConfig config;
   private final DataDirectory directory;
@@ -42,7 +48,7 @@ public final class MetadataLoader {
    */
   public void recordGrowth(ClusterMap map, int nodeId) throws IOException {
     if (StoredMapCheck.isSoleVoter(map, nodeId)) {
-      openGrowthRecord(map).writeAddresses(StoredMapCheck.listPeerAddresses(map, nodeId));
+      writeGrowthRecord(map, nodeId);
     }
   }
 
@@ -100,13 +106,37 @@ public final class MetadataLoader {
     if (identity.isEmpty() && map.getNodes(nodeId).getFoundingNonce() == foundingNonce) {
       founderInitializer.initializeReplicas(map, nodeId);
     }
+    metadata = metadata.toBuilder().addAllGrowthFiles(refreshGrowthRecord(map, nodeId)).build();
     directory.writeMetadata(metadata);
     directory.finishFounding();
     return metadata;
   }
 
+  /** Returns the files of the growth record, or none if this node was never a single founder. */
+  private List<String> refreshGrowthRecord(ClusterMap map, int nodeId) throws IOException {
+    if (StoredMapCheck.isSoleVoter(map, nodeId)) {
+      writeGrowthRecord(map, nodeId);
+    } else if (nodeId == 0 && config.peers().size() <= 1) {
+      // A copy in format version 1 names no file, and finds only the one at the current location.
+      try {
+        writeGrowthRecord(map, nodeId);
+      } catch (IOException e) {
+        logger.warn(e.getMessage());
+      }
+    } else {
+      return List.of();
+    }
+    return openGrowthRecord(map).listFiles().stream().map(Path::toString).toList();
+  }
+
+  private void writeGrowthRecord(ClusterMap map, int nodeId) throws IOException {
+    openGrowthRecord(map).writeAddresses(StoredMapCheck.listPeerAddresses(map, nodeId));
+  }
+
   private GrowthRecord openGrowthRecord(ClusterMap map) {
-    return new GrowthRecord(config.dataDirectory(), map.getClusterId());
+    List<String> files =
+        stored.<List<String>>map(NodeMetadata::getGrowthFilesList).orElse(List.of());
+    return new GrowthRecord(config.dataDirectory(), map.getClusterId(), files);
   }
 
   private void checkMetadata(NodeMetadata metadata) {

@@ -80,14 +80,13 @@ final class StoredMapCheck {
       addresses.addAll(growth.readAddresses());
       addresses.addAll(listPeerAddresses(map, identity.nodeId()));
       addresses.removeAll(answeredAddresses);
-      if (addresses.isEmpty()) {
+      if (addresses.isEmpty() && !growth.isLost()) {
         break;
       }
       waitBeforeAttempt(
           attemptCount,
-          ("This node is a sole voter by its data directory, which may be an old copy. Waiting for %s,"
-                  + " which --join, the cluster map or %s lists")
-              .formatted(addresses, growth.getFile()));
+          "This node is a sole voter by its data directory, which may be an old copy. "
+              + explainWait(addresses, growth));
       for (var answer : fetchMaps(addresses).entrySet()) {
         answeredAddresses.add(answer.getKey());
         map = answer.getValue().getVersion() > map.getVersion() ? answer.getValue() : map;
@@ -120,6 +119,17 @@ final class StoredMapCheck {
         }
       }
     }
+  }
+
+  private static String explainWait(Set<String> addresses, GrowthRecord growth) {
+    if (!addresses.isEmpty()) {
+      return "Waiting for %s, which --join, the cluster map or %s lists"
+          .formatted(addresses, growth.listFiles());
+    }
+    return ("Waiting for the list of its peers in %s, which is missing or incomplete. Restore that"
+            + " file, or pass --join with other members. Only if no node has ever joined, write the"
+            + " line '%s' to it")
+        .formatted(growth.getCurrentFile(), GrowthRecord.END_MARKER);
   }
 
   /** Returns the map of each address that answers, which has version 0 if the node has none. */

@@ -169,9 +169,13 @@ class BootstrapTest {
   }
 
   private static NodeConfig createConfig(List<String> peers, int nodeId) {
+    return createConfig(Path.of("unused"), peers, nodeId);
+  }
+
+  static NodeConfig createConfig(Path dataDirectory, List<String> peers, int nodeId) {
     String client = "127.0.0.1:" + (nodeId + 1);
     return new NodeConfig(
-        Path.of("unused"),
+        dataDirectory,
         new NodeConfig.Endpoint(client, client),
         new NodeConfig.Endpoint(peers.get(nodeId), peers.get(nodeId)),
         peers,

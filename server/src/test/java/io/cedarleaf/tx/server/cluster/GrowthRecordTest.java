@@ -1,0 +1,155 @@
+package io.cedarleaf.tx.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.server.proto.NodeMetadata;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A single founder is created on firstVolume. No peer ever answers. */
+class GrowthRecordTest {
+  private static final List<String> PEERS = List.of("127.0.0.1:1000");
+
+  @TempDir private Path firstVolume;
+  @TempDir private Path secondVolume;
+  private NodeMetadata oldCopy;
+
+  @BeforeEach
+  void foundCluster() throws Exception {
+    DataDirectory.requestFounding(firstVolume.resolve("data"));
+    try (var directory = new DataDirectory(firstVolume.resolve("data"))) {
+      oldCopy = obtainMetadata(new MetadataLoader(createConfig(firstVolume), directory));
+    }
+  }
+
+  @Test
+  void movedFounderThatNeverGrewStarts() throws Exception {
+    moveDataDirectory();
+    assertThat(tryToStart(secondVolume)).isTrue();
+
+    Files.delete(getGrowthFile(firstVolume));
+    assertThat(tryToStart(secondVolume)).isTrue();
+  }
+
+  @Test
+  void oldCopyWaitsOnAnotherVolume() throws Exception {
+    growCluster(firstVolume);
+
+    restoreCopy(secondVolume, oldCopy);
+    assertThat(tryToStart(secondVolume)).isFalse();
+  }
+
+  @Test
+  void oldCopyWaitsOnTheVolumeThatTheFounderLeftBeforeItGrew() throws Exception {
+    moveDataDirectory();
+    assertThat(tryToStart(secondVolume)).isTrue();
+    growCluster(secondVolume);
+
+    restoreCopy(firstVolume, oldCopy);
+    assertThat(tryToStart(firstVolume)).isFalse();
+  }
+
+  @Test
+  void waitsWhileTheFileIsMissingOrTruncated() throws Exception {
+    Files.delete(getGrowthFile(firstVolume));
+    assertThat(tryToStart(firstVolume)).isFalse();
+
+    Files.createFile(getGrowthFile(firstVolume));
+    assertThat(tryToStart(firstVolume)).isFalse();
+
+    Files.writeString(getGrowthFile(firstVolume), "end\n");
+    assertThat(tryToStart(firstVolume)).isTrue();
+  }
+
+  @Test
+  void directoryOfAnEarlierReleaseGetsAFileAtItsFirstStart() throws Exception {
+    Files.delete(getGrowthFile(firstVolume));
+    restoreCopy(firstVolume, oldCopy.toBuilder().clearGrowthFiles().build());
+    assertThat(tryToStart(firstVolume)).isTrue();
+
+    Files.delete(getGrowthFile(firstVolume));
+    assertThat(tryToStart(firstVolume)).isFalse();
+  }
+
+  @Test
+  void copyOfAnEarlierReleaseWaitsWhereTheGrownFounderHasRun() throws Exception {
+    growCluster(firstVolume);
+    moveDataDirectory();
+    assertThat(tryToStart(secondVolume)).isTrue();
+
+    restoreCopy(secondVolume, oldCopy.toBuilder().clearGrowthFiles().build());
+    assertThat(tryToStart(secondVolume)).isFalse();
+  }
+
+  @Test
+  void refusesToStartIfTheFileCannotBeWritten() throws Exception {
+    moveDataDirectory();
+    Files.createDirectory(Path.of(getGrowthFile(secondVolume) + ".tmp"));
+
+    assertThatThrownBy(() -> tryToStart(secondVolume))
+        .hasMessageContaining("set CEDARTX_GROWTH_DIRECTORY");
+  }
+
+  /** Records a join, and stores a map in which every group has both nodes. */
+  private void growCluster(Path volume) throws IOException {
+    ClusterMap firstMap = oldCopy.getClusterMap();
+    var joiner = BootstrapTest.createConfig(1).createDescriptor();
+    try (var directory = new DataDirectory(volume.resolve("data"))) {
+      new MetadataLoader(createConfig(volume), directory)
+          .recordGrowth(firstMap.toBuilder().addNodes(joiner).build(), 0);
+      ClusterMap grownMap =
+          Placement.createMap(firstMap.getClusterId(), List.of(firstMap.getNodes(0), joiner), 8);
+      directory.writeMetadata(
+          directory.readMetadata().orElseThrow().toBuilder().setClusterMap(grownMap).build());
+    }
+  }
+
+  private void moveDataDirectory() throws IOException {
+    Files.move(firstVolume.resolve("data"), secondVolume.resolve("data"));
+  }
+
+  private static void restoreCopy(Path volume, NodeMetadata copy) throws IOException {
+    try (var directory = new DataDirectory(volume.resolve("data"))) {
+      directory.writeMetadata(copy);
+    }
+  }
+
+  /** Returns false if the node sleeps between two attempts. */
+  private static boolean tryToStart(Path volume) throws Exception {
+    try (var directory = new DataDirectory(volume.resolve("data"))) {
+      var loader = new MetadataLoader(createConfig(volume), directory);
+      var start = new FutureTask<>(() -> obtainMetadata(loader));
+      Thread thread = Thread.ofPlatform().start(start);
+      while (!start.isDone() && thread.getState() != Thread.State.TIMED_WAITING) {
+        thread.join(1);
+      }
+      boolean isWaiting = start.cancel(/* mayInterruptIfRunning= */ true);
+      thread.join();
+      return !isWaiting && start.get().hasClusterMap();
+    }
+  }
+
+  private static NodeMetadata obtainMetadata(MetadataLoader loader) throws Exception {
+    return loader.obtainMetadata(
+        _ -> CompletableFuture.failedFuture(new IOException("connection refused")),
+        (_, _) -> new CompletableFuture<>(),
+        (_, _) -> {});
+  }
+
+  private Path getGrowthFile(Path volume) {
+    return volume.resolve("cedartx-" + oldCopy.getClusterMap().getClusterId() + ".peers");
+  }
+
+  private static NodeConfig createConfig(Path volume) {
+    return BootstrapTest.createConfig(volume.resolve("data"), PEERS, 0);
+  }
+}

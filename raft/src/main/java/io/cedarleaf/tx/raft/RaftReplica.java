@@ -493,7 +493,8 @@ public final class RaftReplica {
     }
   }
 
-  private void stepDown() {
+  /** Stops leading or following, so that the next election timeout starts an election. */
+  public void stepDown() {
     leader = null;
     follower = null;
     elector.forgetLeader();

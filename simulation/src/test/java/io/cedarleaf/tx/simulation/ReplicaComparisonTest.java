@@ -7,17 +7,25 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,12 +82,12 @@ class ReplicaComparisonTest extends ScriptedTest {
     assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
 
     // Each slice now has a majority, but a repair of node 2 from node 0 would outvote node 1.
-    replaceStoredNote(1, 0, VALUE.toStringUtf8());
+    overwriteStoredNote(1, 0, VALUE.toStringUtf8());
     cluster.runFor(SECOND.multipliedBy(15));
     assertThat(cluster.getReplicaStatuses(0)).allMatch(ReplicaStatus::getInconsistent);
     assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
 
-    replaceStoredNote(0, NOTE_COUNT - 1, VALUE.toStringUtf8());
+    overwriteStoredNote(0, NOTE_COUNT - 1, VALUE.toStringUtf8());
     cluster.runFor(SECOND.multipliedBy(20));
     assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 1L);
     assertThat(cluster.getReplicaStatuses(0))
@@ -101,6 +109,126 @@ class ReplicaComparisonTest extends ScriptedTest {
 
     assertThat(cluster.getEventCounts()).containsEntry(MISMATCH, 2L).containsEntry(DAMAGED, 0L);
     assertThat(cluster.findLeader(0).orElseThrow()).isNotZero();
+  }
+
+  @Test
+  void refusesRequestsWithoutMajorityAlsoAfterRestarts() {
+    createThreeVersions();
+
+    assertRefusesRead();
+    assertThat(execute(createAdd(0)).getOutcome().getStatus())
+        .isNotEqualTo(TransactionStatus.COMMITTED);
+
+    MessageRule pause = dropRequests();
+    IntStream.range(0, 3).forEach(nodeId -> cluster.getNode(nodeId).kill());
+    IntStream.range(0, 3).forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.runFor(SECOND.multipliedBy(5));
+    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ false);
+    assertRefusesRead();
+    assertThat(cluster.getReplicaStatuses(0)).allMatch(ReplicaStatus::getInconsistent);
+
+    pause.stop();
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    assertAllReplicasBecomeCorrect();
+  }
+
+  @ParameterizedTest(name = "trustsLeader={0}")
+  @ValueSource(booleans = {false, true})
+  void trustedReplicaReplacesTheOthers(boolean trustsLeader) {
+    createThreeVersions();
+    if (trustsLeader) {
+      cluster.getNode(0).transferLeadership(0, 1);
+      cluster.runFor(SECOND);
+      assertThat(cluster.getReplicaStatuses(0)).allMatch(status -> status.getLeaderId() == 1);
+    }
+
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+
+    assertAllReplicasBecomeCorrect();
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 2L);
+  }
+
+  @Test
+  void refusesRequestsAgainIfTrustedReplicasDiffer() {
+    createThreeVersions();
+    MessageRule pause = dropRequests();
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    pause.stop();
+    cluster.runFor(SECOND.multipliedBy(15));
+
+    assertRefusesRead();
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    assertAllReplicasBecomeCorrect();
+  }
+
+  @Test
+  void quarantinedLeaderSendsNoSnapshot() {
+    createThreeVersions();
+    dropRequests();
+    cluster.getNode(2).kill();
+    cluster.getNode(2).wipeDisk();
+    MessageRule snapshots =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(SnapshotMessage.class, message -> message.getGroup() == 0));
+    cluster.getNode(2).start();
+    cluster.runFor(SECOND.multipliedBy(10));
+
+    assertThat(snapshots.getMatchCount()).isZero();
+    snapshots.stop();
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.runFor(SECOND.multipliedBy(10));
+    assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
+  }
+
+  @Test
+  void keepsLeadershipFromAVoterThatMissedItsVerdict() {
+    cluster
+        .getNetwork()
+        .dropMessages(
+            Envelope.matching(ComparisonMessage.class, ComparisonMessage::hasVerdict)
+                .and(envelope -> envelope.targetId() == 2));
+    createThreeVersions();
+
+    assertRefusesRead();
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.runFor(SECOND.multipliedBy(5));
+    assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
+  }
+
+  @Test
+  void outvotedLeaderStopsServingAtTheFirstMismatch() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(0, 0, "wrong");
+    MessageRule reports =
+        cluster.getNetwork().dropMessages(Envelope.matching(ReplicaReport.class, _ -> true));
+    cluster.runFor(SECOND.multipliedBy(3));
+    pause.stop();
+    cluster.runUntil(
+        () -> cluster.getEventCounts().getOrDefault(MISMATCH, 0L) > 0, SECOND.multipliedBy(10));
+    dropRequests();
+
+    assertRefusesRead();
+    reports.stop();
+    assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
+    assertThat(cluster.getEventCounts()).containsEntry(MISMATCH, 1L);
+  }
+
+  @Test
+  void servesAgainOnceAMajorityAgrees() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(0, 0, "first");
+    replaceStoredNote(2, 0, "second");
+    pause.stop();
+    cluster.runFor(SECOND.multipliedBy(10));
+    assertRefusesRead();
+
+    overwriteStoredNote(2, 0, VALUE.toStringUtf8());
+
+    assertAllReplicasBecomeCorrect();
   }
 
   @Test
@@ -146,6 +274,35 @@ class ReplicaComparisonTest extends ScriptedTest {
     assertIgnored(request, entries::stop);
   }
 
+  /** Leaves the correct note-0 only on node 1, and waits until a comparison has found that. */
+  private void createThreeVersions() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(0, 0, "first");
+    replaceStoredNote(2, 0, "second");
+    cluster.runFor(SECOND);
+    pause.stop();
+    cluster.runFor(SECOND.multipliedBy(10));
+  }
+
+  private void assertRefusesRead() {
+    for (boolean allowStale : List.of(false, true)) {
+      var read = ReadRequest.newBuilder().addKeys(getKey(0, "note-0")).setAllowStale(allowStale);
+      Response response = execute(Request.newBuilder().setRead(read).build());
+      assertThat(response.getRefusal().getCode())
+          .as("%s", response)
+          .isEqualTo(RefusalCode.UNAVAILABLE);
+    }
+  }
+
+  private void assertAllReplicasBecomeCorrect() {
+    cluster.runFor(SECOND.multipliedBy(20));
+    assertThat(cluster.getReplicaStatuses(0)).noneMatch(ReplicaStatus::getInconsistent);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.moveLeader(0, nodeId);
+      assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
+    }
+  }
+
   /** Holds the next request of shard 0, and drops all later ones. */
   private MessageRule holdRequestToNode(int nodeId) {
     MessageRule request =
@@ -184,8 +341,14 @@ class ReplicaComparisonTest extends ScriptedTest {
             message.getRound().getGroup() == 0 && !message.hasDigest() && !message.hasVerdict());
   }
 
-  /** Changes a row while its node is down, as no checksum would notice. */
   private void replaceStoredNote(int nodeId, int rowIndex, String value) {
+    overwriteStoredNote(nodeId, rowIndex, value);
+    cluster.waitUntilReady();
+    cluster.moveLeader(0, 0);
+  }
+
+  /** Changes a row while its node is down, as no checksum would notice. */
+  private void overwriteStoredNote(int nodeId, int rowIndex, String value) {
     SimulatedNode node = cluster.getNode(nodeId);
     node.kill();
     NodeDisk disk = node.copyDisk();
@@ -202,7 +365,5 @@ class ReplicaComparisonTest extends ScriptedTest {
     store.flush();
     node.replaceDisk(disk);
     node.start();
-    cluster.waitUntilReady();
-    cluster.moveLeader(0, 0);
   }
 }

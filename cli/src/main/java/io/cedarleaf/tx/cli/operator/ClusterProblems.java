@@ -40,7 +40,7 @@ final class ClusterProblems {
               .formatted(omittedCount));
     }
     groups.stream()
-        .filter(group -> group.leaderId() == null)
+        .filter(group -> group.leaderId() == null && !group.inconsistent())
         .collect(
             Collectors.groupingBy(
                 group -> explainStall(group, nodes), LinkedHashMap::new, Collectors.toList()))
@@ -67,7 +67,8 @@ final class ClusterProblems {
     if (!inconsistentGroups.isEmpty()) {
       problems.add(
           ("Inconsistent: %s. No majority of the replicas has the same data, so none is repaired,"
-                  + " and answers may be wrong. Stop the writers, and restore a backup.")
+                  + " and requests are refused. Restore a backup, or choose the node whose data to keep"
+                  + " with 'cedartx node trust-disk --accept-data-loss'.")
               .formatted(formatGroups(inconsistentGroups, groups.size() - 1)));
     }
     List<GroupSummary> restoringGroups = groups.stream().filter(GroupSummary::restoring).toList();

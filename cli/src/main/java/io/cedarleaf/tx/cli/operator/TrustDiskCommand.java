@@ -26,7 +26,8 @@ final class TrustDiskCommand implements Callable<Integer> {
 
   @Option(
       names = "--accept-data-loss",
-      description = "Also trust replicas that are known to have lost data or to be damaged.")
+      description =
+          "Also trust replicas that are known to have lost data, to be damaged or to be inconsistent.")
   private boolean acceptDataLoss;
 
   @Override
@@ -39,7 +40,7 @@ final class TrustDiskCommand implements Callable<Integer> {
     var admin = new AdminClient(endpoints);
     NodeStatus status = admin.fetchNodeStatus(endpoint);
     List<ReplicaStatus> damaged =
-        status.getReplicasList().stream().filter(ClusterStatus::isLostOrDamaged).toList();
+        status.getReplicasList().stream().filter(TrustDiskCommand::isUntrustworthy).toList();
     List<ReplicaStatus> trusted =
         status.getReplicasList().stream()
             .filter(replica -> damaged.contains(replica) ? acceptDataLoss : replica.getRecovering())
@@ -53,18 +54,36 @@ final class TrustDiskCommand implements Callable<Integer> {
         "Node %d has no recovering replica to trust; nothing changed.".formatted(result.nodeId());
     if (!trusted.isEmpty()) {
       printWarning(result.nodeId(), trusted);
+      printInconsistencyWarning(trusted);
       confirmation.requireConfirmation();
       admin.trustDisk(endpoint, acceptDataLoss);
       text = "Declared the disk of node %d current.".formatted(result.nodeId());
     }
     if (!result.refusedGroups().isEmpty()) {
       text +=
-          (" Refused its replicas of groups %s, which have lost data or are damaged. Start the other"
+          (" Refused its replicas of groups %s, which have lost data or are damaged or inconsistent. Start the other"
                   + " replicas, restore a backup, or pass --accept-data-loss.")
               .formatted(result.refusedGroups());
     }
     output.printResult(result, text);
     return result.refusedGroups().isEmpty() ? 0 : 1;
+  }
+
+  private static boolean isUntrustworthy(ReplicaStatus replica) {
+    return ClusterStatus.isLostOrDamaged(replica) || replica.getInconsistent();
+  }
+
+  private void printInconsistencyWarning(List<ReplicaStatus> trusted) {
+    List<Integer> groups =
+        listGroups(trusted.stream().filter(ReplicaStatus::getInconsistent).toList());
+    if (!groups.isEmpty()) {
+      output
+          .getErr()
+          .printf(
+              "The replicas of groups %s differ. This node's data, right or wrong, will replace"
+                  + " that of the others.%n",
+              groups);
+    }
   }
 
   private static List<Integer> listGroups(List<ReplicaStatus> replicas) {

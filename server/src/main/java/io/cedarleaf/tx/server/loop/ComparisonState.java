@@ -1,32 +1,34 @@
 package io.cedarleaf.tx.server.loop;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.server.loop.Quarantine.Reason;
 import io.cedarleaf.tx.server.proto.ComparisonRound;
+import io.cedarleaf.tx.server.proto.ComparisonVerdict;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's part in the comparison of its group. Followers track it for when they lead. */
 final class ComparisonState {
+  private static final long QUARANTINE_RETRY_NANOS = SECONDS.toNanos(5);
+
+  final Quarantine quarantine;
+
   SlicePosition position = SlicePosition.getDefaultInstance();
 
   /** The earliest start of the next round. */
   long dueNanos;
 
-  /** The end of the last complete pass, or else the start of this replica. */
-  long passEndNanos;
-
   /** The voters that differed in a slice before position. */
   List<Integer> divergedIds = List.of();
 
-  /** In the last pass, no majority of the voters agreed on all slices. */
-  boolean lacksMajority;
+  /** The voters that have differed once in the slice at position. */
+  List<Integer> suspectIds = List.of();
 
-  /** The voters outside the majority in the last round that this replica led. */
-  Set<Integer> suspectIds = Set.of();
+  /** An operator has declared the rows of this replica correct. Lasts until the pass ends. */
+  boolean isTrusted;
 
   /**
    * An index above every entry that an earlier process applied to this store. During replay, the
@@ -37,12 +39,80 @@ final class ComparisonState {
   /** The round whose verdict this replica waits for. */
   @Nullable ComparisonRound answeredRound;
 
+  private final LoopContext context;
+
+  /** The end of the last complete pass, or else the start of this replica. */
+  private long passEndNanos;
+
+  /** This replica has received the verdict of every slice before position. */
+  private boolean coversPass;
+
   private long callbackIndex;
   private @Nullable Runnable callback;
 
-  ComparisonState(LoopContext context) {
+  ComparisonState(int group, LoopContext context, ReplicaMarks marks) {
+    this.context = context;
+    quarantine = new Quarantine(group, context, marks);
     passEndNanos = context.getNowNanos();
-    dueNanos = passEndNanos + context.getOptions().scrub().getRetryDelayNanos();
+    scheduleRetry();
+  }
+
+  void scheduleRetry() {
+    long delayNanos = context.getOptions().scrub().getRetryDelayNanos();
+    dueNanos =
+        context.getNowNanos()
+            + (quarantine.isActive() ? Math.min(delayNanos, QUARANTINE_RETRY_NANOS) : delayNanos);
+  }
+
+  void applyVerdict(ComparisonRound round, ComparisonVerdict verdict) {
+    boolean isExpectedSlice = round.getStart().equals(position);
+    coversPass =
+        round.getStart().equals(SlicePosition.getDefaultInstance())
+            || (coversPass && isExpectedSlice);
+    quarantine.setReason(chooseReason(verdict, isExpectedSlice));
+    answeredRound = null;
+    position = verdict.getNext();
+    suspectIds = verdict.getSuspectIdsList();
+    divergedIds = verdict.hasNext() ? verdict.getDivergedIdsList() : List.of();
+    if (verdict.hasNext()) {
+      dueNanos = context.getNowNanos();
+      return;
+    }
+    isTrusted = false;
+    if (!verdict.getLacksMajority()) {
+      passEndNanos = context.getNowNanos();
+    }
+    if (quarantine.isActive()) {
+      scheduleRetry();
+    } else {
+      dueNanos = passEndNanos + context.getOptions().scrub().interval().toNanos();
+    }
+  }
+
+  /** Ends the quarantine, and makes these rows the reference for the other voters. */
+  void trustRows() {
+    isTrusted = true;
+    answeredRound = null;
+    quarantine.setReason(Reason.NONE);
+  }
+
+  /** A snapshot has replaced the rows that were compared. */
+  void reportRowsReplaced() {
+    isTrusted = false;
+    answeredRound = null;
+    quarantine.setReason(Reason.NONE);
+  }
+
+  /**
+   * Returns whether the leadership may move to nodeId, which has accepted leadership for
+   * acceptingNanos. A voter in doubt that has never stopped accepting has missed its verdict.
+   */
+  boolean permitsSuccessor(int nodeId, long acceptingNanos) {
+    boolean isInDoubt =
+        quarantine.getReason() == Reason.INCONSISTENT
+            || suspectIds.contains(nodeId)
+            || divergedIds.contains(nodeId);
+    return !isInDoubt || (quarantine.isActive() && acceptingNanos < quarantine.getDurationNanos());
   }
 
   /** Runs newCallback if reportApplied gets exactly index. Replaces the previous callback. */
@@ -59,8 +129,29 @@ final class ComparisonState {
     }
   }
 
-  void fillStatus(ReplicaStatus.Builder status, long nowNanos) {
-    status.setInconsistent(lacksMajority);
-    status.setComparisonAgeMillis(NANOSECONDS.toMillis(nowNanos - passEndNanos));
+  long getPassAgeMillis() {
+    return NANOSECONDS.toMillis(context.getNowNanos() - passEndNanos);
+  }
+
+  private Reason chooseReason(ComparisonVerdict verdict, boolean isExpectedSlice) {
+    Reason reason = quarantine.getReason();
+    boolean hasDiverged = verdict.getDivergedIdsList().contains(context.getNodeId());
+    if (verdict.getLacksMajority()) {
+      return Reason.INCONSISTENT;
+    }
+    if (!verdict.hasNext() && coversPass && !hasDiverged) {
+      return Reason.NONE;
+    }
+    if (reason == Reason.INCONSISTENT && verdict.hasNext() && !verdict.getFollowsTrustedReplica()) {
+      return reason;
+    }
+    boolean hasEarlierDoubt =
+        reason != Reason.NONE && !(reason == Reason.SUSPECTED && isExpectedSlice);
+    if (hasDiverged || hasEarlierDoubt) {
+      return Reason.OUTVOTED;
+    }
+    return verdict.getSuspectIdsList().contains(context.getNodeId())
+        ? Reason.SUSPECTED
+        : Reason.NONE;
   }
 }

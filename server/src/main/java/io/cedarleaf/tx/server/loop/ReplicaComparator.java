@@ -8,6 +8,7 @@ import io.cedarleaf.tx.server.proto.ComparisonVerdict;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.SliceDigest;
+import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares the replicas of each group slice by slice, and has one that differs from a majority
- * repaired. A loop leads one round at a time. A round adds nothing to the log: one that misses a
- * voter's digest is repeated later.
+ * quarantined and repaired. A loop leads one round at a time. A round adds nothing to the log: one
+ * that misses a voter's digest is repeated later.
  */
 final class ReplicaComparator {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaComparator.class);
@@ -41,6 +42,7 @@ final class ReplicaComparator {
       ComparisonRound round,
       List<Integer> voterIds,
       Map<Integer, SliceDigest> digestsByNodeId,
+      Set<Integer> trustedIds,
       long deadlineNanos) {}
 
   private final LoopContext context;
@@ -98,7 +100,7 @@ final class ReplicaComparator {
 
   private void startRound(ReplicaDriver replica) {
     ComparisonState state = replica.getComparison();
-    state.dueNanos = context.getNowNanos() + options.getRetryDelayNanos();
+    state.scheduleRetry();
     ComparisonRound round =
         ComparisonRound.newBuilder()
             .setGroup(replica.getGroup())
@@ -109,7 +111,12 @@ final class ReplicaComparator {
             .build();
     List<Integer> voterIds = replica.getVoterIds();
     ledRound =
-        new LedRound(round, voterIds, new TreeMap<>(), context.getNowNanos() + ROUND_TIMEOUT_NANOS);
+        new LedRound(
+            round,
+            voterIds,
+            new TreeMap<>(),
+            new TreeSet<>(),
+            context.getNowNanos() + ROUND_TIMEOUT_NANOS);
     ComparisonMessage request = ComparisonMessage.newBuilder().setRound(round).build();
     voterIds.forEach(nodeId -> sendMessage(replica, nodeId, request));
   }
@@ -129,7 +136,11 @@ final class ReplicaComparator {
           sendMessage(
               replica,
               leaderId,
-              ComparisonMessage.newBuilder().setRound(round).setDigest(digest).build());
+              ComparisonMessage.newBuilder()
+                  .setRound(round)
+                  .setDigest(digest)
+                  .setTrusted(state.isTrusted)
+                  .build());
         };
     replica.getStore().computeDigest(round.getStart(), options.stepBytes(), callback);
   }
@@ -140,30 +151,43 @@ final class ReplicaComparator {
       return;
     }
     current.digestsByNodeId().put(sourceId, reply.getDigest());
+    if (reply.getTrusted()) {
+      current.trustedIds().add(sourceId);
+    }
     if (current.digestsByNodeId().keySet().containsAll(current.voterIds())) {
       ledRound = null;
       long delayNanos = options.getDelayNanos(reply.getDigest().getSizeBytes());
       nextRoundNanos = context.getNowNanos() + RATE_DIVISOR * delayNanos;
-      finishRound(replica, current.round(), current.digestsByNodeId());
+      context.countEvent(LoopEvent.SLICE_COMPARED);
+      var message =
+          ComparisonMessage.newBuilder()
+              .setRound(current.round())
+              .setVerdict(decideVerdict(replica.getComparison(), current))
+              .build();
+      current.voterIds().forEach(nodeId -> sendMessage(replica, nodeId, message));
     }
   }
 
-  private void finishRound(
-      ReplicaDriver replica, ComparisonRound round, Map<Integer, SliceDigest> digests) {
-    context.countEvent(LoopEvent.SLICE_COMPARED);
-    var verdict = ComparisonVerdict.newBuilder();
+  private ComparisonVerdict.Builder decideVerdict(ComparisonState state, LedRound current) {
+    ComparisonRound round = current.round();
+    Map<Integer, SliceDigest> digests = current.digestsByNodeId();
+    boolean followsTrust = !current.trustedIds().isEmpty();
+    var verdict = ComparisonVerdict.newBuilder().setFollowsTrustedReplica(followsTrust);
+    if (!Collections.disjoint(current.trustedIds(), state.divergedIds)) {
+      // The earlier slices of this pass were judged against other rows than the trusted ones.
+      return verdict.setNext(SlicePosition.getDefaultInstance());
+    }
+    Set<Integer> referenceIds = followsTrust ? current.trustedIds() : digests.keySet();
+    List<SliceDigest> references = referenceIds.stream().map(digests::get).toList();
     Set<Integer> suspectIds = new TreeSet<>();
     digests.forEach(
         (nodeId, digest) -> {
-          if (Collections.frequency(digests.values(), digest) <= digests.size() / 2) {
+          if (Collections.frequency(references, digest) <= references.size() / 2) {
             suspectIds.add(nodeId);
           } else if (digest.hasNext()) {
             verdict.setNext(digest.getNext());
           }
         });
-    ComparisonState state = replica.getComparison();
-    boolean isRepeated = suspectIds.equals(state.suspectIds);
-    state.suspectIds = suspectIds;
     if (!suspectIds.isEmpty()) {
       context.countEvent(LoopEvent.REPLICA_MISMATCH_FOUND);
       logger.error(
@@ -173,19 +197,19 @@ final class ReplicaComparator {
           round.getIndex(),
           round.getStart().getTable());
       // A transient fault in one computation must not cost a replica.
-      if (!isRepeated) {
-        state.dueNanos = context.getNowNanos();
-        return;
+      if (!suspectIds.equals(Set.copyOf(state.suspectIds))) {
+        return verdict
+            .setNext(round.getStart())
+            .addAllDivergedIds(state.divergedIds)
+            .addAllSuspectIds(suspectIds);
       }
     }
     Set<Integer> divergedIds = new TreeSet<>(state.divergedIds);
     divergedIds.addAll(suspectIds);
-    verdict.addAllDivergedIds(divergedIds);
-    if (2 * divergedIds.size() >= digests.size()) {
-      verdict.clear().setLacksMajority(true);
+    if (2 * divergedIds.stream().filter(referenceIds::contains).count() >= referenceIds.size()) {
+      return verdict.clear().setLacksMajority(true);
     }
-    var message = ComparisonMessage.newBuilder().setRound(round).setVerdict(verdict).build();
-    digests.keySet().forEach(nodeId -> sendMessage(replica, nodeId, message));
+    return verdict.addAllDivergedIds(divergedIds);
   }
 
   private void applyVerdict(
@@ -194,18 +218,8 @@ final class ReplicaComparator {
     if (!isCurrent(replica, round) || !Objects.equals(round, state.answeredRound)) {
       return;
     }
-    state.answeredRound = null;
-    state.position = verdict.getNext();
-    state.divergedIds = verdict.hasNext() ? verdict.getDivergedIdsList() : List.of();
-    if (verdict.getLacksMajority()) {
-      state.lacksMajority = true;
-    } else if (verdict.hasNext()) {
-      state.dueNanos = context.getNowNanos();
-    } else {
-      state.lacksMajority = false;
-      state.passEndNanos = context.getNowNanos();
-      state.dueNanos = state.passEndNanos + options.interval().toNanos();
-    }
+    state.applyVerdict(round, verdict);
+    replica.markRaftChanged();
     // An earlier repair could copy the leader's own wrong rows, which would then have a majority.
     if (!verdict.hasNext() && verdict.getDivergedIdsList().contains(context.getNodeId())) {
       replica.reportDamage("its data differs from that of a majority");

@@ -78,6 +78,10 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private String damage = "";
 
   private long leadingTerm = NOT_LEADING;
+
+  /** The last term in which this replica led Raft during a quarantine. It never serves in it. */
+  private long quarantinedTerm = NOT_LEADING;
+
   private long checkpointIndex;
   private long durableIndex;
   private int demotedCount;
@@ -109,7 +113,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             stored,
             context.getEntryPool());
     confirmations = new ConfirmationQueue(raft);
-    comparison = new ComparisonState(context);
+    comparison = new ComparisonState(group, context, disk.getMarks());
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     checkpointIndex = checkpoint.getIndex();
     durableIndex = raft.getLastIndex();
@@ -165,8 +169,23 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     return !damage.isEmpty();
   }
 
+  boolean isQuarantined() {
+    return comparison.quarantine.isActive();
+  }
+
+  /** Returns whether this replica is quarantined, and knows of no other that could serve. */
+  boolean isInconsistent() {
+    return switch (comparison.quarantine.getReason()) {
+      case NONE, SUSPECTED -> false;
+      case OUTVOTED -> raft.isLeader() || getLeaderId() == RaftReplica.NO_NODE;
+      case INCONSISTENT -> true;
+    };
+  }
+
   boolean isBlockedByDataLoss() {
-    return raft.isBlockedByDataLoss() || (isDamaged() && getLeaderId() == RaftReplica.NO_NODE);
+    return raft.isBlockedByDataLoss()
+        || isInconsistent()
+        || (isDamaged() && getLeaderId() == RaftReplica.NO_NODE);
   }
 
   /** Stops using the store, and asks the leader for a snapshot. The log and the votes stay. */
@@ -231,6 +250,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             .setRecovering(raft.isRecovering())
             .setLost(raft.isLost())
             .setDamage(damage)
+            .setInconsistent(isInconsistent())
+            .setComparisonAgeMillis(comparison.getPassAgeMillis())
             .setBlockedByDataLoss(isBlockedByDataLoss())
             .setLastIndex(raft.getLastIndex())
             .setCommitIndex(raft.getCommitIndex())
@@ -240,7 +261,6 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     if (isRunning()) {
       stateMachine.fillStatus(status);
     }
-    comparison.fillStatus(status, context.getNowNanos());
     return status.build();
   }
 
@@ -265,8 +285,14 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
    * leader while getTerm returns a later term.
    */
   void markRaftChanged() {
+    if (raft.isLeader() && isQuarantined()) {
+      quarantinedTerm = raft.getTerm();
+    } else if (raft.isLeader() && quarantinedTerm == raft.getTerm()) {
+      // The state machine leads at most once in a term.
+      raft.stepDown();
+    }
     if (leadingTerm != NOT_LEADING
-        && (closed || !raft.isLeader() || raft.getTerm() != leadingTerm)) {
+        && (closed || isQuarantined() || !raft.isLeader() || raft.getTerm() != leadingTerm)) {
       leadingTerm = NOT_LEADING;
       confirmations.clear();
       stateMachine.stopLeading();
@@ -367,6 +393,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   /** Continues from a snapshot that the store holds durably. */
   void finishInstall(SnapshotMetadata metadata) {
     damage = "";
+    comparison.reportRowsReplaced();
     checkpointIndex = metadata.getIndex();
     durableIndex = metadata.getIndex();
     retention.reset(metadata.getIndex(), context.getNowNanos());
@@ -532,7 +559,10 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
         countDemotion(entry.parseMembership());
       }
       comparison.reportApplied(entry.getIndex());
-      if (leadingTerm == NOT_LEADING && raft.isLeader() && entry.getTerm() == raft.getTerm()) {
+      if (leadingTerm == NOT_LEADING
+          && raft.isLeader()
+          && entry.getTerm() == raft.getTerm()
+          && !isQuarantined()) {
         leadingTerm = entry.getTerm();
         context.countEvent(LoopEvent.LEADERSHIP_STARTED);
         stateMachine.startLeading(leadingTerm);

@@ -26,7 +26,11 @@ public final class ReplicaMarks {
     /** Rows of the store. Ends when a snapshot has replaced them. */
     DAMAGED,
     /** Rows, on purpose, for an install. A crash during an install must not count as damage. */
-    ERASED
+    ERASED,
+    /** Possibly correct rows. {@link Quarantine} adds and removes this mark. */
+    QUARANTINED,
+    /** Accompanies QUARANTINED while no majority of the group agrees. */
+    INCONSISTENT
   }
 
   private final LoopContext context;
@@ -86,7 +90,7 @@ public final class ReplicaMarks {
           for (Kind kind : Kind.values()) {
             boolean applies =
                 switch (kind) {
-                  case NEW -> true;
+                  case NEW, QUARANTINED, INCONSISTENT -> true;
                   case LOST -> replica.getRaft().isLost();
                   case DAMAGED -> replica.isDamaged();
                   case ERASED -> replica.isErased();

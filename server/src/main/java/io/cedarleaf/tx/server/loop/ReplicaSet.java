@@ -144,6 +144,10 @@ final class ReplicaSet {
   void trustDisk(boolean acceptDataLoss) {
     for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
       int group = replica.getGroup();
+      if (acceptDataLoss && replica.isInconsistent()) {
+        replica.getComparison().trustRows();
+        replica.markRaftChanged();
+      }
       if (!acceptDataLoss && (replica.isDamaged() || replica.getRaft().isLost())) {
         continue;
       }

@@ -35,7 +35,8 @@ final class SnapshotSender {
       return replica.getRaft().isLeader()
           && replica.getTerm() == term
           && !replica.isClosed()
-          && !replica.isDamaged();
+          && !replica.isDamaged()
+          && !replica.isQuarantined();
     }
 
     /** A voter is never throttled: its group lacks a replica until it has caught up. */

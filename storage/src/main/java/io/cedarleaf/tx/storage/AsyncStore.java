@@ -103,6 +103,8 @@ final class AsyncStore {
     pointWorkers = new WorkerGroup(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
     flushWorker = new WorkerGroup(backgroundTasks, 1);
+    // The blobs of an unlinked file are lost at a restart, so their copies must not wait.
+    store.setRelocationListener(() -> flush(() -> collectionCallbacks.add(() -> flush(() -> {}))));
   }
 
   /** Returns the batch to which the caller adds writes at once, and schedules its submission. */

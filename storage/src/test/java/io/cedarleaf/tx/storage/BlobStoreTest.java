@@ -128,7 +128,24 @@ class BlobStoreTest {
     assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
     deleteAllRows();
     collectUntilIdle();
-    assertThat(directory.listFiles()).isEmpty();
+    assertThat(listBlobFiles()).isEmpty();
+  }
+
+  @Test
+  void deletesTheCopiesOfAReplayThatCrashesBeforeItsFlush() throws IOException {
+    for (int startIndex = 0; startIndex < 3; startIndex++) {
+      for (long row = 1; row < 100; row++) {
+        ByteString value = ByteString.copyFrom(new byte[1_000]);
+        store.write(new WriteBatch().addPut(Table.DATA, createKey(row), value));
+      }
+      environment.runUntilIdle();
+      directory.sync();
+      assertThat(getFileBytes()).isGreaterThan(2L * disk.getBlobOptions().fileBytes());
+
+      restartStore();
+
+      assertThat(getFileBytes()).isZero();
+    }
   }
 
   @Test
@@ -137,7 +154,7 @@ class BlobStoreTest {
       replaceRandomRow(Integer.MAX_VALUE);
       collectUntilIdle();
     }
-    assertThat(directory.listFiles()).hasSizeLessThan(25);
+    assertThat(listBlobFiles()).hasSizeLessThan(25);
     assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
   }
 
@@ -145,18 +162,18 @@ class BlobStoreTest {
   void keepsOnlyTheFilesThatAnOpenSnapshotNeeds() throws IOException {
     fillRows(100);
     List<Long> expectedRows = List.copyOf(liveRows);
-    List<String> expectedFiles = directory.listFiles();
+    List<String> expectedFiles = listBlobFiles();
     try (View snapshot = store.openSnapshot(END_KEY)) {
       fillRows(200);
       deleteAllRows();
       for (int count = 0; count < 3; count++) {
         flushAndCollect();
       }
-      assertThat(directory.listFiles()).isEqualTo(expectedFiles);
+      assertThat(listBlobFiles()).isEqualTo(expectedFiles);
       assertThat(readRows(snapshot)).isEqualTo(expectedRows);
     }
     collectUntilIdle();
-    assertThat(directory.listFiles()).isEmpty();
+    assertThat(listBlobFiles()).isEmpty();
   }
 
   @ParameterizedTest(name = "deletesRange={0}")
@@ -215,7 +232,7 @@ class BlobStoreTest {
   @Test
   void reportsDamagedAndMissingFiles() throws IOException {
     fillRows(10);
-    String name = directory.listFiles().getFirst();
+    String name = listBlobFiles().getFirst();
     directory.openFile(name).write(20, ByteBuffer.allocate(8));
     assertThatThrownBy(this::readRows)
         .hasCauseInstanceOf(CorruptBlobException.class)
@@ -223,7 +240,7 @@ class BlobStoreTest {
     damageIndex(name);
     collectUntilIdle();
     assertThat(store.pollDamage()).containsOnlyKeys(0);
-    assertThat(directory.listFiles()).contains(name);
+    assertThat(listBlobFiles()).contains(name);
     directory.deleteFile(name);
     store = new BlobStore(disk, new BackgroundTasks(environment));
     assertThatThrownBy(this::readRows).hasMessageContaining(name + " is missing");
@@ -232,11 +249,11 @@ class BlobStoreTest {
   @Test
   void replacesAFileWhoseIndexIsDamagedWithoutLoss() throws IOException {
     fillRows(10);
-    String name = directory.listFiles().getFirst();
+    String name = listBlobFiles().getFirst();
     damageIndex(name);
     collectUntilIdle();
     assertThat(store.pollDamage()).isEmpty();
-    assertThat(directory.listFiles()).doesNotContain(name);
+    assertThat(listBlobFiles()).doesNotContain(name);
     assertThat(readRows()).isEqualTo(liveRows);
   }
 
@@ -258,7 +275,7 @@ class BlobStoreTest {
     deleteAllRows();
     collectUntilIdle();
 
-    assertThat(directory.listFiles()).isEmpty();
+    assertThat(listBlobFiles()).isEmpty();
     assertThat(FileSearch.findFilesContaining(logDirectory, value))
         .singleElement()
         .asString()
@@ -536,6 +553,10 @@ class BlobStoreTest {
       assertThat(cursor.getValue()).isEqualTo(createValue(rows.getLast()).toByteArray());
     }
     return rows;
+  }
+
+  private List<String> listBlobFiles() {
+    return directory.listFiles().stream().filter(name -> name.contains(".values")).toList();
   }
 
   private long getFileBytes() {

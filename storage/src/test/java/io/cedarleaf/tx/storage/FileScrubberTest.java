@@ -161,6 +161,7 @@ class FileScrubberTest {
     store.close();
     Files.delete(listFiles(".*[.]values").getFirst());
     store = openStore();
+    assertThat(store.pollDamage()).containsOnlyKeys(0, 1);
 
     store.openReplica(0).computeDigest(SlicePosition.getDefaultInstance(), 1, _ -> {});
     environment.runUntilIdle();

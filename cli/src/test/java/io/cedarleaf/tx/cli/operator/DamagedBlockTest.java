@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import io.cedarleaf.tx.api.Sharding;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,7 +56,7 @@ class DamagedBlockTest {
   }
 
   @Test
-  void repairsABlobWithin15PercentOfTheDiskAndThenATableBlock() throws Exception {
+  void repairsABlobWithin15PercentOfTheDiskAndThenATableBlockAndLostBlobFiles() throws Exception {
     ClusterStatus status = cluster.processes.fetchStatus();
     int leaderId = status.shards().getFirst().leaderId();
     long initialBytes = getBlobBytes(leaderId);
@@ -64,6 +66,7 @@ class DamagedBlockTest {
     assertThat(readLog(leaderId)).contains("group 0 is damaged");
 
     repairTableBlock(status.shards().get(SMALL_NOTE_SHARD).nodeIds().getFirst());
+    repairLostBlobFilesOfEachNode();
   }
 
   @Test
@@ -105,6 +108,26 @@ class DamagedBlockTest {
         LocalCluster.START_TIMEOUT);
     assertNotesAreIntact();
     assertThat(restartCount).isOne();
+  }
+
+  /** Reads nothing until the last node's turn is over, since a read would find the damage too. */
+  private void repairLostBlobFilesOfEachNode() throws Exception {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.processes.getNode(nodeId).kill();
+      for (Path file : getFiles(nodeId).listFiles(".values")) {
+        if (nodeId == 1) {
+          try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(channel.size() / 100);
+          }
+        } else {
+          Files.delete(file);
+        }
+      }
+      cluster.processes.startNode(nodeId);
+      cluster.processes.waitUntil(
+          status -> status.problems().isEmpty(), LocalCluster.START_TIMEOUT);
+    }
+    waitForRepair();
   }
 
   private String readLog(int nodeId) throws IOException {

@@ -17,21 +17,22 @@ final class BlobExpiry {
       Pattern.compile("(-?[0-9]{1,18})-([0-9]{1,9})[.]expired");
 
   private final LogDirectory directory;
-  private final BlobFiles files;
+  private final BlobCatalog catalog;
   private @Nullable String markName;
   private long markEpochSeconds;
   private volatile int newestExpiredNumber;
 
-  BlobExpiry(LogDirectory directory, BlobFiles files) throws IOException {
+  BlobExpiry(LogDirectory directory, BlobCatalog catalog) throws IOException {
     this.directory = directory;
-    this.files = files;
+    this.catalog = catalog;
     for (String name : directory.listFiles()) {
       Matcher matcher = MARK_NAME.matcher(name);
       if (matcher.matches()) {
         markName = name;
         markEpochSeconds = Long.parseLong(matcher.group(1));
-        // The numbers above that of the newest file are used again.
-        newestExpiredNumber = Math.min(Integer.parseInt(matcher.group(2)), files.getNewestNumber());
+        // A manifest that was rebuilt from the rows may start at a lower number.
+        newestExpiredNumber =
+            Math.min(Integer.parseInt(matcher.group(2)), catalog.getNewestNumber());
       }
     }
   }
@@ -43,7 +44,7 @@ final class BlobExpiry {
     if (markName != null && Math.abs(elapsedSeconds) < period.toSeconds()) {
       return;
     }
-    int number = markName == null ? 0 : files.getNewestNumber();
+    int number = markName == null ? 0 : catalog.getNewestNumber();
     String name = nowEpochSeconds + "-" + number + ".expired";
     if (markName == null) {
       directory.openFile(name).close();
@@ -63,6 +64,6 @@ final class BlobExpiry {
 
   /** Thread-safe. */
   boolean hasExpiredFiles() {
-    return files.hasFileThrough(newestExpiredNumber);
+    return catalog.hasFileThrough(newestExpiredNumber);
   }
 }

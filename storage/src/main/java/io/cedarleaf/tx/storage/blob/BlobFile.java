@@ -35,6 +35,7 @@ final class BlobFile {
 
   private volatile @Nullable LogFile file;
   private volatile boolean sealed;
+  private volatile long sizeBytes;
   private boolean hasIndexFile;
   private boolean deleted;
 
@@ -53,6 +54,7 @@ final class BlobFile {
     var blobFile = new BlobFile(directory, number, null);
     blobFile.file = directory.openFile(blobFile.name);
     blobFile.hasIndexFile = hasIndexFile;
+    blobFile.sizeBytes = blobFile.getFile().getSize();
     blobFile.sealed = true;
     return blobFile;
   }
@@ -61,8 +63,29 @@ final class BlobFile {
     return Strings.padStart(Integer.toString(number), 10, '0') + SUFFIX;
   }
 
-  long getSizeBytes() throws IOException {
+  /** Returns the size that a sealed file must have at least. A segment may continue after that. */
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  long readActualSizeBytes() throws IOException {
     return getFile().getSize();
+  }
+
+  void setSizeBytes(long sizeBytes) {
+    this.sizeBytes = sizeBytes;
+  }
+
+  /** Reads go through a descriptor, and so do not notice that the file has lost its name. */
+  synchronized void checkDirectoryEntry() throws IOException {
+    if (deleted || !directory.hasFile(name)) {
+      throw new CorruptBlobException(number, "is missing");
+    }
+    try (LogFile namedFile = directory.openFile(name)) {
+      if (namedFile.getSize() < sizeBytes) {
+        throw new CorruptBlobException(number, "ends before offset=" + sizeBytes);
+      }
+    }
   }
 
   boolean isSealed() {
@@ -90,9 +113,15 @@ final class BlobFile {
   }
 
   /** offset is the end of the last blob. */
-  void sealFile(int offset, BlobIndexWriter index) throws IOException {
-    writeBytes(offset, index.finishIndex());
+  void finishFile(int offset, BlobIndexWriter index) throws IOException {
+    ByteBuffer indexBytes = index.finishIndex();
+    sizeBytes = (long) offset + indexBytes.remaining();
+    writeBytes(offset, indexBytes);
     syncBytes();
+  }
+
+  /** Follows finishFile. */
+  void sealFile() throws IOException {
     directory.renameFile(name + TEMPORARY_SUFFIX, name);
     directory.sync();
     sealed = true;
@@ -156,13 +185,18 @@ final class BlobFile {
    */
   synchronized void deleteFile(boolean isReusable) throws IOException {
     deleted = true;
+    boolean isUnlinked = !directory.hasFile(name);
+    if (isUnlinked) {
+      // The log expects to remove a name when it gets its segment back.
+      directory.openFile(name).close();
+    }
     if (segment == null) {
       closeFile();
       directory.deleteFile(name);
     } else {
-      segment.releaseFile(directory, name, isReusable);
+      segment.releaseFile(directory, name, isReusable && !isUnlinked);
     }
-    if (hasIndexFile) {
+    if (hasIndexFile && directory.hasFile(name + INDEX_SUFFIX)) {
       // A file that reappeared without its index would count as damaged.
       directory.sync();
       directory.deleteFile(name + INDEX_SUFFIX);

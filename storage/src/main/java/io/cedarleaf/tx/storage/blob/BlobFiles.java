@@ -5,15 +5,12 @@ import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.FailureLatch;
-import io.cedarleaf.tx.storage.wal.SharedSegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +38,13 @@ final class BlobFiles {
   private final BlobOptions options;
   private final WorkerGroup writer;
   private final FailureLatch failureLatch = new FailureLatch();
-  private final NavigableMap<Integer, BlobFile> files = new ConcurrentSkipListMap<>();
+  private final BlobCatalog catalog;
+
+  /**
+   * Written, but without their names until a drain needs them. So a crash leaves no copies of the
+   * values that replay writes again. Guarded by writeLock.
+   */
+  private final List<BlobFile> finishedFiles = new ArrayList<>();
 
   /** Held while chunks are written. Acquired before this, which guards the fields below. */
   private final Object writeLock = new Object();
@@ -50,25 +53,11 @@ final class BlobFiles {
   private final Deque<ByteBuffer> freeBuffers = new ArrayDeque<>();
   private @Nullable Chunk openChunk;
   private BlobIndexWriter openIndex = new BlobIndexWriter();
-  private int newestNumber;
 
-  /** Deletes the unsealed files and their indexes, to which no durable row refers. */
-  BlobFiles(BlobOptions options, BackgroundTasks backgroundTasks) throws IOException {
+  BlobFiles(BlobOptions options, BlobCatalog catalog, BackgroundTasks backgroundTasks) {
     this.options = options;
+    this.catalog = catalog;
     writer = new WorkerGroup(backgroundTasks, 1);
-    var names = new TreeSet<>(options.directory().listFiles());
-    for (String name : names) {
-      if (name.endsWith(BlobFile.TEMPORARY_SUFFIX)
-          || (name.endsWith(BlobFile.SUFFIX + BlobFile.INDEX_SUFFIX)
-              && !names.contains(name.replace(BlobFile.INDEX_SUFFIX, "")))) {
-        options.directory().deleteFile(name);
-      } else if (name.endsWith(BlobFile.SUFFIX)) {
-        int number = Integer.parseInt(name, 0, name.indexOf('.'), 10);
-        boolean hasIndexFile = names.contains(name + BlobFile.INDEX_SUFFIX);
-        files.put(number, BlobFile.openSealedFile(options.directory(), number, hasIndexFile));
-        newestNumber = Math.max(newestNumber, number);
-      }
-    }
   }
 
   /** Blocks only while too many chunks are pending. */
@@ -96,15 +85,8 @@ final class BlobFiles {
     return reference;
   }
 
-  /** Returns an unsealed file with the next number: segment, or else a new one. */
-  synchronized BlobFile addFile(@Nullable SharedSegment segment) {
-    var file = new BlobFile(options.directory(), ++newestNumber, segment);
-    files.put(newestNumber, file);
-    return file;
-  }
-
   byte[] readBlob(BlobReference reference) throws IOException {
-    BlobFile file = files.get(reference.fileNumber());
+    BlobFile file = catalog.findFile(reference.fileNumber());
     if (file == null) {
       throw new CorruptBlobException(reference.fileNumber(), "is missing");
     }
@@ -119,7 +101,7 @@ final class BlobFiles {
 
   /** Fills target with unverified bytes from location on. Returns false if that needs I/O. */
   boolean readCachedBytes(long location, ByteBuffer target) {
-    BlobFile file = files.get(BlobReference.getFileNumber(location));
+    BlobFile file = catalog.findFile(BlobReference.getFileNumber(location));
     return file != null
         && ((file.hasChunks() && copyFromChunk(file, (int) location, target))
             || file.readCachedBytes((int) location, target));
@@ -130,34 +112,9 @@ final class BlobFiles {
     synchronized (this) {
       closeNewestFile();
     }
-    writeChunks();
-  }
-
-  boolean hasFile(int number) {
-    return files.containsKey(number);
-  }
-
-  synchronized int getNewestNumber() {
-    return newestNumber;
-  }
-
-  /** Returns the sealed files above number, the oldest first. It ends before an unsealed one. */
-  List<BlobFile> listSealedFiles(int number) {
-    return files.tailMap(number, false).values().stream().takeWhile(BlobFile::isSealed).toList();
-  }
-
-  boolean hasFileThrough(int number) {
-    return files.floorKey(number) != null;
-  }
-
-  void deleteFile(BlobFile file, boolean isReusable) throws IOException {
-    files.remove(file.number);
-    file.deleteFile(isReusable);
-  }
-
-  void closeFiles() throws IOException {
-    for (BlobFile file : files.values()) {
-      file.closeFile();
+    synchronized (writeLock) {
+      writeChunks();
+      failureLatch.runOperation(this::sealFinishedFiles);
     }
   }
 
@@ -166,7 +123,7 @@ final class BlobFiles {
       closeNewestFile();
     }
     if (openChunk == null) {
-      openChunk = new Chunk(addFile(null), 0, acquireBuffer(blobBytes), null);
+      openChunk = new Chunk(catalog.addFile(null), 0, acquireBuffer(blobBytes), null);
     } else if (openChunk.buffer().remaining() < blobBytes) {
       pendingChunks.add(openChunk);
       openChunk =
@@ -220,13 +177,21 @@ final class BlobFiles {
     for (Chunk chunk : chunks) {
       chunk.file().writeBytes(chunk.offset(), chunk.buffer().duplicate().flip());
       if (chunk.index() != null) {
-        chunk.file().sealFile(chunk.getEndOffset(), chunk.index());
+        chunk.file().finishFile(chunk.getEndOffset(), chunk.index());
+        finishedFiles.add(chunk.file());
       }
       releaseOldestChunk();
     }
     if (!chunks.isEmpty() && chunks.getLast().index() == null) {
       chunks.getLast().file().syncBytes();
     }
+  }
+
+  private void sealFinishedFiles() throws IOException {
+    for (BlobFile file : finishedFiles) {
+      file.sealFile();
+    }
+    finishedFiles.clear();
   }
 
   private synchronized void releaseOldestChunk() {

@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  * key must all have the same value.
  *
  * <p>Two rules keep every reference valid across a crash. Blobs are durable before a drain passes
- * their rows to the base store. A file is deleted only after a flush has made durable that no row
- * refers to it.
+ * their rows to the base store, and so is their entry in the {@link BlobCatalog}. A file is deleted
+ * only after a flush has made durable that no row refers to it.
  */
 public final class BlobStore implements KeyValueStore {
   private static final int MAX_CACHED_READ_BYTES = 64 << 10;
@@ -54,6 +54,7 @@ public final class BlobStore implements KeyValueStore {
   private record RetiredFile(BlobFile file, long sequence) {}
 
   private final BlobOptions options;
+  private final BlobCatalog catalog;
   private final BlobFiles files;
   private final BufferedStore rows;
   private final SegmentBlobs segmentBlobs;
@@ -65,6 +66,8 @@ public final class BlobStore implements KeyValueStore {
   private final NavigableMap<Integer, String> damageByGroup = new ConcurrentSkipListMap<>();
   private volatile long retirementCount;
   private volatile Consumer<WriteBatch> referenceListener = _ -> {};
+
+  private volatile Runnable relocationListener = () -> {};
 
   /** Used on the loop. */
   private ByteBuffer cachedBlob = ByteBuffer.allocateDirect(0);
@@ -87,18 +90,19 @@ public final class BlobStore implements KeyValueStore {
   public BlobStore(KeyValueStore base, BackgroundTasks backgroundTasks) {
     options = base.getBlobOptions();
     try {
-      files = new BlobFiles(options, backgroundTasks);
-      expiry = new BlobExpiry(options.directory(), files);
+      catalog = new BlobCatalog(base, this::reportDamage);
+      expiry = new BlobExpiry(options.directory(), catalog);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
-    segmentBlobs = new SegmentBlobs(options, files);
+    files = new BlobFiles(options, catalog, backgroundTasks);
+    segmentBlobs = new SegmentBlobs(options, catalog);
     rows =
         new BufferedStore(
             base,
             drain -> backgroundTasks.submitTask(drain::run),
             () -> runUnchecked(this::sealFiles));
-    collector = new BlobCollector(this, files, garbageMarks, expiry);
+    collector = new BlobCollector(this, catalog, garbageMarks, expiry);
   }
 
   /** Blocks. Lets referToLog use the segments of log, which must stay open while this is used. */
@@ -137,14 +141,7 @@ public final class BlobStore implements KeyValueStore {
   public void flush() {
     List<RetiredFile> flushedFiles = List.copyOf(retiredFiles);
     rows.flush();
-    for (RetiredFile retired : flushedFiles) {
-      if (pins.stream().noneMatch(pin -> pin.keepsFile(retired))) {
-        BlobFile file = retired.file();
-        runUnchecked(() -> files.deleteFile(file, /* isReusable= */ !expiry.isExpired(file)));
-        garbageMarks.removeMarks(file.number);
-        retiredFiles.remove(retired);
-      }
-    }
+    runUnchecked(() -> deleteUnpinnedFiles(flushedFiles));
     collector.requestPass();
   }
 
@@ -186,6 +183,11 @@ public final class BlobStore implements KeyValueStore {
     view.wrap(cachedBlob, 0, length);
     return files.readCachedBytes(location, cachedBlob.clear().limit(length))
         && BlobReference.computeChecksum(cachedBlob.flip()) == checksum;
+  }
+
+  /** listener runs on the loop when the scrubber has asked the collector to empty a file. */
+  public void setRelocationListener(Runnable listener) {
+    relocationListener = listener;
   }
 
   public boolean isWriteBufferAlmostFull() {
@@ -235,9 +237,9 @@ public final class BlobStore implements KeyValueStore {
     try (var _ = new FilePin()) {
       Set<BlobFile> retired =
           retiredFiles.stream().map(RetiredFile::file).collect(Collectors.toSet());
-      for (BlobFile file : files.listSealedFiles(0)) {
+      for (BlobFile file : catalog.listSealedFiles(0)) {
         if (!retired.contains(file)) {
-          runUnchecked(() -> checks.add(createFileCheck(file, file.getSizeBytes())));
+          checks.add(createFileCheck(file));
         }
       }
     }
@@ -282,7 +284,7 @@ public final class BlobStore implements KeyValueStore {
   @Override
   public void close() {
     rows.close();
-    runUnchecked(files::closeFiles);
+    runUnchecked(catalog::closeFiles);
   }
 
   /** Opens a view whose values are references where this store's are blobs. */
@@ -303,7 +305,7 @@ public final class BlobStore implements KeyValueStore {
    */
   List<BlobFile> listCompleteFiles(int number) {
     synchronized (writeLock) {
-      return files.listSealedFiles(number).stream()
+      return catalog.listSealedFiles(number).stream()
           .takeWhile(file -> file.lastReferenceNumber <= writtenReferenceCount)
           .toList();
     }
@@ -342,16 +344,35 @@ public final class BlobStore implements KeyValueStore {
   private void sealFiles() throws IOException {
     segmentBlobs.sealFiles();
     files.sealFiles();
+    catalog.writeManifest();
   }
 
-  private FileCheck createFileCheck(BlobFile file, long sizeBytes) {
+  private void deleteUnpinnedFiles(List<RetiredFile> flushedFiles) throws IOException {
+    List<RetiredFile> unpinnedFiles =
+        flushedFiles.stream()
+            .filter(retired -> pins.stream().noneMatch(pin -> pin.keepsFile(retired)))
+            .toList();
+    catalog.removeFiles(unpinnedFiles.stream().map(RetiredFile::file).toList());
+    for (RetiredFile retired : unpinnedFiles) {
+      BlobFile file = retired.file();
+      file.deleteFile(/* isReusable= */ !expiry.isExpired(file));
+      garbageMarks.removeMarks(file.number);
+      retiredFiles.remove(retired);
+    }
+  }
+
+  private FileCheck createFileCheck(BlobFile file) {
     return new FileCheck(
         options.directory() + "/" + BlobFile.formatName(file.number),
-        sizeBytes,
-        new BlobVerifier(this, file, sizeBytes),
+        file.getSizeBytes(),
+        new BlobVerifier(this, file),
         () -> {
+          if (!catalog.hasFile(file.number)) {
+            return false;
+          }
           collector.requestRelocation(file);
-          return files.hasFile(file.number);
+          relocationListener.run();
+          return true;
         });
   }
 
@@ -406,7 +427,7 @@ public final class BlobStore implements KeyValueStore {
   private void markGarbage(WriteBatch batch, int position) {
     long location = batch.getBlobLocation(position);
     int fileNumber = BlobReference.getFileNumber(location);
-    if (location != 0 && files.hasFile(fileNumber)) {
+    if (location != 0 && catalog.hasFile(fileNumber)) {
       garbageMarks.addMark(
           fileNumber,
           GarbageMarks.computeMark(
@@ -469,7 +490,7 @@ public final class BlobStore implements KeyValueStore {
       rowView = endKey == null ? rows.openPrefixView() : rows.openSnapshot(endKey);
       if (endKey != null) {
         // A long export must not keep the garbage of the files that follow it.
-        pin.newestFileNumber = files.getNewestNumber();
+        pin.newestFileNumber = catalog.getNewestNumber();
       }
     }
 
@@ -536,7 +557,7 @@ public final class BlobStore implements KeyValueStore {
         return rowCursor.getValueChecksum();
       }
       BlobReference reference = BlobReference.decodeRowValue(rowValue, length);
-      if (reference != null && !files.hasFile(reference.fileNumber())) {
+      if (reference != null && !catalog.hasFile(reference.fileNumber())) {
         throw new DamageException(
             requireNonNull(rowKey), new CorruptBlobException(reference.fileNumber(), "is missing"));
       }

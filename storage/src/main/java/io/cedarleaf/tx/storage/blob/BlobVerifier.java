@@ -30,10 +30,10 @@ final class BlobVerifier implements FileCheck.Verifier {
   private byte[] bytes = {};
   private int damagedBlobCount;
 
-  BlobVerifier(BlobStore store, BlobFile file, long sizeBytes) {
+  BlobVerifier(BlobStore store, BlobFile file) {
     this.store = store;
     this.file = file;
-    this.sizeBytes = sizeBytes;
+    sizeBytes = file.getSizeBytes();
   }
 
   @Override
@@ -68,6 +68,7 @@ final class BlobVerifier implements FileCheck.Verifier {
     bytes = new byte[0];
     index = new BlobIndexReader();
     blobIndexes = List.of();
+    file.checkDirectoryEntry();
     if (damagedBlobCount > 0) {
       throw new CorruptBlobException(file.number, "has damagedBlobCount=" + damagedBlobCount);
     }

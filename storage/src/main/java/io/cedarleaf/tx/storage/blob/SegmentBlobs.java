@@ -24,7 +24,7 @@ final class SegmentBlobs {
   private record OpenFile(SharedSegment segment, BlobFile file, BlobIndexWriter index) {}
 
   private final BlobOptions options;
-  private final BlobFiles files;
+  private final BlobCatalog catalog;
   private final List<OpenFile> openFiles = new ArrayList<>();
   private final Deque<BlobIndexWriter> freeIndexes = new ArrayDeque<>();
   private @Nullable WriteAheadLog log;
@@ -33,9 +33,9 @@ final class SegmentBlobs {
   /** The collector would then empty every segment, which costs more than to copy values at once. */
   private volatile boolean hasLowSpace;
 
-  SegmentBlobs(BlobOptions options, BlobFiles files) {
+  SegmentBlobs(BlobOptions options, BlobCatalog catalog) {
     this.options = options;
-    this.files = files;
+    this.catalog = catalog;
   }
 
   synchronized void attachLog(WriteAheadLog log) throws IOException {
@@ -60,6 +60,7 @@ final class SegmentBlobs {
       target.segment().closeSegment();
     }
     target.index().addBlob(key, keyLength, offset, length, checksum);
+    target.file().setSizeBytes(Math.max(target.file().getSizeBytes(), (long) offset + length));
     target.file().lastReferenceNumber = ++referenceCount;
     return BlobReference.encodeLocation(target.file().number, offset);
   }
@@ -96,7 +97,7 @@ final class SegmentBlobs {
       return null;
     }
     BlobIndexWriter index = freeIndexes.isEmpty() ? new BlobIndexWriter() : freeIndexes.pop();
-    openFiles.add(new OpenFile(segment, files.addFile(segment), index));
+    openFiles.add(new OpenFile(segment, catalog.addFile(segment), index));
     return openFiles.getLast();
   }
 }

@@ -20,13 +20,14 @@ import time
 import urllib.error
 import urllib.request
 import zipfile
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from pathlib import Path
 
 HOSTS = [f"node{index}.localhost" for index in range(3)]
-CLIENT_PORT = 17400
-PEER_PORT = 17401
+CLIENT_PORT = 27400
+PEER_PORT = 27401
 LOOP_COUNT = 2
 WRITER_COUNT = 8
 TIMEOUT_SECONDS = 120
@@ -227,6 +228,15 @@ def populate_cluster(directory, nodes, run_backup):
     }
 
 
+def list_hard_links(directory):
+    """Returns the paths of each file that has several, because a zip archive keeps no links."""
+    paths_by_inode = defaultdict(list)
+    for file in sorted(directory.rglob("*")):
+        if file.is_file() and file.stat().st_nlink > 1:
+            paths_by_inode[file.stat().st_ino].append(str(file.relative_to(directory)))
+    return list(paths_by_inode.values())
+
+
 def create_fixture(checkout, archive_path, directory):
     launcher = checkout / "bin/cedartx"
     hosts_file = directory / "hosts"
@@ -242,6 +252,7 @@ def create_fixture(checkout, archive_path, directory):
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
     }
+    subprocess.run([launcher, "node", "init", "--data-directory", directory / HOSTS[0]], check=True)
     nodes = [
         subprocess.Popen(
             [launcher, "node", "start", "--data-directory", directory / host]
@@ -257,6 +268,9 @@ def create_fixture(checkout, archive_path, directory):
         )
     finally:
         kill_nodes(nodes)
+    expected["hard_links"] = list_hard_links(directory)
+    link_names = [path for paths in expected["hard_links"] for path in paths]
+    assert any(name.endswith(".wal") for name in link_names), "no log segment is a blob file"
     (directory / "expected.json").write_text(json.dumps(expected))
     with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
         for file in sorted(directory.rglob("*")):

@@ -31,7 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 @Timeout(180)
 @ParameterizedClass
-@ValueSource(strings = "4b2d922")
+@ValueSource(strings = {"4b2d922", "fa1cb96"})
 class ReleaseUpgradeTest {
   /** The stored ports are fixed, so each test process gets loopback addresses of its own. */
   private static final String ADDRESS_PREFIX =
@@ -59,6 +59,13 @@ class ReleaseUpgradeTest {
       }
     }
     expected = new JsonMapper().readTree(directory.resolve("expected.json"));
+    for (JsonNode paths : expected.path("hard_links")) {
+      for (int index = 1; index < paths.size(); index++) {
+        Path link = directory.resolve(paths.required(index).asString());
+        Files.delete(link);
+        Files.createLink(link, directory.resolve(paths.required(0).asString()));
+      }
+    }
   }
 
   @AfterEach

@@ -29,6 +29,17 @@ Each needed a second fault, a memory error or an operator. Each now has a test a
 | A replica whose digest differs from the majority's served until the end of the scrub pass | It hands over its leadership at the second mismatch |
 | `trust-disk` dropped the map's committed position, which is evidence of a loss | Only `--accept-data-loss` drops it |
 
+## Found by a third reading, for 0.3.0
+
+The second reading had left wrong answers that the manual merely described.
+
+| The manual of 0.2.0 said | Now |
+|---|---|
+| Without a majority of equal digests, the group keeps serving | It refuses, also after a restart ([quarantine.md](quarantine.md)) |
+| A replica that differs hands over its leadership at the second mismatch | It stops serving at the first, whether or not it finds a successor |
+| An old copy of a single founder never serves alone | That was false without the growth file. A missing or truncated file now means a wait ([founding.md](founding.md)) |
+| Upgrade one node at a time | That never formed a majority. The manual now stops the whole cluster |
+
 ## Impossible to enforce
 
 Each argument gives two executions in which the reachable nodes have the same state and receive the same messages.
@@ -42,6 +53,10 @@ They must serve in the first, so they also serve in the second.
 | No copy of a process's memory is resumed | A leader resumes from a pause | Its copy resumes, with the same nonce and messages. Only the hypervisor could tell them apart |
 | `fsync` is durable | A power cut at t | A later power cut, after which the disks hold only what they held at t |
 | A checksum detects damage | A block was written with this content | Damage produced that content and its checksum |
+| A row is not altered before its checksum is computed, until a comparison finds it | The leader stored this row, and one follower is dead while the other's store is damaged or slow | A memory error produced the row. Comparing each read with a second replica would need two working stores where a commit needs two logs, and errors after that comparison would remain |
+| A founder's copy from before 0.3.0 is not restored to a location without a growth file | A one-node cluster of that release is upgraded | That cluster grew, and its old copy starts on a new volume, cut off from its peers |
+| Files in `marks/` are not deleted | A replica restarts after its repair has removed the mark | The mark was deleted by hand. That is a rollback of part of the disk, and counts as one |
+| A client without a configured cluster ID reaches the intended cluster | Its only reachable endpoint belongs to that cluster | The endpoint belongs to another. The client was given nothing that tells them apart |
 
 A witness outside the cluster, or a hardware counter, would be one more disk that is assumed not to roll back.
 The growth record is such a witness where it costs one write per join. Detecting every rollback would cost one

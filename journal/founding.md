@@ -73,6 +73,22 @@ The copy says that its node is the only voter, so it needs nobody's vote.
 All addresses must answer, because any one may have a stale map. The newer map carries a committed position that
 the copy lacks, which keeps it from leading. [assumptions.md](assumptions.md) has what remains.
 
+### A missing file meant "never grew"
+
+Release 0.2.0 wrote the file at the first join. An outside test moved a grown founder's data directory to another volume, restored an old copy
+there, and read stale notes. Reading the code showed two more ways: a truncated file, and a move *before* the growth followed by a
+restore at the first location. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Every start writes the file at the current location | It passes that test, but not a restore to a location where the node has never run. Kept for copies of earlier releases, which name no file |
+| The file exists from the founding on, and its absence means "wait" | Needed, but an empty list that a move leaves behind is then false evidence |
+| A move deletes the previous file | A test copy of a cluster directory would stop the original at its next start |
+| `node.meta` lists every location, and all files that still exist are updated and read | Chosen, with an end marker against truncation. A move on one machine needs no step |
+
+The cost: a one-node cluster in a container that keeps only its data directory now waits after it is recreated. Its state equals that of
+an old copy whose file is gone, so it cannot be served safely. The log names the remedy.
+
 ## Exit codes
 
 `-XX:+ExitOnOutOfMemoryError` exits with 3, which also meant "decommissioned". The two codes that prevent a restart

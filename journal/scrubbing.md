@@ -33,8 +33,8 @@ Three cases needed care:
 **A wrong guess.** The first version repaired a replica as soon as one slice differed twice. In the
 first run of its test, node 2 differed in the first slice, and the leader in the last. Node 2 was rebuilt from the
 leader, the two then outvoted node 1, and the only correct replica was erased; the history checker read the wrong note.
-A repair now waits for the end of the pass, and needs a majority that agreed on every slice. The cost is that a
-replica which is known to differ serves until then.
+A repair now waits for the end of the pass, and needs a majority that agreed on every slice. Until then, a
+replica that differs is [quarantined](quarantine.md).
 
 Not covered: older versions and tombstones, a bug that all replicas share, and rows that go wrong on the leader
 between their slice and the snapshot.

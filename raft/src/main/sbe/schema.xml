@@ -31,6 +31,7 @@
       <choice name="recovering" description="The sender does not know itself to be admitted.">0</choice>
       <choice name="lost" description="It is known to have lost entries or votes, and has not been admitted since.">1</choice>
       <choice name="trusted" description="An operator has declared its disk current, so it counts although it is not named.">2</choice>
+      <choice name="dataLossAccepted" description="It is trusted, and counts even if commits are lost.">3</choice>
     </set>
   </types>
 

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
@@ -22,7 +23,7 @@ final class Admission {
   Admission(int nodeId, long nonce, RaftLog log) {
     this.nodeId = nodeId;
     this.log = log;
-    process = new ReplicaProcess(nonce, false);
+    process = new ReplicaProcess(nonce, Trust.NONE);
   }
 
   ReplicaProcess getProcess() {
@@ -54,8 +55,9 @@ final class Admission {
   }
 
   /** Makes this process count for its node until it is admitted. */
-  void markTrusted() {
-    process = new ReplicaProcess(process.nonce(), true);
+  void markTrusted(boolean acceptsDataLoss) {
+    Trust trust = acceptsDataLoss ? Trust.DATA_LOSS_ACCEPTED : Trust.CURRENT_DISK;
+    process = new ReplicaProcess(process.nonce(), trust);
     lastIndexWhenTrusted = log.getLastIndex();
     lost = false;
   }
@@ -77,13 +79,13 @@ final class Admission {
   void detectLostLog(VoteRequest request) {
     lost |=
         request.getTargetNonce() != Memberships.VACANT
-            && !process.trusted()
+            && !process.isTrusted()
             && !Memberships.getMemberIds(log.getMembership()).contains(nodeId);
     // A leader may have refilled that entry since, without the later ones.
     lost |=
         addedEmpty
             && admissionIndex == 0
-            && !process.trusted()
+            && !process.isTrusted()
             && request.getTargetNonce() != Memberships.VACANT
             && request.getTargetNonce() != process.nonce();
   }
@@ -93,16 +95,17 @@ final class Admission {
     if (!isAdmittedBy(log.getMembership())) {
       recovering = true;
       superseded |= hasSuccessor(nodeId, process.nonce(), admissionIndex);
-      if (process.trusted()
+      if (process.isTrusted()
           && log.getCommitIndex() > lastIndexWhenTrusted
+          && log.getMembership().getDemotedIdsCount() == 0
           && log.getMembership().getLearnerIdsList().contains(nodeId)) {
         // The group commits without this learner, which must not count for a later vacant slot.
-        process = new ReplicaProcess(process.nonce(), false);
+        process = new ReplicaProcess(process.nonce(), Trust.NONE);
       }
     } else if (recovering && holdsCommittedAdmission()) {
       recovering = false;
       lost = false;
-      process = new ReplicaProcess(process.nonce(), false);
+      process = new ReplicaProcess(process.nonce(), Trust.NONE);
       admissionIndex = log.getMembershipIndexAt(log.getCommitIndex());
     }
   }
@@ -115,7 +118,13 @@ final class Admission {
 
   void encodeSender(HeaderEncoder header) {
     header.sourceId(nodeId).nonce(process.nonce()).admissionIndex(admissionIndex);
-    header.flags().clear().trusted(process.trusted()).recovering(recovering).lost(lost);
+    header
+        .flags()
+        .clear()
+        .recovering(recovering)
+        .lost(lost)
+        .trusted(process.isTrusted())
+        .dataLossAccepted(process.trust() == Trust.DATA_LOSS_ACCEPTED);
   }
 
   private boolean holdsCommittedAdmission() {

@@ -55,6 +55,9 @@ final class MembershipPlanner {
    * <p>The slot that makes the number of voters odd is vacant when it is added or removed.
    * Otherwise it and half of the other voters could commit, while the other half holds the smaller
    * membership, whose all-voter election does not ask that slot.
+   *
+   * <p>A voter whose removal leaves two becomes a learner. A trusted process counts for a vacant
+   * slot, so a replica that holds the uncommitted removal must still ask it in elections.
    */
   @Nullable Membership planRequestedChange(Membership target) {
     Membership current = log.getMembership();
@@ -76,6 +79,9 @@ final class MembershipPlanner {
       }
     }
     for (int voterId : current.getVoterIdsList()) {
+      if (next.getVoterIdsCount() == 2 && !Memberships.getMemberIds(next).contains(voterId)) {
+        next = next.toBuilder().addLearnerIds(voterId).build();
+      }
       if (isOdd && !target.getVoterIdsList().contains(voterId) && !isVacant(voterId)) {
         pendingRemoval = next;
         return retireProcess(voterId);

@@ -30,9 +30,15 @@ final class Memberships {
 
   static Set<Integer> getMemberIds(Membership membership) {
     Set<Integer> memberIds = new TreeSet<>(membership.getVoterIdsList());
-    memberIds.addAll(membership.getLearnerIdsList());
-    memberIds.addAll(membership.getDemotedIdsList());
+    memberIds.addAll(getNonVoterIds(membership));
     return memberIds;
+  }
+
+  /** Returns the learners and the demoted voters. */
+  static Set<Integer> getNonVoterIds(Membership membership) {
+    Set<Integer> nodeIds = new TreeSet<>(membership.getLearnerIdsList());
+    nodeIds.addAll(membership.getDemotedIdsList());
+    return nodeIds;
   }
 
   /** Returns membership with the nonce that noncesById gives for each voter. */

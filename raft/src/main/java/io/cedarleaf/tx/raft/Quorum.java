@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.Membership;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -22,20 +23,25 @@ final class Quorum {
   }
 
   /**
-   * Returns whether the voters that satisfy predicate may be the only holders of a committed entry.
-   * Half of four voters may: the others need not know of a later change to three voters.
+   * Returns whether the members that satisfy predicate may be the only holders of a committed
+   * entry. Half of four voters may: the others need not know of a later change to three voters. So
+   * may one of two voters with a trusted non-voter: the other voter need not know of that trust.
    */
   static boolean couldHaveCommitted(Membership membership, IntPredicate predicate) {
     int voterCount = membership.getVoterIdsCount();
     long matchCount = membership.getVoterIdsList().stream().filter(predicate::test).count();
-    return matchCount >= (voterCount <= 2 ? voterCount : Math.ceilDiv(voterCount, 2));
+    if (voterCount == 2 && matchCount == 1) {
+      return Memberships.getNonVoterIds(membership).stream().anyMatch(predicate::test);
+    }
+    return matchCount >= Math.ceilDiv(voterCount, 2);
   }
 
   /** Returns whether the process of nodeId counts toward a quorum of membership. */
   boolean isCounted(Membership membership, int nodeId) {
     ReplicaProcess process = processesById.apply(nodeId);
     long namedNonce = Memberships.getNonce(membership, nodeId);
-    return process.trusted() || (namedNonce != Memberships.VACANT && namedNonce == process.nonce());
+    return process.isTrusted()
+        || (namedNonce != Memberships.VACANT && namedNonce == process.nonce());
   }
 
   boolean isReached(Membership membership, IntPredicate predicate) {
@@ -54,7 +60,8 @@ final class Quorum {
             .min()
             .orElse(0),
         getMajorityValue(
-            membership, id -> processesById.apply(id).trusted() ? valuesById.applyAsLong(id) : 0));
+            membership,
+            id -> processesById.apply(id).isTrusted() ? valuesById.applyAsLong(id) : 0));
   }
 
   private long getCountedValue(Membership membership, int nodeId, IntToLongFunction valuesById) {
@@ -70,14 +77,35 @@ final class Quorum {
     for (int i = 0; i < voterCount; i++) {
       values[i] = getCountedValue(membership, membership.getVoterIds(i), valuesById);
     }
-    // Half of an even number of voters hold every commit, so a trusted demoted voter can join them.
-    for (int i = 0; voterCount < values.length && i < membership.getDemotedIdsCount(); i++) {
-      values[voterCount] =
-          Math.max(
-              values[voterCount],
-              getCountedValue(membership, membership.getDemotedIds(i), valuesById));
+    if (voterCount < values.length && membership.getDemotedIdsCount() > 0) {
+      values[voterCount] = getNonVoterValue(membership, valuesById);
     }
     Arrays.sort(values);
     return values[values.length / 2];
+  }
+
+  /**
+   * Returns the value with which trusted non-voters complete half of an even number of voters.
+   *
+   * <p>One of two voters holds every commit, unless the other has committed with a trusted
+   * non-voter. So all non-voters must take part. Half of four voters can lack commits, because the
+   * other half may have become a majority of three.
+   */
+  private long getNonVoterValue(Membership membership, IntToLongFunction valuesById) {
+    long valueOfAll = membership.getVoterIdsCount() == 2 ? Long.MAX_VALUE : 0;
+    long forcedValue = 0;
+    for (int i = 0; i < membership.getDemotedIdsCount(); i++) {
+      int nodeId = membership.getDemotedIds(i);
+      long value = getCountedValue(membership, nodeId, valuesById);
+      valueOfAll = Math.min(valueOfAll, value);
+      if (processesById.apply(nodeId).trust() == Trust.DATA_LOSS_ACCEPTED) {
+        forcedValue = Math.max(forcedValue, value);
+      }
+    }
+    for (int i = 0; i < membership.getLearnerIdsCount(); i++) {
+      long value = getCountedValue(membership, membership.getLearnerIds(i), valuesById);
+      valueOfAll = Math.min(valueOfAll, value);
+    }
+    return Math.max(valueOfAll, forcedValue);
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.sbe.AppendRequestDecoder;
 import io.cedarleaf.tx.raft.sbe.AppendResponseDecoder;
@@ -66,8 +67,11 @@ public final class RaftMessage {
     return header.flags().lost();
   }
 
-  boolean isTrusted() {
-    return header.flags().trusted();
+  Trust getTrust() {
+    if (!header.flags().trusted()) {
+      return Trust.NONE;
+    }
+    return header.flags().dataLossAccepted() ? Trust.DATA_LOSS_ACCEPTED : Trust.CURRENT_DISK;
   }
 
   public boolean hasAppendRequest() {

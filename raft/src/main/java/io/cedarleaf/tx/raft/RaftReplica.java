@@ -278,7 +278,7 @@ public final class RaftReplica {
    * Declares that this replica's disk is current and that no other process has its node ID, so that
    * it counts before it is admitted. That has no effect while it has a leader, which admits it.
    * Returns false, and changes nothing, if the replica is lost, damaged, or an erased sole voter,
-   * unless acceptDataLoss is set.
+   * unless acceptDataLoss is set. With it, a demoted replica also completes any half of the voters.
    */
   public boolean trustDisk(boolean acceptDataLoss) {
     if (!isRecovering() || getLeaderId() != NO_NODE) {
@@ -291,7 +291,7 @@ public final class RaftReplica {
     if ((isLost() || lacksData) && !acceptDataLoss) {
       return false;
     }
-    admission.markTrusted();
+    admission.markTrusted(acceptDataLoss);
     elector.shortenElectionTimeout();
     advanceRole();
     return true;

@@ -145,7 +145,7 @@ final class Replicator {
   boolean acceptSender(RaftMessage message) {
     long nonce = message.getNonce();
     if (nonce == process.nonce()) {
-      if (message.isTrusted() != process.trusted()) {
+      if (message.getTrust() != process.trust()) {
         process = ReplicaProcess.getSender(message);
       }
       return true;

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.Membership;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,7 +31,7 @@ final class ReplicatorSet {
     peerIds.remove(state.nodeId);
     replicators.removeIf(replicator -> !peerIds.remove(replicator.getTargetId()));
     for (int peerId : peerIds) {
-      var named = new ReplicaProcess(Memberships.getNonce(membership, peerId), false);
+      var named = new ReplicaProcess(Memberships.getNonce(membership, peerId), Trust.NONE);
       replicators.add(new Replicator(state, peerId, named, () -> ++lastEpoch));
     }
     replicators.sort(Comparator.comparingInt(Replicator::getTargetId));

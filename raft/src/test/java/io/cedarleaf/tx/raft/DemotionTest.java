@@ -20,7 +20,7 @@ final class DemotionTest {
   private final TestNode nodeC = cluster.getNode(2);
 
   @Test
-  void recoversFromRestartsAndALostDiskWhileAVoterIsDown() {
+  void recoversFromRestartsAndAnOldDiskWhileAVoterIsDown() {
     FakeDisk oldDisk = nodeB.disk.createCopy();
     nodeC.stop();
     cluster.runTicks(DEMOTION_TICKS);
@@ -31,8 +31,7 @@ final class DemotionTest {
             () -> nodeB.restartWith(nodeB.disk),
             () -> nodeA.restartWith(nodeA.disk),
             () -> List.of(nodeA, nodeB).forEach(node -> node.restartWith(node.disk)),
-            () -> nodeB.restartWith(oldDisk),
-            () -> nodeA.restartWith(nodeA.disk.createLost()));
+            () -> nodeB.restartWith(oldDisk));
     for (Runnable fault : faults) {
       long index = cluster.commitValue();
       fault.run();
@@ -44,6 +43,20 @@ final class DemotionTest {
     nodeC.start();
     cluster.awaitConvergence(cluster.commitValue());
     assertThat(nodeA.replica.getMembership().getVoterIdsList()).hasSize(3);
+  }
+
+  /** The wiped voter and the demoted one could have committed alone after an operator's trust. */
+  @Test
+  void recoversFromAWipedDiskOnceTheDemotedVoterHasReturned() {
+    nodeC.stop();
+    cluster.runTicks(DEMOTION_TICKS);
+    long index = cluster.commitValue();
+    nodeA.restartWith(nodeA.disk.createLost());
+    cluster.runTicks(300);
+    assertThat(cluster.getLeader()).isNull();
+
+    nodeC.start();
+    cluster.awaitConvergence(index);
   }
 
   @Test

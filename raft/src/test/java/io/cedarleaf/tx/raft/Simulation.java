@@ -16,6 +16,16 @@ import java.util.TreeSet;
 
 /** One seeded run of one group: a safety phase under faults, then a liveness phase without them. */
 final class Simulation {
+  /** Each seed runs once in each variant. */
+  enum Variant {
+    /** Trusts disks only if the seed draws neither twins nor demotions. */
+    RANDOM,
+    /** Trusts any current disk, also while another one is old. Has no twins or demotions. */
+    TRUST,
+    /** Demotes voters, and trusts disks under the conditions that trust-disk states. */
+    TRUST_AND_DEMOTION
+  }
+
   private record Event(long dueTick, long order, Runnable action) {}
 
   private record Link(TestNode source, TestNode target) {}
@@ -25,6 +35,7 @@ final class Simulation {
 
   private final SplittableRandom random;
   private final TestCluster cluster;
+  private final Variant variant;
   private final boolean changesMembership;
   private final boolean demotesVoters;
   // Every lost disk is empty and marked, and their number has no limit.
@@ -43,20 +54,24 @@ final class Simulation {
   private final Map<Integer, Long> lostDisks = new TreeMap<>();
   private final Set<Integer> twinnedIds = new TreeSet<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  // If positive, the index that all nodes must apply before the effects of a trust have ended.
+  private long trustEndIndex;
   private boolean exceededLostDiskCount;
   private boolean faulty = true;
 
-  /** Only a run without twins and demotions trusts disks; forcesTrust makes this one such a run. */
-  Simulation(long seed, boolean forcesTrust) {
+  Simulation(long seed, Variant variant) {
+    this.variant = variant;
+    boolean forcesTrust = variant == Variant.TRUST;
+    boolean forcesDemotion = variant == Variant.TRUST_AND_DEMOTION;
     random = new SplittableRandom(seed);
-    changesMembership = random.nextInt(4) == 0;
+    changesMembership = random.nextInt(forcesDemotion ? 2 : 4) == 0;
     int voterCount =
         changesMembership
             ? chooseFrom(List.of(1, 3, 3, 3))
             : chooseFrom(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
     int nodeCount = changesMembership ? 5 : voterCount;
-    demotesVoters = random.nextBoolean() && !forcesTrust;
-    marksLostDisks = random.nextInt(6) == 0 && !forcesTrust;
+    demotesVoters = (random.nextBoolean() && !forcesTrust) || forcesDemotion;
+    marksLostDisks = random.nextInt(forcesDemotion ? 2 : 6) == 0 && !forcesTrust;
     startsTwins = !marksLostDisks && random.nextBoolean() && !forcesTrust;
     maxLostDiskCount = Math.min(voterCount / 2, demotesVoters ? 1 : 2);
     lossRate = chooseFrom(List.of(0.0, 0.02, 0.2));
@@ -125,6 +140,12 @@ final class Simulation {
                         .anyMatch(node -> node.replica.getAppliedIndex() >= index));
   }
 
+  /** A node that is no voter may still be trusted, or hold an outdated membership. */
+  private boolean haveAllNodesCaughtUp(long index) {
+    return cluster.nodes.stream().allMatch(node -> hasRecovered(node.id, index))
+        && cluster.nodes.stream().map(node -> node.replica.getMembership()).distinct().count() == 1;
+  }
+
   private boolean hasRecovered(int nodeId, long index) {
     TestNode node = cluster.getNode(nodeId);
     return !hasTwin(node)
@@ -167,6 +188,9 @@ final class Simulation {
     if (lostDisks.entrySet().removeIf(lost -> hasRecovered(lost.getKey(), lost.getValue()))) {
       cluster.checker.countEvent("recovery from a lost disk");
     }
+    if (trustEndIndex > 0 && haveAllNodesCaughtUp(trustEndIndex)) {
+      trustEndIndex = 0;
+    }
   }
 
   /** Removes node for good if it has a twin, and restarts it otherwise. */
@@ -182,14 +206,15 @@ final class Simulation {
       cluster.nodes.set(node.id, secondNode);
     }
     // The other twin lacks the votes and entries of this one until it applies a new entry.
-    long lastIndex =
-        cluster.nodes.stream()
-            .mapToLong(
-                other ->
-                    other.isRunning() ? other.replica.getLastIndex() : other.disk.getLastIndex())
-            .max()
-            .orElseThrow();
-    lostDisks.put(node.id, lastIndex + 1);
+    lostDisks.put(node.id, getHighestIndex() + 1);
+  }
+
+  private long getHighestIndex() {
+    return cluster.nodes.stream()
+        .mapToLong(
+            node -> node.isRunning() ? node.replica.getLastIndex() : node.disk.getLastIndex())
+        .max()
+        .orElseThrow();
   }
 
   private void runClient(TestNode node) {
@@ -213,6 +238,9 @@ final class Simulation {
     }
     if (!node.isRunning() && random.nextInt(15) == 0) {
       node.start();
+    }
+    if (variant == Variant.TRUST_AND_DEMOTION && faulty && random.nextInt(30) == 0) {
+      trustDiskAsDocumented(node);
     }
   }
 
@@ -291,7 +319,6 @@ final class Simulation {
         }
       }
       case 9 -> {
-        // Trusting a demoted voter also asserts that the silent voters never return.
         if (!lostDisks.containsKey(node.id) && !startsTwins && !demotesVoters) {
           node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
         }
@@ -307,6 +334,23 @@ final class Simulation {
     }
   }
 
+  /**
+   * With marked losses only, any disk may be trusted at any time. An old copy or a twin is
+   * undetectable, and must not overlap with the time from a trust until all nodes have caught up.
+   */
+  private void trustDiskAsDocumented(TestNode node) {
+    if (node.isRunning()
+        && node.replica.isRecovering()
+        && node.replica.getLeaderId() == RaftReplica.NO_NODE
+        && (marksLostDisks || lostDisks.isEmpty())) {
+      node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+      trustEndIndex = getHighestIndex() + 1;
+      if (node.replica.getMembership().getDemotedIdsList().contains(node.id)) {
+        cluster.checker.countEvent("trusted demoted voter");
+      }
+    }
+  }
+
   private void partitionNodes(List<TestNode> side) {
     for (TestNode source : cluster.nodes) {
       for (TestNode target : cluster.nodes) {
@@ -318,7 +362,8 @@ final class Simulation {
   }
 
   private boolean canLoseDisk(TestNode node) {
-    return lostDisks.containsKey(node.id) || lostDisks.size() < maxLostDiskCount;
+    return (marksLostDisks || trustEndIndex == 0)
+        && (lostDisks.containsKey(node.id) || lostDisks.size() < maxLostDiskCount);
   }
 
   private void loseDisk(TestNode node) {

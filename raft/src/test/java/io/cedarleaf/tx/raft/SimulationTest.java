@@ -2,7 +2,7 @@ package io.cedarleaf.tx.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import io.cedarleaf.tx.raft.Simulation.Variant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,8 +19,8 @@ final class SimulationTest {
         .parallel()
         .forEach(
             seed -> {
-              for (boolean forcesTrust : List.of(false, true)) {
-                runSeed(seed, forcesTrust)
+              for (Variant variant : Variant.values()) {
+                runSeed(seed, variant)
                     .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
               }
             });
@@ -40,24 +40,24 @@ final class SimulationTest {
             "recovery from a lost disk",
             "snapshot aborted",
             "snapshot installed",
-            "transfer");
+            "transfer",
+            "trusted demoted voter");
     assertThat(eventCounts.get("commit under faults")).isPositive();
   }
 
   @Test
   void repeatsTheSameRunForTheSameSeed() {
     for (long seed = 0; seed < 20; seed++) {
-      assertThat(runSeed(seed, /* forcesTrust= */ false))
-          .isEqualTo(runSeed(seed, /* forcesTrust= */ false));
+      assertThat(runSeed(seed, Variant.RANDOM)).isEqualTo(runSeed(seed, Variant.RANDOM));
     }
   }
 
-  private static Map<String, Long> runSeed(long seed, boolean forcesTrust) {
+  private static Map<String, Long> runSeed(long seed, Variant variant) {
     try {
-      return new Simulation(seed, forcesTrust).runPhases();
+      return new Simulation(seed, variant).runPhases();
     } catch (RuntimeException e) {
       throw new AssertionError(
-          "seed=%d forcesTrust=%s: %s".formatted(seed, forcesTrust, e.getMessage()), e);
+          "seed=%d variant=%s: %s".formatted(seed, variant, e.getMessage()), e);
     }
   }
 }

@@ -2,17 +2,12 @@ package io.cedarleaf.tx.cli.faults;
 
 import com.google.common.base.Stopwatch;
 import io.cedarleaf.tx.api.proto.KeyRecord;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.cli.operator.ClusterStatus;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.WorkloadReport;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +22,6 @@ final class DiskScenarios {
   private static final int NODE_A = 0;
   private static final int NODE_B = 1;
   private static final int NODE_C = 2;
-  private static final int REFUSAL_TIMEOUT_MILLIS = 3_000;
 
   /** The leaders must have flushed and truncated their logs, which they do every 30 s. */
   private static final Duration WIPE_DELAY = Duration.ofSeconds(35);
@@ -57,41 +51,42 @@ final class DiskScenarios {
   private void startWithStaleMajority(@Nullable Path oldDisk)
       throws IOException, InterruptedException {
     run.proxies.blockLinks(FaultInjector.selectLinksOf(NODE_C));
-    List<KeyRecord> expected = commitAndRead();
+    List<KeyRecord> expected = run.commitAndReadCounters();
     cluster.getNode(NODE_A).kill();
     run.cluster.getNode(NODE_B).killAndWipe();
     if (oldDisk != null) {
       Files.move(oldDisk, cluster.getNode(NODE_B).getDataDirectory());
     }
     run.proxies.healPartition();
-    restartNodeB();
-    checkRefusesService("B " + (oldDisk == null ? "wiped" : "rolled back") + ", A down");
+    run.startNodeWhileDown(NODE_B, NODE_A);
+    run.checkRefusesService("B " + (oldDisk == null ? "wiped" : "rolled back") + ", A down");
     cluster.startNode(NODE_A);
     run.injector.waitUntilHealthy();
-    run.addFinding(readCounters().equals(expected), "after A returned, every commit is present");
+    run.addFinding(
+        run.readCounters().equals(expected), "after A returned, every commit is present");
   }
 
   private void trustDiskAfterLoss() throws IOException, InterruptedException {
-    List<KeyRecord> expected = commitAndRead();
+    List<KeyRecord> expected = run.commitAndReadCounters();
     cluster.getNode(NODE_A).kill();
     cluster.getNode(NODE_B).kill();
-    restartNodeB();
-    checkRefusesService("A gone, B restarted");
+    run.startNodeWhileDown(NODE_B, NODE_A);
+    run.checkRefusesService("A gone, B restarted");
     String endpoint = cluster.getEndpoints().get(NODE_B);
     var text = new StringWriter();
-    int exitCode = runCommand(text, "status", "--endpoints", endpoint);
+    int exitCode = ScenarioRun.runCommand(text, "status", "--endpoints", endpoint);
     run.addFinding(
         exitCode == 1 && text.toString().contains("node trust-disk --endpoints " + endpoint),
         "status says: %s",
         text.toString().lines().toList().getLast());
     var stopwatch = Stopwatch.createStarted();
-    runCommand(text, "node", "trust-disk", "--yes", "--endpoints", endpoint);
+    ScenarioRun.runCommand(text, "node", "trust-disk", "--yes", "--endpoints", endpoint);
     cluster.waitUntil(ClusterStatus::serving, LocalCluster.START_TIMEOUT);
     run.addFinding(
-        readCounters().equals(expected),
+        run.readCounters().equals(expected),
         "%d ms after trust-disk, every commit is readable",
         stopwatch.elapsed().toMillis());
-    commitAndRead();
+    run.commitAndReadCounters();
   }
 
   void runWipedNode() throws IOException, ExecutionException, InterruptedException {
@@ -120,53 +115,5 @@ final class DiskScenarios {
         report.committedPerSecond(),
         report.failedSaves(),
         report.longestShardGapMs());
-  }
-
-  private void restartNodeB() throws IOException, InterruptedException {
-    cluster.startNode(NODE_B);
-    cluster.waitUntil(
-        status ->
-            status.shards().stream().allMatch(shard -> shard.downNodeIds().equals(List.of(NODE_A))),
-        LocalCluster.START_TIMEOUT);
-  }
-
-  private void checkRefusesService(String state) {
-    List<Response> responses =
-        run.executeOnShards(
-            shard ->
-                (shard % 2 == 0 ? ScenarioRun.createRead(shard) : createProbe(shard))
-                    .setTimeoutMillis(REFUSAL_TIMEOUT_MILLIS));
-    long refusedCount = responses.stream().filter(ScenarioRun::isUnavailableOrUnknown).count();
-    run.addFinding(
-        refusedCount == responses.size(),
-        "%s: %d of %d reads and commits were refused",
-        state,
-        refusedCount,
-        responses.size());
-  }
-
-  /** A commit that leaves the counters unchanged, since its outcome may be unknown. */
-  private Request.Builder createProbe(int shard) {
-    Request.Builder request = run.createAdd(shard);
-    request.getCommitBuilder().getStepsBuilder(0).getKeyBuilder().setItem("probe");
-    return request;
-  }
-
-  private List<KeyRecord> commitAndRead() {
-    if (!run.executeOnShards(run::createAdd).stream().allMatch(ScenarioRun::isCommitted)) {
-      throw new CommandException("a commit failed although a majority of the nodes serves");
-    }
-    return readCounters();
-  }
-
-  private List<KeyRecord> readCounters() {
-    return run.executeOnShards(ScenarioRun::createRead).stream()
-        .map(response -> response.getReadResult().getRecords(0))
-        .toList();
-  }
-
-  private static int runCommand(StringWriter text, String... arguments) {
-    var writer = new PrintWriter(text, true);
-    return Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
   }
 }

@@ -27,6 +27,7 @@ final class ScenarioCommand implements Callable<Integer> {
     NO_MAJORITY,
     OLD_DISKS,
     WIPED_NODE,
+    TRUSTED_DEMOTED_NODE,
     CONTENTION,
     OVERLOAD;
 
@@ -66,6 +67,7 @@ final class ScenarioCommand implements Callable<Integer> {
         case NO_MAJORITY -> new NoMajorityScenario(run).runScenario();
         case OLD_DISKS -> new DiskScenarios(run).runOldDisks();
         case WIPED_NODE -> new DiskScenarios(run).runWipedNode();
+        case TRUSTED_DEMOTED_NODE -> new DemotionScenarios(run).runTrustedDemotedNode();
         case CONTENTION -> new LoadScenarios(run).runContention();
         case OVERLOAD -> new LoadScenarios(run).runOverload(nodeCpus);
       }

@@ -4,12 +4,15 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.cli.operator.TemporaryCluster;
@@ -23,6 +26,8 @@ import io.cedarleaf.tx.workload.history.HistoryChecker;
 import io.cedarleaf.tx.workload.history.HistoryRecorder;
 import io.cedarleaf.tx.workload.history.RecordedClients;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +39,7 @@ import java.util.stream.IntStream;
 /** The cluster, the recorded clients and the findings of one scenario. */
 final class ScenarioRun implements AutoCloseable {
   static final int SHARD_COUNT = 60;
+  private static final int REFUSAL_TIMEOUT_MILLIS = 3_000;
 
   record Finding(boolean passed, String description) {}
 
@@ -96,6 +102,56 @@ final class ScenarioRun implements AutoCloseable {
             .mapToObj(shard -> client.execute(factory.apply(shard).build()))
             .toList();
     return responses.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Starts nodeId, and waits until only downNodeId does not answer. */
+  void startNodeWhileDown(int nodeId, int downNodeId) throws IOException, InterruptedException {
+    cluster.startNode(nodeId);
+    cluster.waitUntil(
+        status ->
+            status.shards().stream()
+                .allMatch(shard -> shard.downNodeIds().equals(List.of(downNodeId))),
+        LocalCluster.START_TIMEOUT);
+  }
+
+  void checkRefusesService(String state) {
+    List<Response> responses =
+        executeOnShards(
+            shard ->
+                (shard % 2 == 0 ? createRead(shard) : createProbe(shard))
+                    .setTimeoutMillis(REFUSAL_TIMEOUT_MILLIS));
+    long refusedCount = responses.stream().filter(ScenarioRun::isUnavailableOrUnknown).count();
+    addFinding(
+        refusedCount == responses.size(),
+        "%s: %d of %d reads and commits were refused",
+        state,
+        refusedCount,
+        responses.size());
+  }
+
+  /** A commit that leaves the counters unchanged, since its outcome may be unknown. */
+  private Request.Builder createProbe(int shard) {
+    Request.Builder request = createAdd(shard);
+    request.getCommitBuilder().getStepsBuilder(0).getKeyBuilder().setItem("probe");
+    return request;
+  }
+
+  List<KeyRecord> commitAndReadCounters() {
+    if (!executeOnShards(this::createAdd).stream().allMatch(ScenarioRun::isCommitted)) {
+      throw new CommandException("a commit failed although a majority of the nodes serves");
+    }
+    return readCounters();
+  }
+
+  List<KeyRecord> readCounters() {
+    return executeOnShards(ScenarioRun::createRead).stream()
+        .map(response -> response.getReadResult().getRecords(0))
+        .toList();
+  }
+
+  static int runCommand(StringWriter text, String... arguments) {
+    var writer = new PrintWriter(text, true);
+    return Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
   }
 
   static boolean isCommitted(Response response) {

@@ -106,7 +106,9 @@ final class ClusterProblems {
             .map(id -> "'cedartx node trust-disk --endpoints " + nodes.get(id).address() + "'")
             .collect(Collectors.joining(" and "));
     return ("Nodes %s restarted, and cannot verify that their disks are current while nodes %s are"
-            + " down. Restart nodes %s. If they are gone for good, run %s.")
+            + " down. Restart nodes %s. If they are gone for good, run %s. If that does not help,"
+            + " they may hold commits that no other node has: "
+            + DATA_LOSS_REMEDY)
         .formatted(group.recoveringNodeIds(), down, down, commands);
   }
 

@@ -96,7 +96,9 @@ final class TrustDiskCommand implements Callable<Integer> {
         .printf(
             """
             Node %d has %d recovering replicas, %d of them empty, damaged or known to have lost data.
-            If it only restarted, with its disk intact, trusting the disk loses nothing.
+            If it only restarted, with its disk intact, trusting the disk loses nothing by itself.
+            But the missing nodes do not learn of the trust. Until they are back or decommissioned and
+            every node has recovered, starting any node from a copy of its disk can lose commits.
             If its disk was wiped, replaced or restored from a copy, commits that only this node
             and the missing node held are lost for good, and transactions can be left half applied.
             """,
@@ -107,5 +109,14 @@ final class TrustDiskCommand implements Callable<Integer> {
                     replica ->
                         replica.getLastIndex() == 0 || ClusterStatus.isLostOrDamaged(replica))
                 .count());
+    if (acceptDataLoss) {
+      output
+          .getErr()
+          .println(
+              """
+              With --accept-data-loss, commits that only the missing nodes hold are lost even if this
+              disk is intact. Wipe those nodes before they start again, or they may serve separately.\
+              """);
+    }
   }
 }

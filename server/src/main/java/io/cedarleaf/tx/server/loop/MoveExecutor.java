@@ -86,8 +86,8 @@ final class MoveExecutor {
   /** Removes an unresponsive voter at any time, but a healthy one only if all targets are too. */
   private void removeVoter(ReplicaDriver replica, Move move, List<Integer> surplusIds) {
     RaftReplica raft = replica.getRaft();
-    if (replica.getVoterIds().size() <= Math.min(2, move.getTargetNodeIdsCount())) {
-      // The other targets are demoted, and a sole voter's disk could not be checked.
+    if (replica.getVoterIds().size() <= Math.min(3, move.getTargetNodeIdsCount())) {
+      // A target is demoted. Raft readmits it, or demotes the surplus voter if that is absent.
       return;
     }
     Optional<Integer> removedId =

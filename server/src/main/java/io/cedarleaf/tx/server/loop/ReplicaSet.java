@@ -148,12 +148,10 @@ final class ReplicaSet {
         replica.getComparison().trustRows();
         replica.markRaftChanged();
       }
-      if (!acceptDataLoss && (replica.isDamaged() || replica.getRaft().isLost())) {
-        continue;
-      }
       if (!replica.isDamaged()) {
         trustReplica(replica, acceptDataLoss);
-      } else if (replica.getLeaderId() == RaftReplica.NO_NODE
+      } else if (acceptDataLoss
+          && replica.getLeaderId() == RaftReplica.NO_NODE
           && !snapshotReceiver.isInstalling(group)) {
         closeReplica(replica);
         disk.getMarks().removeMark(group, Kind.DAMAGED);
@@ -169,7 +167,7 @@ final class ReplicaSet {
         // The operator accepts that the entry at the map's committed position may be lost.
         replica.getRaft().reportCommittedEntry(0, 0);
       }
-      replica.getRaft().trustDisk(/* acceptDataLoss= */ true);
+      replica.getRaft().trustDisk(acceptDataLoss);
       replica.markRaftChanged();
     }
   }

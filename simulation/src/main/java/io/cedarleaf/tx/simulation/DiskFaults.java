@@ -4,6 +4,10 @@ import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +17,8 @@ import java.util.random.RandomGenerator;
 
 /** Destroys durable data. Each method returns false if it injected nothing. */
 final class DiskFaults {
+  private static final String BLOB_FILE_PATTERN = ".*[.](values|index|manifest)";
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final RepairSchedule repairs;
@@ -63,13 +69,53 @@ final class DiskFaults {
 
   /** The damage is found by a read of old entries, or else at the next start. */
   boolean corruptLog(SimulatedNode node, int group) {
-    int loopCount = node.getDisk().logs().size();
-    if (!budget.admitDetectableLoss(node, other -> other % loopCount == group % loopCount)) {
+    if (!admitLossInLoop(node, group)) {
       return false;
     }
-    node.corruptLog(group % loopCount);
+    node.corruptLog(group % node.getDisk().logs().size());
     cluster.logEvent("the log of group %d is corrupted on node %d".formatted(group, node.getId()));
-    repairs.repairLater(() -> repairs.restartLater(node, SimulatedNode::kill));
+    return true;
+  }
+
+  /** Deletes some or all of the blob files, indexes and manifest of group's loop. */
+  boolean deleteBlobFiles(SimulatedNode node, int group) {
+    MemoryDirectory directory = getBlobDirectory(node, group);
+    double probability = chooseValue(random, List.of(0.3, 1.0));
+    List<String> names =
+        directory.listFiles().stream()
+            .filter(name -> name.matches(BLOB_FILE_PATTERN) && random.nextDouble() < probability)
+            .toList();
+    if (names.isEmpty() || !admitLossInLoop(node, group)) {
+      return false;
+    }
+    names.forEach(directory::deleteFile);
+    cluster.logEvent("%s are deleted on node %d".formatted(names, node.getId()));
+    return true;
+  }
+
+  /** Spares the files that the log still has: a shorter log is an old disk, and undetectable. */
+  boolean truncateBlobFile(SimulatedNode node, int group) {
+    MemoryDirectory directory = getBlobDirectory(node, group);
+    List<LogFile> logFiles =
+        node.getDisk().logs().stream()
+            .flatMap(log -> log.listFiles().stream().map(log::openFile))
+            .toList();
+    List<String> names =
+        directory.listFiles().stream()
+            .filter(name -> name.matches(BLOB_FILE_PATTERN))
+            .filter(name -> !logFiles.contains(directory.openFile(name)))
+            .toList();
+    if (names.isEmpty() || !admitLossInLoop(node, group)) {
+      return false;
+    }
+    String name = chooseValue(random, names);
+    try {
+      LogFile file = directory.openFile(name);
+      file.truncate((long) (random.nextDouble() * file.getSize()));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    cluster.logEvent("%s is truncated on node %d".formatted(name, node.getId()));
     return true;
   }
 
@@ -112,5 +158,19 @@ final class DiskFaults {
       cluster.countEvent("several_nodes_damaged");
     }
     return !damagedNodeIds.isEmpty();
+  }
+
+  /** Such a loss may go unnoticed until the next start, so this also schedules a restart. */
+  private boolean admitLossInLoop(SimulatedNode node, int group) {
+    int loopCount = node.getDisk().logs().size();
+    if (!budget.admitDetectableLoss(node, other -> other % loopCount == group % loopCount)) {
+      return false;
+    }
+    repairs.repairLater(() -> repairs.restartLater(node, SimulatedNode::kill));
+    return true;
+  }
+
+  private static MemoryDirectory getBlobDirectory(SimulatedNode node, int group) {
+    return (MemoryDirectory) node.getDisk().getStore(group).getBlobOptions().directory();
   }
 }

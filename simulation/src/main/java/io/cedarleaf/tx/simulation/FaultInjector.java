@@ -25,6 +25,8 @@ final class FaultInjector {
       List.of(
           Fault.CORRUPT_LOG,
           Fault.DAMAGED_STORE,
+          Fault.MISSING_FILE,
+          Fault.TRUNCATED_FILE,
           Fault.DAMAGE_IN_EVERY_GROUP,
           Fault.DAMAGE_IN_ONE_GROUP,
           Fault.EMPTY_DISK);
@@ -127,6 +129,8 @@ final class FaultInjector {
       case STALLED_DISK -> repairs.toggleFault(node::setDiskStalled);
       case CORRUPT_LOG -> applied = diskFaults.corruptLog(node, group);
       case DAMAGED_STORE -> applied = diskFaults.damageStore(node, group);
+      case MISSING_FILE -> applied = diskFaults.deleteBlobFiles(node, group);
+      case TRUNCATED_FILE -> applied = diskFaults.truncateBlobFile(node, group);
       case DAMAGE_IN_EVERY_GROUP -> applied = diskFaults.damageEveryGroup();
       case DAMAGE_IN_ONE_GROUP -> applied = diskFaults.damageReplicas(group);
       case EMPTY_DISK -> applied = diskFaults.wipeDisk(node);

@@ -12,9 +12,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,8 +33,8 @@ final class BlobCatalog {
   private final NavigableMap<Integer, BlobFile> files = new ConcurrentSkipListMap<>();
   private final AtomicInteger newestNumber = new AtomicInteger();
 
-  /** The files that rows referred to at the start, and that did not exist. */
-  private final Set<Integer> missingNumbers = new TreeSet<>();
+  /** The required sizes of the files that rows referred to at the start, and that did not exist. */
+  private final Map<Integer, Long> missingBytesByNumber = new TreeMap<>();
 
   /** Passes to damageListener each group of rows with a blob that is missing or truncated. */
   BlobCatalog(KeyValueStore rows, Consumer<DamageException> damageListener) throws IOException {
@@ -94,7 +95,9 @@ final class BlobCatalog {
   /** Durably lists the sealed files. */
   synchronized void writeManifest() throws IOException {
     var manifest = BlobManifest.newBuilder();
-    missingNumbers.forEach(number -> manifest.addFilesBuilder().setNumber(number));
+    missingBytesByNumber.forEach(
+        (number, sizeBytes) ->
+            manifest.addFilesBuilder().setNumber(number).setSizeBytes(sizeBytes));
     for (BlobFile file : files.values()) {
       if (file.isSealed()) {
         manifest.addFilesBuilder().setNumber(file.number).setSizeBytes(file.getSizeBytes());
@@ -156,7 +159,7 @@ final class BlobCatalog {
           reserveNumber(number);
           BlobFile file = files.get(number);
           if (file == null) {
-            missingNumbers.add(number);
+            missingBytesByNumber.put(number, requiredBytes);
           } else {
             file.setSizeBytes(Math.max(file.getSizeBytes(), requiredBytes));
           }

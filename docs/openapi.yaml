@@ -37,6 +37,34 @@ paths:
         '409': {$ref: '#/components/responses/Outcome'}
         '503': {$ref: '#/components/responses/Unknown'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/transactions/{id}/stage:
+    parameters:
+      - $ref: '#/components/parameters/id'
+      - $ref: '#/components/parameters/timeout'
+      - $ref: '#/components/parameters/clusterId'
+      - {name: lifetime_seconds, in: query, schema: {type: integer, minimum: 0, maximum: 86400, default: 600}}
+      - {name: index_inferred, in: query, description: The client chose first_index by counting the staged steps. Stored with the steps., schema: {type: boolean, default: false}}
+    post:
+      operationId: stageSteps
+      summary: Stages all of the steps or none, at consecutive indexes. 409 means that the transaction is already final.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [first_index, steps]
+              properties:
+                first_index: {type: integer, minimum: 0, maximum: 9999}
+                steps: {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/Step'}}
+      responses:
+        '200':
+          description: The digests that the commit lists at these indexes.
+          content: {application/json: {schema: {type: object, required: [digests], properties: {digests: {type: array, items: {type: string}}}}}}
+        '409': {$ref: '#/components/responses/Outcome'}
+        '503': {$ref: '#/components/responses/Unknown'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/transactions/{id}/status:
     parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/timeout', $ref: '#/components/parameters/clusterId']
     post:

@@ -195,6 +195,21 @@ test("a repeated resume at a step count applies once, whether it stages or commi
   assert.equal(await readValue(counter), "11");
 });
 
+test("of concurrent handlers with different steps, one stages all and the others none", async () => {
+  const [[id, stepCount], counter] = [await stageNote(), createKey()];
+  const stageAdds = async (deltas: number[]) => {
+    const transaction = await client.resume(id, stepCount);
+    for (const delta of deltas) transaction.add(counter, delta);
+    await transaction.stage();
+    return deltas.reduce((sum, delta) => sum + delta);
+  };
+  const results = await Promise.allSettled([[1], [10, 20], [100, 200, 400]].map(stageAdds));
+  const sums = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
+  await assert.rejects(stageAdds([2, 4, 8, 16]), { code: "ID_REUSED" });
+  await (await client.resume(id)).commit();
+  assert.deepEqual([await readValue(counter)], sums.map(String));
+});
+
 test("a retry completes an interrupted staging, unless it has fewer steps", async () => {
   const [[id, stepCount], counter] = [await stageNote(), createKey()];
   await client.stage(id, 2, { op: "add", ...counter, delta: 10 });

@@ -3,7 +3,7 @@ import { drawDelayMillis } from "./backoff.js";
 import { ClusterBinding } from "./cluster-binding.js";
 import { Dispatcher } from "./dispatcher.js";
 import { Endpoint, PROBE_TIMEOUT_MILLIS } from "./endpoint.js";
-import { checkPositiveInteger, ConflictError, createOutcomeError, RefusalError } from "./errors.js";
+import { CedartxError, checkPositiveInteger, ConflictError, createOutcomeError, RefusalError } from "./errors.js";
 import { HotSlots } from "./hot-slots.js";
 import { generateId } from "./ids.js";
 import { ResumePoint } from "./resume-point.js";
@@ -166,16 +166,30 @@ export class CedartxClient {
     index: number,
     step: Step,
     lifetimeSeconds = 0,
-    { indexInferred = false } = {},
+    options: { indexInferred?: boolean } = {},
   ): Promise<string> {
-    const reply = await this.#dispatcher.executeRequest<{ digest: string } | FinalOutcome>({
-      method: "PUT",
-      path: `${formatPath(id)}/steps/${index}`,
+    const [digest] = await this.stageSteps(id, index, [step], lifetimeSeconds, options);
+    if (digest === undefined) throw new CedartxError(`the reply has no digest for index=${index}`);
+    return digest;
+  }
+
+  /** Stages all of steps or none, at the indexes from firstIndex on, and returns their digests. */
+  async stageSteps(
+    id: string,
+    firstIndex: number,
+    steps: readonly Step[],
+    lifetimeSeconds = 0,
+    { indexInferred = false } = {},
+  ): Promise<string[]> {
+    if (steps.length === 0) return [];
+    const reply = await this.#dispatcher.executeRequest<{ digests: string[] } | FinalOutcome>({
+      method: "POST",
+      path: `${formatPath(id)}/stage`,
       query: { lifetime_seconds: String(lifetimeSeconds), index_inferred: String(indexInferred) },
-      body: step,
+      body: { first_index: firstIndex, steps },
     });
     if ("status" in reply) throw createOutcomeError(id, reply);
-    return reply.digest;
+    return reply.digests;
   }
 
   /** Returns the final outcome: waits briefly for a running commit, then aborts the transaction. */

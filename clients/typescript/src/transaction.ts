@@ -23,8 +23,6 @@ import type {
   Version,
 } from "./types.js";
 
-const MAX_CONCURRENT_STAGE_COUNT = 16;
-
 export interface TransactionReadOptions {
   /** Whether the read becomes a condition of the commit. Default: true. */
   validated?: boolean;
@@ -40,7 +38,8 @@ export class Transaction {
   readonly #client: CedartxClient;
   readonly #priority: string | undefined;
   readonly #buffer = new StepBuffer();
-  readonly #digests = new Map<number, string>();
+  /** The digests of the first steps, which are known to be staged. */
+  readonly #digests: string[] = [];
   #id: string | undefined;
   #resumePoint: ResumePoint | undefined;
   /** Yields undefined until a read has succeeded. */
@@ -64,7 +63,7 @@ export class Transaction {
     transaction.#id = id;
     transaction.#resumePoint = resumePoint;
     for (const staged of resumePoint.restoredSteps) {
-      transaction.#digests.set(staged.step_index, staged.digest);
+      transaction.#digests.push(staged.digest);
       transaction.#buffer.addStep(staged.step);
     }
     return transaction;
@@ -77,7 +76,7 @@ export class Transaction {
 
   /** After stage has succeeded, returns the stepCount at which to resume. */
   getStagedStepCount(): number {
-    return this.#digests.size;
+    return this.#digests.length;
   }
 
   async read(key: Key, options?: TransactionReadOptions): Promise<KeyRecord> {
@@ -142,7 +141,7 @@ export class Transaction {
     this.#addStep({ op: "check", ...copyKey(key), expected_version: expectedVersion });
   }
 
-  /** Makes the writes and read conditions so far durable, and returns the ID for resume. */
+  /** Makes the writes and read conditions so far durable, all or none, and returns the ID for resume. */
   async stage(lifetimeSeconds?: number): Promise<string> {
     this.#checkReadsComplete();
     this.#buffer.addReadConditions();
@@ -150,22 +149,11 @@ export class Transaction {
     this.#startedStaging = true;
     const options = { indexInferred: this.#resumePoint?.inferred };
     const id = this.getId();
-    const pending = [...this.#buffer.steps.entries()].filter(
-      ([index]) => !this.#digests.has(index),
-    );
-    // The last step goes first. An interruption then leaves a gap, which resume detects, instead of
-    // a prefix that looks like a whole transaction but lacks some writes or conditions.
-    let batch = pending.splice(-1);
-    for (; batch.length > 0; batch = pending.splice(0, MAX_CONCURRENT_STAGE_COUNT)) {
-      await Promise.all(
-        batch.map(async ([index, step]) => {
-          this.#digests.set(
-            index,
-            await this.#client.stage(id, index, step, lifetimeSeconds, options),
-          );
-        }),
-      );
-    }
+    const firstIndex = this.#digests.length;
+    const steps = this.#buffer.steps.slice(firstIndex);
+    const digests = await this.#client.stageSteps(id, firstIndex, steps, lifetimeSeconds, options);
+    // Calls of stage may overlap, so some of the digests may be known already.
+    this.#digests.push(...digests.slice(this.#digests.length - firstIndex));
     return id;
   }
 
@@ -205,7 +193,7 @@ export class Transaction {
     this.#resumePoint?.checkCommit(this.#buffer.steps);
     this.#finished = true;
     return this.#buffer.steps.map((step, index) => {
-      const staged = this.#digests.get(index);
+      const staged = this.#digests[index];
       return staged === undefined ? step : { staged };
     });
   }

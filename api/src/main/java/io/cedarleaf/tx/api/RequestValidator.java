@@ -21,6 +21,7 @@ import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.api.wire.StageView;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.api.wire.VersionView;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -64,19 +65,23 @@ public final class RequestValidator {
    */
   public static RequestView serializeRequest(Request request) {
     if (request.hasStage()) {
-      getEncodedLength(
-          "steps", request.getStage().getStepIndex(), request.getStage().getStep().getKey());
+      checkEncodedSteps(request.getStage().getStepIndex(), Steps.listSteps(request.getStage()));
     }
     for (int index = 0; index < request.getRead().getKeysCount(); index++) {
       getEncodedLength("keys", index, request.getRead().getKeys(index));
     }
+    checkEncodedSteps(0, request.getCommit().getStepsList());
+    return new RequestView().wrap(request);
+  }
+
+  private static void checkEncodedSteps(int firstIndex, List<Step> steps) {
     long sizeBytes = 0;
-    for (int index = 0; index < request.getCommit().getStepsCount(); index++) {
-      Step step = request.getCommit().getSteps(index);
-      sizeBytes += getEncodedLength("steps", index, step.getKey()) + step.getValue().size();
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      sizeBytes +=
+          getEncodedLength("steps", firstIndex + index, step.getKey()) + step.getValue().size();
     }
     checkTransactionSize(sizeBytes);
-    return new RequestView().wrap(request);
   }
 
   private static void checkTransactionSize(long sizeBytes) {
@@ -104,10 +109,20 @@ public final class RequestValidator {
         toUnsignedLong(stage.getLifetimeSeconds()),
         Limits.MAX_LIFETIME_SECONDS);
     checkPresent("step", stage.getStep().isPresent());
-    if (stage.getStep().getOperation() == Operation.STAGED) {
-      throw createInvalid("step refers to a staged step, which only a commit may do");
+    int followingCount = stage.getFollowingSteps().size();
+    checkLimit(
+        "steps: last step index",
+        (long) stage.getStepIndex() + followingCount,
+        Limits.MAX_STEP_COUNT - 1);
+    long sizeBytes = 0;
+    for (int offset = 0; offset <= followingCount; offset++) {
+      StepView step = offset == 0 ? stage.getStep() : stage.getFollowingSteps().get(offset - 1);
+      if (step.getOperation() == Operation.STAGED) {
+        throw createInvalid("step refers to a staged step, which only a commit may do");
+      }
+      sizeBytes += validateStep(stage.getStepIndex() + offset, step);
     }
-    validateStep(stage.getStepIndex(), stage.getStep());
+    checkTransactionSize(sizeBytes);
   }
 
   private static void validateInspect(InspectRequest inspect) {

@@ -4,8 +4,12 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Creates keys and transaction steps. */
 public final class Steps {
@@ -47,6 +51,33 @@ public final class Steps {
 
   public static Step staged(ByteString digest) {
     return Step.newBuilder().setOperation(Operation.STAGED).setDigest(digest).build();
+  }
+
+  /** Returns all steps of request. The first has the index step_index. */
+  public static List<Step> listSteps(StageRequest request) {
+    var steps = new ArrayList<Step>(request.getFollowingStepsCount() + 1);
+    steps.add(request.getStep());
+    steps.addAll(request.getFollowingStepsList());
+    return steps;
+  }
+
+  /** Returns a request without an ID that stages steps, from firstIndex on. */
+  public static StageRequest.Builder createStageRequest(int firstIndex, List<Step> steps) {
+    if (steps.isEmpty()) {
+      throw InvalidRequestException.createInvalid("steps is empty; expected at least one element");
+    }
+    return StageRequest.newBuilder()
+        .setStepIndex(firstIndex)
+        .setStep(steps.get(0))
+        .addAllFollowingSteps(steps.subList(1, steps.size()));
+  }
+
+  /** Returns the digest of each step from the response to a staging request. */
+  public static List<ByteString> splitDigests(ByteString digests) {
+    return IntStream.range(0, digests.size() / Limits.DIGEST_BYTES)
+        .map(index -> index * Limits.DIGEST_BYTES)
+        .mapToObj(offset -> digests.substring(offset, offset + Limits.DIGEST_BYTES))
+        .toList();
   }
 
   /** Returns the size that counts toward {@link Limits#MAX_KEY_BYTES}. */

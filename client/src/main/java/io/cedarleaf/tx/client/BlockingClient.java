@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -54,6 +55,11 @@ public final class BlockingClient implements AutoCloseable {
 
   public ByteString stage(TransactionId id, int stepIndex, Step step) {
     return waitFor(() -> client.stage(id, stepIndex, step));
+  }
+
+  public List<ByteString> stage(
+      TransactionId id, int firstIndex, List<Step> steps, Duration lifetime) {
+    return waitFor(() -> client.stage(id, firstIndex, steps, lifetime));
   }
 
   public Outcome getStatus(TransactionId id) {

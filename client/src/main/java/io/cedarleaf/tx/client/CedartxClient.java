@@ -3,6 +3,7 @@ package io.cedarleaf.tx.client;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
@@ -140,17 +141,28 @@ public final class CedartxClient implements AutoCloseable {
   /** Stages step. The first staged step fixes the lifetime; zero selects the default. */
   public CompletableFuture<ByteString> stage(
       TransactionId id, int stepIndex, Step step, Duration lifetime) {
-    return stage(id, stepIndex, step, lifetime, /* indexInferred= */ false);
+    return stage(id, stepIndex, List.of(step), lifetime).thenApply(digests -> digests.get(0));
   }
 
-  CompletableFuture<ByteString> stage(
-      TransactionId id, int stepIndex, Step step, Duration lifetime, boolean indexInferred) {
+  /** Stages all of steps or none, at the indexes from firstIndex on, and returns their digests. */
+  public CompletableFuture<List<ByteString>> stage(
+      TransactionId id, int firstIndex, List<Step> steps, Duration lifetime) {
+    return stage(id, firstIndex, steps, lifetime, /* indexInferred= */ false);
+  }
+
+  CompletableFuture<List<ByteString>> stage(
+      TransactionId id,
+      int firstIndex,
+      List<Step> steps,
+      Duration lifetime,
+      boolean indexInferred) {
+    if (steps.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
     int lifetimeSeconds = Math.toIntExact(lifetime.plusMillis(999).toSeconds());
-    var stage =
-        StageRequest.newBuilder()
+    StageRequest.Builder stage =
+        Steps.createStageRequest(firstIndex, steps)
             .setId(id)
-            .setStepIndex(stepIndex)
-            .setStep(step)
             .setIndexInferred(indexInferred)
             .setLifetimeSeconds(lifetimeSeconds);
     return executeOrThrow(Request.newBuilder().setStage(stage))
@@ -159,7 +171,7 @@ public final class CedartxClient implements AutoCloseable {
               if (response.hasOutcome()) {
                 throw Responses.createException(id, response.getOutcome());
               }
-              return response.getDigest();
+              return Steps.splitDigests(response.getDigest());
             });
   }
 
@@ -232,7 +244,7 @@ public final class CedartxClient implements AutoCloseable {
 
   /**
    * Continues a transaction that any process has staged. Fails with an {@link OutcomeException} if
-   * it is final, and with STEP_MISSING if it is unknown or its staging was interrupted.
+   * it is final, and with STEP_MISSING if it is unknown or its step indexes have a gap.
    *
    * <p>New steps follow all staged steps, so a retry cannot be told from a further step. Writes
    * that could repeat those of an earlier resume therefore fail with {@link

@@ -14,7 +14,6 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one transaction, and the reads that must become conditions. Not thread-safe. */
 final class StepBuffer {
   private final List<Step> steps = new ArrayList<>();
-  private final Map<Integer, ByteString> digests = new HashMap<>();
+
+  /** The digests of the first steps, which are known to be staged. */
+  private final List<ByteString> digests = new ArrayList<>();
+
   private final Map<BufferKey, KeyState> keys = new LinkedHashMap<>();
 
   /** A CHECK_RANGE for each validated scan. The first addedRangeCount are in steps. */
@@ -145,37 +147,34 @@ final class StepBuffer {
     }
   }
 
-  /** Returns the indexes of the steps that are not known to be staged. */
-  List<Integer> startStaging() {
+  /** Returns the steps that are not known to be staged. */
+  List<Step> startStaging() {
     startedStaging = true;
-    var indexes = new ArrayList<Integer>();
-    for (int index = 0; index < steps.size(); index++) {
-      if (!digests.containsKey(index)) {
-        indexes.add(index);
-      }
-    }
-    return indexes;
+    return List.copyOf(steps.subList(digests.size(), steps.size()));
   }
 
   boolean hasStartedStaging() {
     return startedStaging;
   }
 
-  void setDigest(int index, ByteString digest) {
-    digests.put(index, digest);
+  /** Calls of stage may overlap, so some of stagedDigests may be known already. */
+  void addDigests(int firstIndex, List<ByteString> stagedDigests) {
+    stagedDigests.stream().skip(digests.size() - firstIndex).forEachOrdered(digests::add);
   }
 
   /** Returns every step, with the staged ones replaced by their digests. */
   List<Step> getCommitSteps() {
     var commitSteps = new ArrayList<>(steps);
-    digests.forEach((index, digest) -> commitSteps.set(index, Steps.staged(digest)));
+    for (int index = 0; index < digests.size(); index++) {
+      commitSteps.set(index, Steps.staged(digests.get(index)));
+    }
     return commitSteps;
   }
 
   /** Adds the first steps of an OPEN record. */
   void restoreSteps(List<StagedStep> stagedSteps) {
     for (StagedStep staged : stagedSteps) {
-      setDigest(steps.size(), staged.getDigest());
+      digests.add(staged.getDigest());
       addStep(staged.getStep());
     }
   }

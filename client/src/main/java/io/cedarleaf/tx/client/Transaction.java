@@ -154,8 +154,8 @@ public final class Transaction {
   }
 
   /**
-   * Makes the writes and read conditions so far durable, blocking nobody, and returns the ID for
-   * {@link CedartxClient#resume}. May be called again after a failure or after more steps.
+   * Makes the writes and read conditions so far durable, all or none, and returns the ID for {@link
+   * CedartxClient#resume}. Blocks nobody. May be called again after a failure or after more steps.
    */
   public synchronized CompletableFuture<TransactionId> stage(Duration lifetime) {
     checkOpen();
@@ -165,22 +165,18 @@ public final class Transaction {
     if (resumeError != null) {
       return CompletableFuture.failedFuture(resumeError);
     }
-    List<Integer> indexes = buffer.startStaging();
     TransactionId stagedId = getId();
-    if (indexes.isEmpty()) {
-      return CompletableFuture.completedFuture(stagedId);
-    }
-    // The last step goes first. An interruption then leaves a gap, which resume detects, instead of
-    // a prefix that looks like a whole transaction but lacks some writes or conditions.
-    int lastIndex = indexes.remove(/* index */ indexes.size() - 1);
-    return stageStep(lastIndex, lifetime)
-        .thenCompose(
-            unused ->
-                CompletableFuture.allOf(
-                    indexes.stream()
-                        .map(index -> stageStep(index, lifetime))
-                        .toArray(CompletableFuture<?>[]::new)))
-        .thenApply(unused -> stagedId);
+    int firstIndex = buffer.getStagedStepCount();
+    boolean indexInferred = resumePoint != null && resumePoint.isInferred();
+    return client
+        .stage(stagedId, firstIndex, buffer.startStaging(), lifetime, indexInferred)
+        .thenApply(
+            digests -> {
+              synchronized (this) {
+                buffer.addDigests(firstIndex, digests);
+              }
+              return stagedId;
+            });
   }
 
   /**
@@ -250,22 +246,6 @@ public final class Transaction {
     Preconditions.checkState(
         pendingReadCount == 0, "%s reads have not completed", pendingReadCount);
     buffer.addReadConditions();
-  }
-
-  private synchronized CompletableFuture<Void> stageStep(int index, Duration lifetime) {
-    return client
-        .stage(
-            getId(),
-            index,
-            buffer.getSteps().get(index),
-            lifetime,
-            resumePoint != null && resumePoint.isInferred())
-        .thenAccept(
-            digest -> {
-              synchronized (this) {
-                buffer.setDigest(index, digest);
-              }
-            });
   }
 
   private synchronized CompletableFuture<List<KeyRecord>> readKeys(

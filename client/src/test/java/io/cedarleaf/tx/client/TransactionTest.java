@@ -143,11 +143,24 @@ class TransactionTest {
   }
 
   @Test
-  void refusesToResumeInterruptedStaging() {
+  void stagesAllNewStepsInOneRequest() {
     Transaction transaction = beginSave();
-    cluster.handler =
-        request -> request.hasStage() && !stagedSteps.isEmpty() ? null : handleRequest(request);
-    cluster.assertFailure(transaction.stage(), UnavailableException.class);
+    cluster.getResult(transaction.stage());
+    transaction.add(OTHER, 1);
+    transaction.add(OTHER, 2);
+    cluster.getResult(CompletableFuture.allOf(transaction.stage(), transaction.stage()));
+    cluster.getResult(transaction.stage());
+    assertThat(cluster.sends)
+        .map(Send::request)
+        .filteredOn(Request::hasStage)
+        .map(request -> request.getStage().getStepIndex())
+        .containsExactly(0, 2, 2);
+    assertThat(transaction.getStagedStepCount()).isEqualTo(4);
+  }
+
+  @Test
+  void refusesToResumeStepsWithAGap() {
+    cluster.getResult(client.stage(ID, 1, Steps.add(OTHER, 1)));
     cluster.assertFailure(client.resume(ID), InvalidRequestException.class);
   }
 
@@ -221,16 +234,20 @@ class TransactionTest {
     }
     if (request.hasStage()) {
       int index = request.getStage().getStepIndex();
-      var digest = ByteString.copyFromUtf8("%016d".formatted(index));
-      stagedSteps.put(
-          index,
-          StagedStep.newBuilder()
-              .setStepIndex(index)
-              .setDigest(digest)
-              .setIndexInferred(request.getStage().getIndexInferred())
-              .setStep(request.getStage().getStep())
-              .build());
-      return Response.newBuilder().setDigest(digest).build();
+      ByteString digests = ByteString.EMPTY;
+      for (Step step : Steps.listSteps(request.getStage())) {
+        var digest = ByteString.copyFromUtf8("%016d".formatted(index));
+        stagedSteps.put(
+            index,
+            StagedStep.newBuilder()
+                .setStepIndex(index++)
+                .setDigest(digest)
+                .setIndexInferred(request.getStage().getIndexInferred())
+                .setStep(step)
+                .build());
+        digests = digests.concat(digest);
+      }
+      return Response.newBuilder().setDigest(digests).build();
     }
     var result = ReadResult.newBuilder().setSnapshot(7);
     for (Key key : request.hasScan() ? List.of(NOTE) : request.getRead().getKeysList()) {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import com.google.common.collect.Maps;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -91,7 +92,8 @@ final class BackupWorkload {
   private static void collectCall(Call call, Map<TransactionId, Call> finalCalls, Set<Key> keys) {
     Request request = call.request();
     Stream.concat(
-            request.getCommit().getStepsList().stream(), Stream.of(request.getStage().getStep()))
+            request.getCommit().getStepsList().stream(),
+            Steps.listSteps(request.getStage()).stream())
         .filter(Step::hasKey)
         .forEach(step -> keys.add(step.getKey()));
     TransactionStatus status = call.response().getOutcome().getStatus();

@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.transaction;
 
 import com.google.common.base.VerifyException;
-import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
+import io.cedarleaf.tx.transaction.coordinator.Inspection;
 import io.cedarleaf.tx.transaction.coordinator.ParticipantResolver;
 import io.cedarleaf.tx.transaction.coordinator.SettleRequestHandler;
 import io.cedarleaf.tx.transaction.coordinator.Stager;
@@ -171,14 +171,13 @@ final class ShardLeader {
           responder.sendReply(
               Reply.newBuilder()
                   .setWatermark(validator.claims.getWatermark(call.getGetWatermark())));
-      case STAGE -> participant.stage(call.getStage(), responder);
+      case STAGE -> participant.stage(call.getStage().getStagesList(), responder);
+      case DROP_STAGED_INTENTS -> {
+        participant.dropStagedIntents(call.getDropStagedIntents());
+        responder.sendDone();
+      }
       case GET_STAGED_STEPS -> participant.getStagedSteps(call.getGetStagedSteps(), responder);
-      case EXPIRE ->
-          coordinator.abort(
-              call.getExpire(),
-              AbortReason.ABORT_REASON_TIMED_OUT,
-              Limits.DEFAULT_TIMEOUT_MILLIS,
-              responder::sendResponse);
+      case EXPIRE -> stager.expireTransaction(call.getExpire(), responder);
       case PROBE -> responder.sendDone();
       case BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());
@@ -196,7 +195,9 @@ final class ShardLeader {
               AbortReason.ABORT_REASON_REQUESTED,
               timeoutMillis,
               responder::sendResponse);
-      case INSPECT -> stager.inspect(request.getInspect(), timeoutMillis, responder);
+      case INSPECT ->
+          new Inspection(leadership, records, request.getInspect(), timeoutMillis, responder)
+              .start();
       case SCAN -> reader.startScan(request.getScan(), timeoutMillis, responder);
       case MAINTENANCE ->
           maintainer.handleRequest(request.getMaintenance(), timeoutMillis, responder);

@@ -80,9 +80,11 @@ final class Sweeper {
           leadership.context.getHomeShard(id),
           Call.newBuilder().setExpire(id).build(),
           () -> leadership.isActiveBefore(deadlineNanos),
-          _ -> {
-            leadership.context.countEvent(Event.STAGED_EXPIRED);
-            participant.dropStagedIntents(id);
+          reply -> {
+            if (reply.hasResponse()) {
+              leadership.context.countEvent(Event.STAGED_EXPIRED);
+              participant.dropStagedIntents(id);
+            }
           });
     }
     long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
+import static io.cedarleaf.tx.api.Steps.NO_SNAPSHOT;
+import static io.cedarleaf.tx.api.Steps.createStageRequest;
 import static io.cedarleaf.tx.api.Steps.key;
 import static io.cedarleaf.tx.api.Steps.staged;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
@@ -22,11 +24,16 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StageRequest;
+import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.Format1;
+import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.StepDigester;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
 import java.util.List;
@@ -133,6 +140,35 @@ abstract class Scenario {
                     .setStepIndex(stepIndex)
                     .setStep(step)
                     .setLifetimeSeconds(lifetimeSeconds)));
+  }
+
+  PendingResponse startStage(int firstIndex, List<Step> steps) {
+    return submit(Request.newBuilder().setStage(createStageRequest(firstIndex, steps).setId(id)));
+  }
+
+  /** Leaves the state of a staging request that was interrupted under an earlier release. */
+  void listStepWithoutIntent(int stepIndex, Step step) {
+    OpenRecord.Builder open =
+        OpenRecord.newBuilder()
+            .setId(id)
+            .setDeadline(takeSnapshot() + Timestamps.toInterval(Duration.ofMinutes(10)))
+            .setConditionSnapshot(NO_SNAPSHOT)
+            .addSteps(
+                StagedStep.newBuilder()
+                    .setStepIndex(stepIndex)
+                    .setKey(step.getKey())
+                    .setDigest(createReference(step).getDigest()));
+    home.getLeader()
+        .uncommittedEntries
+        .add(encodePreviousEntry(Command.newBuilder().setOpen(open)));
+    cluster.runUntilIdle();
+  }
+
+  static ByteString encodePreviousEntry(Command.Builder command) {
+    return Format1.Entry.newBuilder()
+        .addCommands(command.build().toByteString())
+        .build()
+        .toByteString();
   }
 
   /** Returns the step that refers to the staged one. */

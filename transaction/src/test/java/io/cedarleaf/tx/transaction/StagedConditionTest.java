@@ -10,6 +10,7 @@ import static io.cedarleaf.tx.api.Versions.ofAbsentSince;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
+import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.STAGE;
@@ -17,7 +18,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Request;
@@ -29,7 +29,6 @@ import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Command;
-import io.cedarleaf.tx.transaction.proto.Format1;
 import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -129,8 +128,7 @@ class StagedConditionTest extends Scenario {
   void registrationOutlastsEndedAttempt() {
     Step reference = stage(0, note);
     Step counter = add(OTHER_KEY, 1);
-    network.hold(isCall(STAGE, OTHER));
-    startStage(1, counter, 0);
+    listStepWithoutIntent(1, counter);
     startCommit(id, reference, createReference(counter)).awaitRefusal(STEP_MISSING);
     assertThat(participant.getLeader().getStatus().getValidatedIntentCount()).isOne();
     cluster.advanceMillis(STALL_MILLIS);
@@ -169,6 +167,30 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  void conditionRegisteredOnAnotherShardIsRefusedAndLeavesTransactionOpen() {
+    Step registered = stage(0, note);
+    Step citation = stage(1, add(OTHER_KEY, 1));
+    cluster.advanceMillis(STALL_MILLIS);
+
+    startStage(2, check(createKey(OTHER, "other"), ofAbsentSince(snapshot)), 0)
+        .awaitRefusal(SNAPSHOT_EXPIRED);
+    startCommit(id, registered, citation).awaitCommit();
+    assertDrained();
+  }
+
+  @Test
+  void requestWithExpiredConditionStagesNoneOfItsSteps() {
+    Step registered = stage(0, note);
+    cluster.advanceMillis(STALL_MILLIS);
+
+    startStage(1, List.of(add(HOME_KEY, 1), check(OTHER_KEY, ofAbsentSince(snapshot))))
+        .awaitRefusal(SNAPSHOT_EXPIRED);
+    startCommit(id, registered, stage(1, add(HOME_KEY, 2))).awaitCommit();
+    assertThat(read(HOME_KEY).getCounter()).isEqualTo(2);
+    assertDrained();
+  }
+
+  @Test
   void conditionThatHorizonOvertakesDoesNotRegister() {
     // Another transaction keeps the snapshot checkable, but it can end at any time.
     var otherStage = StageRequest.newBuilder().setId(createId(HOME)).setStep(rangeCheck);
@@ -181,7 +203,9 @@ class StagedConditionTest extends Scenario {
     intent.release();
     participant.releaseCommits();
 
-    staging.awaitAbort(ABORT_REASON_SNAPSHOT_EXPIRED);
+    // The gateway has resent the request, and so reports the refusal as UNAVAILABLE.
+    assertThat(staging.awaitResponse().getRefusal().getMessage()).contains("has expired");
+    startInspect().awaitOutcome(NOT_FOUND);
   }
 
   @Test
@@ -225,8 +249,7 @@ class StagedConditionTest extends Scenario {
   }
 
   private void stageInPreviousFormat() {
-    participant.holdCommits();
-    startStage(0, note, 0);
+    listStepWithoutIntent(0, note);
     Stage.Builder stage =
         Stage.newBuilder()
             .setId(id)
@@ -235,10 +258,11 @@ class StagedConditionTest extends Scenario {
                     + Timestamps.toInterval(Duration.ofSeconds(Limits.DEFAULT_LIFETIME_SECONDS)))
             .setStep(
                 StagedStep.newBuilder().setDigest(createReference(note).getDigest()).setStep(note));
-    List<ByteString> entries = participant.getLeader().uncommittedEntries;
-    assertThat(entries).hasSize(1);
-    entries.set(0, encodePreviousEntry(Command.newBuilder().setStage(stage)));
-    participant.releaseCommits();
+    participant
+        .getLeader()
+        .uncommittedEntries
+        .add(encodePreviousEntry(Command.newBuilder().setStage(stage)));
+    cluster.runUntilIdle();
   }
 
   private void expireConditionInPreviousFormat() {
@@ -266,13 +290,6 @@ class StagedConditionTest extends Scenario {
       downgraded = downgraded.concat(encodePreviousEntry(command));
     }
     return downgraded;
-  }
-
-  private static ByteString encodePreviousEntry(MessageLite.Builder command) {
-    return Format1.Entry.newBuilder()
-        .addCommands(command.build().toByteString())
-        .build()
-        .toByteString();
   }
 
   private Step createCondition(Operation operation) {

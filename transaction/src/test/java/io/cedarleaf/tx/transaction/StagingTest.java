@@ -146,19 +146,16 @@ class StagingTest extends Scenario {
 
   @Test
   void commitWithoutStagedIntentIsRefused() {
-    Filter intent = network.hold(isCall(STAGE, PARTICIPANT));
-    startStage(0, step, 0);
+    listStepWithoutIntent(0, step);
 
     startCommit(id, createReference(step)).awaitRefusal(STEP_MISSING);
-    intent.release();
-    startCommit(id, createReference(step)).awaitCommit();
+    startCommit(id, stage(0, step)).awaitCommit();
     assertThat(read(KEY).getCounter()).isEqualTo(1);
   }
 
   @Test
   void commitAfterRefusalDoesNotAdoptIntentOfRefusedOne() {
-    network.hold(isCall(STAGE, PARTICIPANT));
-    startStage(0, step, 0);
+    listStepWithoutIntent(0, step);
     startCommit(id, createReference(step), add(OTHER_KEY, 1)).awaitRefusal(STEP_MISSING);
 
     startCommit(id, step, add(OTHER_KEY, 5)).awaitCommit();

@@ -97,7 +97,7 @@ public final class RequestView extends MessageView {
   /** Is empty unless the body case is STAGE. */
   public StageView getStage() {
     if (stage == null) {
-      stage = new StageView();
+      stage = new StageView(maxElementCount);
     }
     return stage;
   }

@@ -8,10 +8,13 @@ import java.io.IOException;
 public final class StageView extends MessageView {
   private final IdView id = new IdView();
   private final StepView step = new StepView();
+  private final ViewList<StepView> followingSteps;
   private int stepIndex;
   private int lifetimeSeconds;
 
-  StageView() {}
+  StageView(int maxStepCount) {
+    followingSteps = new ViewList<>(StepView::new, maxStepCount);
+  }
 
   public IdView getId() {
     return id;
@@ -19,6 +22,10 @@ public final class StageView extends MessageView {
 
   public StepView getStep() {
     return step;
+  }
+
+  public ViewList<StepView> getFollowingSteps() {
+    return followingSteps;
   }
 
   public int getStepIndex() {
@@ -34,6 +41,8 @@ public final class StageView extends MessageView {
     switch (tag) {
       case StageRequest.ID_FIELD_NUMBER << 3 | DELIMITED -> id.mergeMessage(input, source);
       case StageRequest.STEP_FIELD_NUMBER << 3 | DELIMITED -> step.mergeMessage(input, source);
+      case StageRequest.FOLLOWING_STEPS_FIELD_NUMBER << 3 | DELIMITED ->
+          followingSteps.readElement(input, source);
       case StageRequest.STEP_INDEX_FIELD_NUMBER << 3 | VARINT -> stepIndex = input.readUInt32();
       case StageRequest.LIFETIME_SECONDS_FIELD_NUMBER << 3 | VARINT ->
           lifetimeSeconds = input.readUInt32();
@@ -49,6 +58,7 @@ public final class StageView extends MessageView {
   void clearFields() {
     id.clear();
     step.clear();
+    followingSteps.clear();
     stepIndex = 0;
     lifetimeSeconds = 0;
   }

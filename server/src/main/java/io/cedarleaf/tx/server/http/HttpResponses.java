@@ -28,7 +28,11 @@ final class HttpResponses {
           case OUTCOME -> getStatus(route, response.getOutcome().getStatus());
           default -> HttpStatus.OK;
         };
-    return createJsonResponse(buildHeaders(status), JsonResponses.formatResponse(response));
+    byte[] body =
+        route == Route.STAGE_STEPS && response.hasDigest()
+            ? JsonResponses.formatDigests(response.getDigest())
+            : JsonResponses.formatResponse(response);
+    return createJsonResponse(buildHeaders(status), body);
   }
 
   static AggregatedHttpResponse createError(HttpStatus status, String code, String message) {
@@ -88,7 +92,9 @@ final class HttpResponses {
     }
     // A stage request gets an outcome only if the transaction is final, so nothing was staged.
     boolean failed =
-        route == Route.STAGE || (route == Route.COMMIT && status != TransactionStatus.COMMITTED);
+        route == Route.STAGE
+            || route == Route.STAGE_STEPS
+            || (route == Route.COMMIT && status != TransactionStatus.COMMITTED);
     return failed ? HttpStatus.CONFLICT : HttpStatus.OK;
   }
 

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.List;
  */
 public final class JsonRequests {
   private static final List<String> COMMIT_FIELDS = List.of("steps", "priority");
+  private static final List<String> STAGE_FIELDS = List.of("first_index", "steps");
   private static final List<String> STEP_FIELDS =
       List.of(
           "op",
@@ -57,6 +61,11 @@ public final class JsonRequests {
     }
   }
 
+  /** Returns the request without its ID and query parameters. */
+  static StageRequest.Builder parseStage(byte[] body) {
+    return JsonReader.readDocument(body, JsonRequests::readStage);
+  }
+
   static Step parseStep(byte[] body) {
     return JsonReader.readDocument(body, JsonRequests::readStep);
   }
@@ -89,6 +98,27 @@ public final class JsonRequests {
           }
         });
     return commit;
+  }
+
+  private static StageRequest.Builder readStage(JsonReader reader) {
+    var stage = StageRequest.newBuilder();
+    List<Step> steps = new ArrayList<>();
+    List<String> names =
+        reader.readObject(
+            STAGE_FIELDS,
+            name -> {
+              switch (name) {
+                case "first_index" ->
+                    stage.setStepIndex(reader.readCount(Limits.MAX_STEP_COUNT - 1));
+                case "steps" ->
+                    reader.readArray(Limits.MAX_STEP_COUNT, () -> steps.add(readStep(reader)));
+                default -> throw new IllegalStateException(name);
+              }
+            });
+    if (!names.contains("first_index")) {
+      throw reader.createFieldError("first_index", "is required");
+    }
+    return Steps.createStageRequest(stage.getStepIndex(), steps);
   }
 
   private static Step readStep(JsonReader reader) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.http;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
@@ -55,6 +56,16 @@ public final class JsonResponses {
 
   public static String formatReason(AbortReason reason) {
     return reason.name().replace("ABORT_REASON_", "");
+  }
+
+  static byte[] formatDigests(ByteString digests) {
+    return formatObject(
+        writer -> {
+          writer.json.writeArrayPropertyStart("digests");
+          Steps.splitDigests(digests)
+              .forEach(digest -> writer.json.writeString(formatDigest(digest)));
+          writer.json.writeEndArray();
+        });
   }
 
   static byte[] formatError(String code, String message) {

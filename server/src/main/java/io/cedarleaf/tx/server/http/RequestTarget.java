@@ -49,18 +49,16 @@ record RequestTarget(Route route, List<String> segments, QueryParams parameters)
             .setTimeoutMillis(parseCount("timeout_millis", Limits.MAX_TIMEOUT_MILLIS));
     switch (route) {
       case COMMIT -> request.setCommit(JsonRequests.parseCommit(body).setId(parseId()));
-      case STAGE ->
-          request.setStage(
-              StageRequest.newBuilder()
-                  .setId(parseId())
-                  .setStepIndex(
-                      parseCount(
-                          "step index",
-                          segments.get(STEP_INDEX_SEGMENT),
-                          Limits.MAX_STEP_COUNT - 1))
-                  .setLifetimeSeconds(parseCount("lifetime_seconds", Limits.MAX_LIFETIME_SECONDS))
-                  .setIndexInferred(parseFlag("index_inferred"))
-                  .setStep(JsonRequests.parseStep(body)));
+      case STAGE -> {
+        int stepIndex =
+            parseCount("step index", segments.get(STEP_INDEX_SEGMENT), Limits.MAX_STEP_COUNT - 1);
+        request.setStage(
+            addStageParameters(
+                StageRequest.newBuilder()
+                    .setStepIndex(stepIndex)
+                    .setStep(JsonRequests.parseStep(body))));
+      }
+      case STAGE_STEPS -> request.setStage(addStageParameters(JsonRequests.parseStage(body)));
       case GET_STATUS -> request.setGetStatus(parseId());
       case ABORT -> request.setAbort(parseId());
       case INSPECT ->
@@ -76,6 +74,13 @@ record RequestTarget(Route route, List<String> segments, QueryParams parameters)
       JsonRequests.checkEmpty(body);
     }
     return request.build();
+  }
+
+  private StageRequest.Builder addStageParameters(StageRequest.Builder stage) {
+    return stage
+        .setId(parseId())
+        .setLifetimeSeconds(parseCount("lifetime_seconds", Limits.MAX_LIFETIME_SECONDS))
+        .setIndexInferred(parseFlag("index_inferred"));
   }
 
   private void checkParameterNames() {

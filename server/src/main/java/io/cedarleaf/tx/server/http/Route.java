@@ -12,6 +12,7 @@ enum Route {
   COMMIT(HttpMethod.POST, "/v1/transactions/{id}/commit"),
   STAGE(
       HttpMethod.PUT, "/v1/transactions/{id}/steps/{index}", "lifetime_seconds", "index_inferred"),
+  STAGE_STEPS(HttpMethod.POST, "/v1/transactions/{id}/stage", "lifetime_seconds", "index_inferred"),
   GET_STATUS(HttpMethod.POST, "/v1/transactions/{id}/status"),
   ABORT(HttpMethod.POST, "/v1/transactions/{id}/abort"),
   INSPECT(HttpMethod.GET, "/v1/transactions/{id}", "include_steps"),

@@ -1,7 +1,5 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
@@ -15,7 +13,6 @@ import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.participant.Validator;
-import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -23,10 +20,11 @@ import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import java.util.Comparator;
+import io.cedarleaf.tx.transaction.state.StagedTransaction;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of the transactions whose home is its shard. */
 public final class Coordinator {
@@ -104,7 +102,7 @@ public final class Coordinator {
       sendOutcome(status, request);
     } else if (records.isExpired(status)) {
       request.responder.sendResponse(Messages.EXPIRED);
-    } else if (status.isBusy() || !status.proposedSteps.isEmpty() || startCommit(status, request)) {
+    } else if (status.isBusy() || status.proposedStagingCount > 0 || startCommit(status, request)) {
       records.waitForChange(status, request);
     }
   }
@@ -135,10 +133,7 @@ public final class Coordinator {
       return false;
     }
     try {
-      StepGroups steps =
-          groupSteps(
-              request,
-              requireNonNullElse(records.findOpenRecord(status), OpenRecord.getDefaultInstance()));
+      StepGroups steps = groupSteps(request, records.findOpenRecord(status));
       request.started = true;
       records.startCommit(
           status,
@@ -161,10 +156,10 @@ public final class Coordinator {
   }
 
   /** Checks the request's steps against the staged ones, and returns them by shard. */
-  private StepGroups groupSteps(CommitRequestState request, OpenRecord open) {
-    List<StagedStep> stagedSteps = checkStagedSteps(request, open);
+  private StepGroups groupSteps(CommitRequestState request, @Nullable StagedTransaction open) {
+    List<StagedStep> stagedSteps = open == null ? List.of() : checkStagedSteps(request, open);
     var groups = new StepGroups(request.commit.steps(), request.stepCount);
-    long sizeBytes = open.getSizeBytes();
+    long sizeBytes = open == null ? 0 : open.getSizeBytes();
     int stagedCount = 0;
     for (StepReader step = readSteps(request.commit); step.next(); ) {
       int index = step.getStepIndex();
@@ -190,14 +185,8 @@ public final class Coordinator {
   }
 
   /** Returns the staged steps in index order, or throws if the request omits one. */
-  private List<StagedStep> checkStagedSteps(CommitRequestState request, OpenRecord open) {
-    if (open.getStepsCount() == 0) {
-      return List.of();
-    }
-    List<StagedStep> stagedSteps =
-        open.getStepsList().stream()
-            .sorted(Comparator.comparingInt(StagedStep::getStepIndex))
-            .toList();
+  private List<StagedStep> checkStagedSteps(CommitRequestState request, StagedTransaction open) {
+    List<StagedStep> stagedSteps = List.copyOf(open.getSteps());
     StepReader step = readSteps(request.commit);
     for (StagedStep staged : stagedSteps) {
       boolean found = false;

@@ -1,305 +1,278 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.api.proto.InspectRequest;
+import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
-import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Stage;
+import io.cedarleaf.tx.transaction.proto.StageBatch;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.StagedTransaction;
+import io.cedarleaf.tx.transaction.state.StagingTable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** A home leader's handling of OPEN records: staging and inspection. */
+/**
+ * A home leader's handling of staging requests. It writes a request's intents first, and then lists
+ * all of its steps in the OPEN record with one command. An intent that is not listed has no effect.
+ */
 public final class Stager {
   private static final int MAX_OPEN_RECORD_COUNT = 100_000;
-  private static final long MAX_OPEN_BYTES = 48 << 20;
-  private static final long MEASUREMENT_INTERVAL_MILLIS = 1_000;
+  private static final Outcome TIMEOUT_ABORT =
+      Messages.createAbort(AbortReason.ABORT_REASON_TIMED_OUT).build();
 
   private final Leadership leadership;
   private final StatusTable records;
 
-  /** The size of the OPEN records when last measured, plus the steps added since. */
-  private long openBytes;
-
-  private long nextMeasurementNanos;
-
   public Stager(Leadership leadership, StatusTable records) {
     this.leadership = leadership;
     this.records = records;
-    this.nextMeasurementNanos = leadership.context.getNowNanos();
-  }
-
-  private record StageCall(
-      StageRequest request, StagedStep step, long deadlineNanos, Responder responder) {
-    long getConditionSnapshot() {
-      return Steps.getConditionSnapshot(request.getStep());
-    }
   }
 
   public void stage(StageRequest request, int timeoutMillis, Responder responder) {
-    StagedStep step =
-        StagedStep.newBuilder()
-            .setStepIndex(request.getStepIndex())
-            .setDigest(leadership.context.digester.computeDigest(request.getStep()))
-            .setKey(request.getStep().getKey())
-            .setIndexInferred(request.getIndexInferred())
-            .build();
-    var call =
-        new StageCall(request, step, leadership.context.getDeadlineNanos(timeoutMillis), responder);
+    long deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
+    var staging = new Staging(request, leadership.context.digester, deadlineNanos, responder);
     Runnable loadRecord =
         () ->
             records.loadRecord(
-                request.getId(), call.deadlineNanos, status -> addToRecord(status, call));
+                request.getId(), deadlineNanos, status -> startStaging(status, staging));
     if (leadership.state.openRecords.get(request.getId()) != null
-        && Steps.getConditionTimestamp(request.getStep()) <= leadership.ticks.getNewestTick()) {
+        && staging.findNewestTimestamp() <= leadership.ticks.getNewestTick()) {
       loadRecord.run();
     } else {
       // The lifetime and the condition need the newest tick, which on an idle shard may be old.
       leadership.ticks.fetchTick(
-          () -> leadership.isActiveBefore(call.deadlineNanos), _ -> loadRecord.run());
+          () -> leadership.isActiveBefore(deadlineNanos), _ -> loadRecord.run());
     }
   }
 
-  /** Lists the step in the OPEN record, and only then writes its intent. */
-  private void addToRecord(StatusRecord status, StageCall call) {
+  private void startStaging(StatusRecord status, Staging staging) {
+    Response finalResponse = findFinalResponse(status);
+    if (finalResponse != null) {
+      staging.responder.sendResponse(finalResponse);
+      return;
+    }
+    if (status.isBusy() || (status.stagings != null && status.stagings.overlapsStaging(staging))) {
+      records.waitForChange(
+          status, staging.deadlineNanos, changed -> startStaging(changed, staging));
+      return;
+    }
+    StagedTransaction open = records.findOpenRecord(status);
+    try {
+      selectNewSteps(open, staging);
+      if (!staging.newSteps.isEmpty()) {
+        checkConditions(open, staging);
+        checkLimits(status, open, staging);
+      }
+    } catch (InvalidRequestException exception) {
+      leadership.sendRefusal(
+          staging.responder, exception.getCode(), exception.toRefusal().getMessage());
+      return;
+    }
+    staging.transactionDeadline =
+        open != null ? open.getDeadline() : computeDeadline(staging.request);
+    records.startStaging(status, staging);
+    writeIntents(status, staging);
+  }
+
+  /** Returns null if the transaction can still take steps. */
+  private @Nullable Response findFinalResponse(StatusRecord status) {
     if (status.isFinal()) {
-      call.responder.sendResponse(status.createResponse());
-      return;
+      return status.createResponse();
     }
-    if (records.isExpired(status)) {
-      call.responder.sendResponse(Messages.EXPIRED);
-      return;
-    }
-    int stepIndex = call.step.getStepIndex();
-    if (status.isBusy()
-        || status.proposedSteps.stream()
-            .anyMatch(proposed -> proposed.getSteps(0).getStepIndex() == stepIndex)) {
-      // A running commit has fixed its list of steps, and would leave this one out.
-      records.waitForChange(status, call.deadlineNanos, changed -> addToRecord(changed, call));
-      return;
-    }
-    OpenRecord open =
-        requireNonNullElse(records.findOpenRecord(status), OpenRecord.getDefaultInstance());
-    for (StagedStep existing : open.getStepsList()) {
-      if (existing.getStepIndex() == stepIndex) {
-        repeatStep(existing, open, call);
-        return;
+    return records.isExpired(status) ? Messages.EXPIRED : null;
+  }
+
+  /** Throws ID_REUSED if an index holds another step. */
+  private static void selectNewSteps(@Nullable StagedTransaction open, Staging staging) {
+    List<StagedStep> newSteps = new ArrayList<>(staging.steps.size());
+    for (StagedStep step : staging.steps) {
+      StagedStep listed = open == null ? null : open.findStep(step.getStepIndex());
+      if (listed == null) {
+        newSteps.add(step);
+        staging.additionBytes += Steps.getSizeBytes(step.getStep());
+      } else if (!listed.getDigest().equals(step.getDigest())) {
+        throw new InvalidRequestException(
+            RefusalCode.ID_REUSED,
+            "a different step is already staged at step index %d".formatted(step.getStepIndex()));
       }
     }
-    if (refuseCondition(open, call)) {
-      return;
+    staging.newSteps = newSteps;
+  }
+
+  private void checkConditions(@Nullable StagedTransaction open, Staging staging) {
+    long timestamp = staging.findNewestTimestamp();
+    long tick = leadership.ticks.getNewestTick();
+    if (timestamp > tick) {
+      throw InvalidRequestException.createInvalid(
+          Messages.describeUnissuedTimestamp("version or snapshot", timestamp, tick));
     }
-    int sizeBytes = Steps.getSizeBytes(call.request.getStep());
+    // Only a step's shard knows whether an earlier step has registered the snapshot there.
+    long snapshot = staging.findOldestSnapshot();
+    if (snapshot < leadership.state.getHorizon()
+        && (open == null || snapshot < open.getConditionSnapshot())) {
+      leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
+      throw new InvalidRequestException(
+          RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(snapshot));
+    }
+  }
+
+  private void checkLimits(StatusRecord status, @Nullable StagedTransaction open, Staging staging) {
     long totalBytes =
-        open.getSizeBytes()
-            + sizeBytes
-            + status.proposedSteps.stream().mapToLong(OpenRecord::getSizeBytes).sum();
+        staging.additionBytes
+            + (open == null ? 0 : open.getSizeBytes())
+            + (status.stagings == null ? 0 : status.stagings.getSizeBytes());
     if (totalBytes > Limits.MAX_TRANSACTION_BYTES) {
-      leadership.sendRefusal(
-          call.responder,
+      throw new InvalidRequestException(
           RefusalCode.LIMIT_EXCEEDED,
           "the staged steps would total %d bytes; the limit is %d"
               .formatted(totalBytes, Limits.MAX_TRANSACTION_BYTES));
-    } else if (!open.hasId() && leadership.state.openRecords.size() >= MAX_OPEN_RECORD_COUNT) {
-      leadership.sendRefusal(
-          call.responder,
+    }
+    if (open == null && leadership.state.openRecords.size() >= MAX_OPEN_RECORD_COUNT) {
+      throw new InvalidRequestException(
           RefusalCode.OVERLOADED,
           "shard %d has reached its limit of %d open transactions"
               .formatted(leadership.shard, MAX_OPEN_RECORD_COUNT));
-    } else if (isOpenMemoryFull()) {
-      leadership.sendRefusal(
-          call.responder,
+    }
+    if (leadership.state.openRecords.isFull()) {
+      throw new InvalidRequestException(
           RefusalCode.OVERLOADED,
           "the open transactions of shard %d have reached their limit of %d bytes of keys"
-              .formatted(leadership.shard, MAX_OPEN_BYTES));
+              .formatted(leadership.shard, StagingTable.MAX_SERIALIZED_BYTES));
+    }
+  }
+
+  private long computeDeadline(StageRequest request) {
+    int lifetimeSeconds =
+        request.getLifetimeSeconds() == 0
+            ? Limits.DEFAULT_LIFETIME_SECONDS
+            : request.getLifetimeSeconds();
+    return leadership.ticks.getNewestTick()
+        + Timestamps.toInterval(Timestamps.addMargin(Duration.ofSeconds(lifetimeSeconds)));
+  }
+
+  /** Includes the listed steps, because earlier releases listed a step before its intent. */
+  private void writeIntents(StatusRecord status, Staging staging) {
+    Map<Integer, StageBatch.Builder> batches = new TreeMap<>();
+    for (StagedStep step : staging.steps) {
+      int shard = leadership.context.getShard(step.getStep().getKey().getPartition());
+      staging.shards.set(shard);
+      batches
+          .computeIfAbsent(shard, _ -> StageBatch.newBuilder())
+          .addStages(
+              Stage.newBuilder()
+                  .setId(staging.request.getId())
+                  .setDeadline(staging.transactionDeadline)
+                  .setConditionSnapshot(Steps.getConditionSnapshot(step.getStep()))
+                  .setStep(step));
+    }
+    staging.pendingReplyCount = batches.size();
+    batches.forEach(
+        (shard, batch) ->
+            leadership.router.call(
+                shard,
+                Call.newBuilder().setStage(batch).build(),
+                () -> leadership.isActiveBefore(staging.deadlineNanos),
+                reply -> receiveReply(status, staging, reply)));
+  }
+
+  private void receiveReply(StatusRecord status, Staging staging, Reply reply) {
+    if (reply.hasResponse()) {
+      staging.refusal = reply.getResponse();
+    }
+    if (--staging.pendingReplyCount == 0) {
+      listSteps(status, staging);
+    }
+  }
+
+  private void listSteps(StatusRecord status, Staging staging) {
+    if (staging.state != Staging.State.WRITING_INTENTS) {
+      return;
+    }
+    Response finalResponse = findFinalResponse(status);
+    Response refusal = staging.refusal;
+    if (finalResponse != null) {
+      discardIntents(status, staging, finalResponse);
+    } else if (status.isBusy()) {
+      // A running commit has fixed its list of steps, and would leave these out.
+      records.waitForChange(status, staging.deadlineNanos, changed -> listSteps(changed, staging));
+    } else if (refusal != null || staging.newSteps.isEmpty()) {
+      // A deposed leader must not answer for a transaction that has since finished.
+      leadership.confirmLeadership(
+          refusal == null ? staging::sendDigests : () -> staging.responder.sendResponse(refusal));
+      records.finishStaging(status, staging);
     } else {
-      proposeStep(status, call, sizeBytes);
+      proposeSteps(status, staging);
     }
   }
 
-  /** Refuses a condition that cannot be checked before it takes an index of the OPEN record. */
-  private boolean refuseCondition(OpenRecord open, StageCall call) {
-    long timestamp = Steps.getConditionTimestamp(call.request.getStep());
-    long tick = leadership.ticks.getNewestTick();
-    if (timestamp > tick) {
-      leadership.sendRefusal(
-          call.responder,
-          RefusalCode.INVALID_ARGUMENT,
-          Messages.describeUnissuedTimestamp("version or snapshot", timestamp, tick));
-      return true;
-    }
-    long snapshot = call.getConditionSnapshot();
-    if (snapshot >= leadership.state.getHorizon() || mayBeRegistered(open, call)) {
-      return false;
-    }
-    leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
-    leadership.sendRefusal(
-        call.responder, RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(snapshot));
-    return true;
+  /** The final record does not know of these intents, so their shards may not have heard of it. */
+  private void discardIntents(StatusRecord status, Staging staging, Response response) {
+    records.notifyShards(
+        Call.newBuilder().setDropStagedIntents(staging.request.getId()).build(), staging.shards);
+    staging.responder.sendResponse(response);
+    records.finishStaging(status, staging);
   }
 
-  /** Returns whether an earlier step may have registered the snapshot on the step's shard. */
-  private boolean mayBeRegistered(OpenRecord open, StageCall call) {
-    int shard = getShard(call.step);
-    return call.getConditionSnapshot() >= open.getConditionSnapshot()
-        && open.getStepsList().stream().anyMatch(step -> getShard(step) == shard);
-  }
-
-  private int getShard(StagedStep step) {
-    return leadership.context.getShard(step.getKey().getPartition());
-  }
-
-  private boolean isOpenMemoryFull() {
-    if (leadership.context.hasPassed(nextMeasurementNanos)) {
-      nextMeasurementNanos = leadership.context.getDeadlineNanos(MEASUREMENT_INTERVAL_MILLIS);
-      openBytes = leadership.state.openRecords.getSerializedBytes();
-    }
-    return openBytes >= MAX_OPEN_BYTES;
-  }
-
-  private void repeatStep(StagedStep existing, OpenRecord open, StageCall call) {
-    if (existing.getDigest().equals(call.step.getDigest())) {
-      // A deposed leader must not acknowledge a step of a transaction that has since finished.
-      leadership.confirmLeadership(() -> writeIntent(open.getDeadline(), call));
-    } else {
-      leadership.sendRefusal(
-          call.responder,
-          RefusalCode.ID_REUSED,
-          "a different step is already staged at step index %d".formatted(existing.getStepIndex()));
-    }
-  }
-
-  private void proposeStep(StatusRecord status, StageCall call, int sizeBytes) {
-    int lifetimeSeconds = call.request.getLifetimeSeconds();
-    Duration lifetime =
-        Duration.ofSeconds(
-            lifetimeSeconds == 0 ? Limits.DEFAULT_LIFETIME_SECONDS : lifetimeSeconds);
-    OpenRecord addition =
+  private void proposeSteps(StatusRecord status, Staging staging) {
+    OpenRecord.Builder addition =
         OpenRecord.newBuilder()
-            .setId(status.createId())
-            .setDeadline(
-                leadership.ticks.getNewestTick()
-                    + Timestamps.toInterval(Timestamps.addMargin(lifetime)))
-            .addSteps(call.step)
-            .setSizeBytes(sizeBytes)
-            .setConditionSnapshot(call.getConditionSnapshot())
-            .build();
-    records.proposeStep(
+            .setId(staging.request.getId())
+            .setDeadline(staging.transactionDeadline)
+            .setSizeBytes(staging.additionBytes)
+            .setConditionSnapshot(staging.findOldestSnapshot());
+    for (StagedStep step : staging.newSteps) {
+      addition.addSteps(
+          step.toBuilder()
+              .clearStep()
+              .setKey(step.getStep().getKey())
+              .setIndexInferred(staging.request.getIndexInferred()));
+    }
+    staging.state = Staging.State.PROPOSED;
+    records.proposeSteps(
         status,
-        addition,
+        addition.build(),
         () -> {
-          leadership.context.countEvent(Event.STEP_STAGED);
-          writeIntent(requireNonNull(records.findOpenRecord(status)).getDeadline(), call);
+          staging.newSteps.forEach(_ -> leadership.context.countEvent(Event.STEP_STAGED));
+          staging.sendDigests();
+          records.finishStaging(status, staging);
         },
-        () -> call.responder.sendResponse(Messages.EXPIRED));
+        () -> discardIntents(status, staging, Messages.EXPIRED));
   }
 
-  private void writeIntent(long deadline, StageCall call) {
-    Stage.Builder stage =
-        Stage.newBuilder()
-            .setId(call.request.getId())
-            .setDeadline(deadline)
-            .setConditionSnapshot(call.getConditionSnapshot())
-            .setStep(call.step.toBuilder().clearKey().setStep(call.request.getStep()));
-    leadership.router.call(
-        getShard(call.step),
-        Call.newBuilder().setStage(stage).build(),
-        () -> leadership.isActiveBefore(call.deadlineNanos),
-        reply -> {
-          if (reply.hasFailure()) {
-            records.loadRecord(
-                call.request.getId(),
-                call.deadlineNanos,
-                status ->
-                    records.abortUnlessFinal(
-                        status,
-                        reply.getFailure(),
-                        call.deadlineNanos,
-                        call.responder::sendResponse));
+  /** Answers a shard whose staged intents have passed their deadline. */
+  public void expireTransaction(TransactionId id, Responder responder) {
+    long deadlineNanos = leadership.context.getDeadlineNanos(Limits.DEFAULT_TIMEOUT_MILLIS);
+    records.loadRecord(
+        id,
+        deadlineNanos,
+        status -> {
+          StagedTransaction open = records.findOpenRecord(status);
+          // The intents may have the earlier deadline of a request that was never listed.
+          if (open != null
+              ? open.getDeadline() >= leadership.ticks.getNewestTick()
+              : status.stagings != null) {
+            responder.sendDone();
           } else {
-            call.responder.sendResponse(
-                Response.newBuilder().setDigest(call.step.getDigest()).build());
+            records.abortUnlessFinal(status, TIMEOUT_ABORT, deadlineNanos, responder::sendResponse);
           }
         });
-  }
-
-  public void inspect(InspectRequest request, int timeoutMillis, Responder responder) {
-    long deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
-    leadership.confirmLeadership(
-        () ->
-            records.loadRecord(
-                request.getId(),
-                deadlineNanos,
-                status -> {
-                  if (status.isFinal()) {
-                    responder.sendResponse(status.createResponse());
-                  } else if (records.isExpired(status)) {
-                    responder.sendResponse(Messages.EXPIRED);
-                  } else {
-                    describeRecord(status, request.getIncludeSteps(), deadlineNanos, responder);
-                  }
-                }));
-  }
-
-  private void describeRecord(
-      StatusRecord status, boolean includeSteps, long deadlineNanos, Responder responder) {
-    OpenRecord open = records.findOpenRecord(status);
-    if (open == null) {
-      responder.sendResponse(
-          Messages.createResponse(Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND)));
-      return;
-    }
-    SortedMap<Integer, StagedStep> steps = new TreeMap<>();
-    Set<Integer> shards = new TreeSet<>();
-    for (StagedStep step : open.getStepsList()) {
-      steps.put(step.getStepIndex(), step);
-      shards.add(getShard(step));
-    }
-    Runnable sendSteps =
-        () ->
-            responder.sendResponse(
-                Messages.createResponse(
-                    Outcome.newBuilder()
-                        .setStatus(TransactionStatus.OPEN)
-                        .addAllStagedSteps(steps.values())));
-    if (!includeSteps) {
-      sendSteps.run();
-      return;
-    }
-    for (int shard : List.copyOf(shards)) {
-      leadership.router.call(
-          shard,
-          Call.newBuilder().setGetStagedSteps(status.createId()).build(),
-          () -> leadership.isActiveBefore(deadlineNanos),
-          reply -> {
-            for (StagedStep found : reply.getResponse().getOutcome().getStagedStepsList()) {
-              steps.computeIfPresent(
-                  found.getStepIndex(),
-                  (_, step) -> step.toBuilder().setStep(found.getStep()).build());
-            }
-            shards.remove(shard);
-            if (shards.isEmpty()) {
-              sendSteps.run();
-            }
-          });
-    }
   }
 }

@@ -5,9 +5,7 @@ import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.Messages;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's status record while its home leader works on it. Only StatusTable writes it. */
@@ -28,8 +26,11 @@ final class StatusRecord {
   /** The commit request in progress, until it is refused, aborted or applied. */
   @Nullable Commit commit;
 
-  /** Steps whose entries into the OPEN record are proposed but not applied. */
-  List<OpenRecord> proposedSteps = List.of();
+  /** The staging requests in progress, or null if there is none. */
+  @Nullable StagingSet stagings;
+
+  /** Those of them whose addition to the OPEN record is proposed but not applied. */
+  int proposedStagingCount;
 
   // The final record. A fingerprint of 0 matches any commit.
   long fingerprint;
@@ -38,6 +39,9 @@ final class StatusRecord {
 
   /** The slot of a hot counter to which the commit adds. */
   int hotSlot = Sharding.NO_SLOT;
+
+  /** Calls in progress that resume requests, which they have taken off the list. */
+  int resumeDepth;
 
   @Nullable RecordRequest firstRequest;
   @Nullable RecordRequest lastRequest;

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -19,7 +20,7 @@ import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.AbortDetailTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
-import java.util.ArrayList;
+import io.cedarleaf.tx.transaction.state.StagedTransaction;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,7 +48,7 @@ public final class StatusTable {
     return records.get(idHigh, idLow);
   }
 
-  @Nullable OpenRecord findOpenRecord(StatusRecord status) {
+  @Nullable StagedTransaction findOpenRecord(StatusRecord status) {
     return leadership.state.openRecords.get(status.idHigh, status.idLow);
   }
 
@@ -130,14 +131,17 @@ public final class StatusTable {
   }
 
   private void resumeRequests(StatusRecord status) {
+    status.resumeDepth++;
     takeRequests(status, RecordRequest::resume);
+    status.resumeDepth--;
     removeIfIdle(status);
   }
 
   private void removeIfIdle(StatusRecord status) {
     if (!status.isBusy()
-        && status.proposedSteps.isEmpty()
+        && status.stagings == null
         && status.firstRequest == null
+        && status.resumeDepth == 0
         && status.equals(findRecord(status.idHigh, status.idLow))) {
       records.remove(status.idHigh, status.idLow);
     }
@@ -173,23 +177,37 @@ public final class StatusTable {
     status.state = State.PROPOSED;
   }
 
-  /** Proposes the addition of a step to the OPEN record. */
-  void proposeStep(
-      StatusRecord status, OpenRecord addition, Runnable onApplied, Runnable onExpired) {
-    if (status.proposedSteps.isEmpty()) {
-      status.proposedSteps = new ArrayList<>(1);
+  /** Reserves the step indexes and the size of staging, until it finishes or times out. */
+  void startStaging(StatusRecord status, Staging staging) {
+    if (status.stagings == null) {
+      status.stagings = new StagingSet();
     }
-    status.proposedSteps.add(addition);
-    proposeCommand(
-        Command.newBuilder().setOpen(addition),
-        () -> finishStep(status, onApplied),
-        () -> finishStep(status, onExpired));
+    status.stagings.addStaging(staging);
+    addDeadline(staging.deadlineNanos);
   }
 
-  private void finishStep(StatusRecord status, Runnable callback) {
-    status.proposedSteps.removeFirst();
-    callback.run();
+  void finishStaging(StatusRecord status, Staging staging) {
+    staging.state = Staging.State.FINISHED;
+    requireNonNull(status.stagings).removeStaging(staging);
+    if (status.stagings.isEmpty()) {
+      status.stagings = null;
+    }
     resumeRequests(status);
+  }
+
+  /** Proposes the addition of steps to the OPEN record. */
+  void proposeSteps(
+      StatusRecord status, OpenRecord addition, Runnable onApplied, Runnable onExpired) {
+    status.proposedStagingCount++;
+    proposeCommand(
+        Command.newBuilder().setOpen(addition),
+        () -> finishProposedSteps(status, onApplied),
+        () -> finishProposedSteps(status, onExpired));
+  }
+
+  private static void finishProposedSteps(StatusRecord status, Runnable callback) {
+    status.proposedStagingCount--;
+    callback.run();
   }
 
   private void proposeCommand(Command.Builder command, Runnable onApplied, Runnable onExpired) {
@@ -237,10 +255,9 @@ public final class StatusTable {
       status.commit.cancel();
       status.commit = null;
     }
-    OpenRecord open = findOpenRecord(status);
+    StagedTransaction open = findOpenRecord(status);
     if (open != null) {
-      open.getStepsList()
-          .forEach(step -> shards.set(context.getShard(step.getKey().getPartition())));
+      open.getSteps().forEach(step -> shards.set(context.getShard(step.getKey().getPartition())));
     }
     shards.clear(leadership.shard);
     Finish.Builder finish =
@@ -253,15 +270,14 @@ public final class StatusTable {
         Command.newBuilder().setFinish(finish),
         () -> {
           context.countEvent(Event.ofAbort(abort.getReason()));
-          dropIntents(finish.getId(), shards);
+          notifyShards(Call.newBuilder().setDropIntents(finish.getId()).build(), shards);
           markFinal(status, fingerprint, 0, abort);
         },
         () -> markUndecided(status));
   }
 
   /** The sweeper of a shard that misses this call finds the intents by itself. */
-  private void dropIntents(TransactionId id, BitSet shards) {
-    Call call = Call.newBuilder().setDropIntents(id).build();
+  void notifyShards(Call call, BitSet shards) {
     long deadlineNanos = context.getDeadlineNanos(1_000);
     shards.stream()
         .forEach(
@@ -288,6 +304,17 @@ public final class StatusTable {
       if (status.commit != null) {
         status.commit.checkDeadline();
       }
+      if (status.stagings != null) {
+        status.stagings.copyStagings().forEach(staging -> checkDeadline(status, staging));
+      }
+    }
+  }
+
+  private void checkDeadline(StatusRecord status, Staging staging) {
+    if (!context.hasPassed(staging.deadlineNanos)) {
+      addDeadline(staging.deadlineNanos);
+    } else if (staging.state == Staging.State.WRITING_INTENTS) {
+      finishStaging(status, staging);
     }
   }
 }

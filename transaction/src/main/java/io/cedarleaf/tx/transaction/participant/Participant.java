@@ -1,12 +1,16 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Stage;
+import io.cedarleaf.tx.transaction.proto.StagedStepQuery;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -18,6 +22,10 @@ import io.cedarleaf.tx.transaction.sbe.ValidatedReplyEncoder;
 import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
+import io.cedarleaf.tx.transaction.state.StagingTable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -194,28 +202,55 @@ public final class Participant {
     }
   }
 
-  public void stage(Stage stage, Responder responder) {
-    leadership.proposals.propose(
-        Command.newBuilder().setStage(stage),
-        _ -> {
-          long snapshot = stage.getConditionSnapshot();
-          if (leadership.state.isConditionRegistered(stage.getId(), snapshot)) {
+  /** Writes staged intents. They are part of the transaction only once its home lists them. */
+  public void stage(List<Stage> stages, Responder responder) {
+    if (leadership.state.stagedIntents.isFull()) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.OVERLOADED,
+          "the staged intents of shard %d have reached their limit of %d bytes of digests"
+              .formatted(leadership.shard, StagingTable.MAX_SERIALIZED_BYTES));
+      return;
+    }
+    TransactionId id = stages.getFirst().getId();
+    long snapshot = stages.stream().mapToLong(Stage::getConditionSnapshot).min().orElseThrow();
+    Runnable sendReply =
+        () -> {
+          if (leadership.state.isConditionRegistered(id, snapshot)) {
             responder.sendDone();
           } else {
-            responder.sendReply(
-                Reply.newBuilder().setFailure(leadership.createExpiryAbort(snapshot)));
+            leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);
+            leadership.sendRefusal(
+                responder, RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(snapshot));
           }
-        });
+        };
+    if (snapshot < leadership.state.getHorizon()
+        && !leadership.state.isConditionRegistered(id, snapshot)) {
+      sendReply.run();
+      return;
+    }
+    for (Stage stage : stages.subList(0, stages.size() - 1)) {
+      leadership.proposals.propose(Command.newBuilder().setStage(stage), Proposer.NONE);
+    }
+    leadership.proposals.propose(
+        Command.newBuilder().setStage(stages.getLast()), _ -> sendReply.run());
   }
 
-  public void getStagedSteps(TransactionId id, Responder responder) {
+  public void getStagedSteps(StagedStepQuery query, Responder responder) {
     leadership.confirmLeadership(
         () ->
             leadership.loadStagedSteps(
-                id,
-                steps ->
-                    responder.sendResponse(
-                        Messages.createResponse(Outcome.newBuilder().addAllStagedSteps(steps)))));
+                query.getId(),
+                steps -> {
+                  Set<ByteString> digests = new HashSet<>(query.getDigestsList());
+                  var found = Outcome.newBuilder();
+                  for (StagedStep step : steps) {
+                    if (digests.remove(step.getDigest())) {
+                      found.addStagedSteps(step);
+                    }
+                  }
+                  responder.sendResponse(Messages.createResponse(found));
+                }));
   }
 
   /** Cancels the validations whose coordinators have given up. */

@@ -6,7 +6,6 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
@@ -111,9 +110,9 @@ public final class Leadership {
    */
   public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
     UUID uuid = Messages.toUuid(id);
-    OpenRecord staged = state.stagedIntents.get(id);
+    StagedTransaction staged = state.stagedIntents.get(id);
     List<StagedStep> buffered = state.stagedSteps.findSteps(uuid);
-    if (staged == null || buffered.size() == staged.getStepsCount()) {
+    if (staged == null || buffered.size() == staged.getSteps().size()) {
       callback.accept(buffered);
     } else {
       store.loadStagedSteps(

@@ -77,7 +77,7 @@ public final class ShardState {
   }
 
   private long getConditionSnapshot(TransactionId id) {
-    OpenRecord staged = stagedIntents.get(id);
+    StagedTransaction staged = stagedIntents.get(id);
     return staged == null ? Steps.NO_SNAPSHOT : staged.getConditionSnapshot();
   }
 
@@ -255,7 +255,7 @@ public final class ShardState {
   }
 
   private void dropStagedIntents(long idHigh, long idLow) {
-    OpenRecord staged = stagedIntents.remove(idHigh, idLow);
+    StagedTransaction staged = stagedIntents.remove(idHigh, idLow);
     if (staged != null) {
       stagedSteps.deleteSteps(staged);
     }

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.transaction.state;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
-import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,12 +51,12 @@ final class StagedStepBuffer {
   }
 
   /** staged lists all steps of one transaction on this shard. */
-  void deleteSteps(OpenRecord staged) {
+  void deleteSteps(StagedTransaction staged) {
     UUID id = Messages.toUuid(staged.getId());
     evictSteps(id);
     List<StagedStep> buffered = stepsById.remove(id);
-    if (buffered == null || buffered.size() < staged.getStepsCount()) {
-      for (StagedStep step : staged.getStepsList()) {
+    if (buffered == null || buffered.size() < staged.getSteps().size()) {
+      for (StagedStep step : staged.getSteps()) {
         store.deleteStagedStep(staged.getId(), step.getStepIndex(), step.getDigest());
       }
     }

@@ -5,12 +5,16 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Lists staged steps by transaction: a home's OPEN records, or a shard's staged intents. */
 public final class StagingTable {
-  private final CheckpointTable<OpenRecord> rows;
+  /** Of the steps without their content. */
+  public static final long MAX_SERIALIZED_BYTES = 48 << 20;
+
+  private final CheckpointTable<StagedTransaction> rows;
   private long serializedBytes;
   private int conditionCount;
 
@@ -18,14 +22,18 @@ public final class StagingTable {
   private long minDeadline = Long.MAX_VALUE;
 
   StagingTable(int stateTable) {
-    rows = CheckpointTable.ofMessages(stateTable, OpenRecord.parser());
+    rows =
+        new CheckpointTable<>(
+            stateTable,
+            StagedTransaction::encodeRecord,
+            bytes -> new StagedTransaction(Protos.parse(OpenRecord.parser(), bytes)));
   }
 
-  public @Nullable OpenRecord get(long idHigh, long idLow) {
+  public @Nullable StagedTransaction get(long idHigh, long idLow) {
     return rows.get(idHigh, idLow);
   }
 
-  public @Nullable OpenRecord get(TransactionId id) {
+  public @Nullable StagedTransaction get(TransactionId id) {
     return rows.get(id);
   }
 
@@ -33,8 +41,9 @@ public final class StagingTable {
     return rows.size();
   }
 
-  public long getSerializedBytes() {
-    return serializedBytes;
+  /** Returns whether a leader must refuse further steps. */
+  public boolean isFull() {
+    return serializedBytes >= MAX_SERIALIZED_BYTES;
   }
 
   /** Returns the transactions whose deadline is below tick. */
@@ -42,49 +51,50 @@ public final class StagingTable {
     if (tick <= minDeadline) {
       return List.of();
     }
-    List<OpenRecord> records = rows.copyRows();
-    minDeadline = records.stream().mapToLong(OpenRecord::getDeadline).min().orElse(Long.MAX_VALUE);
-    return records.stream().filter(row -> row.getDeadline() < tick).map(OpenRecord::getId).toList();
+    List<StagedTransaction> records = rows.copyRows();
+    minDeadline =
+        records.stream().mapToLong(StagedTransaction::getDeadline).min().orElse(Long.MAX_VALUE);
+    return records.stream()
+        .filter(row -> row.getDeadline() < tick)
+        .map(StagedTransaction::getId)
+        .toList();
   }
 
   long findOldestConditionSnapshot() {
     return conditionCount == 0
         ? Steps.NO_SNAPSHOT
-        : rows.copyRows().stream().mapToLong(OpenRecord::getConditionSnapshot).min().orElseThrow();
+        : rows.copyRows().stream()
+            .mapToLong(StagedTransaction::getConditionSnapshot)
+            .min()
+            .orElseThrow();
   }
 
   /** Returns false if the steps are listed already. */
   boolean addSteps(OpenRecord addition) {
-    OpenRecord existing = rows.get(addition.getId());
-    OpenRecord row = addition;
-    if (existing != null) {
-      if (existing.getStepsList().containsAll(addition.getStepsList())) {
-        return false;
-      }
-      countRow(existing, -1);
-      row =
-          existing.toBuilder()
-              .addAllSteps(addition.getStepsList())
-              .setSizeBytes(existing.getSizeBytes() + addition.getSizeBytes())
-              .setConditionSnapshot(
-                  Math.min(existing.getConditionSnapshot(), addition.getConditionSnapshot()))
-              .build();
+    StagedTransaction row = rows.get(addition.getId());
+    if (row == null) {
+      row = new StagedTransaction(addition);
+    } else if (row.getSteps().containsAll(addition.getStepsList())) {
+      return false;
+    } else {
+      countRow(row, -1);
+      row.addSteps(addition);
     }
     rows.put(row.getId().getHigh(), row.getId().getLow(), row);
     countRow(row, 1);
     return true;
   }
 
-  @Nullable OpenRecord remove(long idHigh, long idLow) {
-    OpenRecord row = rows.remove(idHigh, idLow);
+  @Nullable StagedTransaction remove(long idHigh, long idLow) {
+    StagedTransaction row = rows.remove(idHigh, idLow);
     if (row != null) {
       countRow(row, -1);
     }
     return row;
   }
 
-  private void countRow(OpenRecord row, int sign) {
-    serializedBytes += (long) sign * row.getSerializedSize();
+  private void countRow(StagedTransaction row, int sign) {
+    serializedBytes += (long) sign * row.getSerializedBytes();
     conditionCount += row.getConditionSnapshot() == Steps.NO_SNAPSHOT ? 0 : sign;
     minDeadline = Math.min(minDeadline, row.getDeadline());
   }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.workload.history;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -82,7 +83,7 @@ public final class FinalPhase {
       request.getCommit().getStepsList().forEach(this::collectKey);
     } else if (request.hasStage()) {
       ids.add(toUuid(request.getStage().getId()));
-      collectKey(request.getStage().getStep());
+      Steps.listSteps(request.getStage()).forEach(this::collectKey);
     }
   }
 

@@ -3,57 +3,73 @@ package io.cedarleaf.tx.workload.history;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Operation;
-import io.cedarleaf.tx.api.proto.StageRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The stage calls of one transaction, and the inspections that listed its staged steps. */
 final class StagedSteps {
-  private final Map<Integer, Call> acknowledgedCalls = new TreeMap<>();
+  private record AcknowledgedStep(int stepIndex, Step step, ByteString digest, Call call) {}
 
-  /** Requests that were neither acknowledged nor refused, and so may have taken effect. */
-  private final List<StageRequest> indeterminateRequests = new ArrayList<>(0);
-
+  private final Map<Integer, AcknowledgedStep> acknowledgedSteps = new TreeMap<>();
+  private final List<Call> stageCalls = new ArrayList<>(1);
   private final Map<ByteString, Step> stepsByDigest = new HashMap<>(2);
   private final List<Call> inspections = new ArrayList<>(0);
 
-  /** The steps with a snapshot whose stage call returned no digest. */
-  private final List<Step> failedConditions = new ArrayList<>(0);
-
   void addCall(Call call, Findings findings) {
-    StageRequest request = call.request().getStage();
     if (call.request().hasInspect()) {
       inspections.add(call);
-    } else if (call.response().hasDigest()) {
-      stepsByDigest.put(call.response().getDigest(), request.getStep());
-      Call earlier = acknowledgedCalls.putIfAbsent(request.getStepIndex(), call);
-      if (earlier != null && !earlier.request().getStage().getStep().equals(request.getStep())) {
+      return;
+    }
+    stageCalls.add(call);
+    if (!call.response().hasDigest()) {
+      return;
+    }
+    List<Step> steps = listSteps(call);
+    ByteString digests = call.response().getDigest();
+    int digestBytes = digests.size() / steps.size();
+    for (int offset = 0; offset < steps.size(); offset++) {
+      int stepIndex = call.request().getStage().getStepIndex() + offset;
+      Step step = steps.get(offset);
+      ByteString digest = digests.substring(offset * digestBytes, (offset + 1) * digestBytes);
+      stepsByDigest.put(digest, step);
+      AcknowledgedStep earlier =
+          acknowledgedSteps.putIfAbsent(
+              stepIndex, new AcknowledgedStep(stepIndex, step, digest, call));
+      if (earlier != null && !earlier.step.equals(step)) {
         findings.reportViolation(
-            Anomaly.WRONG_DEDUPLICATION, "two steps were staged at one index", earlier, call);
-      }
-    } else {
-      if (hasSnapshot(request.getStep())) {
-        failedConditions.add(request.getStep());
-      }
-      if (!call.response().hasRefusal()) {
-        indeterminateRequests.add(request);
+            Anomaly.WRONG_DEDUPLICATION, "two steps were staged at one index", earlier.call, call);
       }
     }
+  }
+
+  private static List<Step> listSteps(Call stage) {
+    return Steps.listSteps(stage.request().getStage());
+  }
+
+  /** Returns the step that the call stages at stepIndex, if it has one. */
+  private static Stream<Step> findStep(Call stage, int stepIndex) {
+    int offset = stepIndex - stage.request().getStage().getStepIndex();
+    return offset < 0 ? Stream.empty() : listSteps(stage).stream().skip(offset).limit(1);
   }
 
   /** Returns whether a commit step or a stage call has a snapshot, and was never acknowledged. */
   boolean hasUnregisteredCondition(Stream<Step> commitSteps) {
     List<Step> acknowledged =
-        acknowledgedCalls.values().stream()
-            .map(call -> call.request().getStage().getStep())
-            .toList();
-    return Stream.concat(commitSteps, failedConditions.stream())
+        acknowledgedSteps.values().stream().map(AcknowledgedStep::step).toList();
+    Stream<Step> failedSteps =
+        stageCalls.stream()
+            .filter(call -> !call.response().hasDigest())
+            .flatMap(call -> listSteps(call).stream());
+    return Stream.concat(commitSteps, failedSteps)
         .anyMatch(step -> hasSnapshot(step) && !acknowledged.contains(step));
   }
 
@@ -65,11 +81,14 @@ final class StagedSteps {
   void checkInspections(RealTimeOrder order, Findings findings) {
     for (Call inspection : inspections) {
       List<StagedStep> listed = inspection.response().getOutcome().getStagedStepsList();
-      for (Call stage : acknowledgedCalls.values()) {
-        if (order.isBefore(stage.endNanos(), inspection.startNanos())
-            && listed.stream().noneMatch(step -> isResultOf(step, stage))) {
+      for (AcknowledgedStep acknowledged : acknowledgedSteps.values()) {
+        if (order.isBefore(acknowledged.call.endNanos(), inspection.startNanos())
+            && listed.stream().noneMatch(step -> isResultOf(step, acknowledged))) {
           findings.reportViolation(
-              Anomaly.MISSING_WRITE, "an inspection omitted a staged step", stage, inspection);
+              Anomaly.MISSING_WRITE,
+              "an inspection omitted a staged step",
+              acknowledged.call,
+              inspection);
         }
       }
       for (StagedStep step : listed) {
@@ -77,7 +96,48 @@ final class StagedSteps {
           stepsByDigest.putIfAbsent(step.getDigest(), step.getStep());
         }
       }
+      if (inspection.request().getInspect().getIncludeSteps()) {
+        checkAtomicity(inspection, findings);
+      }
     }
+  }
+
+  /**
+   * Checks that each listed step has its content, and comes from a request that is listed whole.
+   */
+  private void checkAtomicity(Call inspection, Findings findings) {
+    Map<Integer, Step> listed = new TreeMap<>();
+    for (StagedStep step : inspection.response().getOutcome().getStagedStepsList()) {
+      if (!step.hasStep()) {
+        findings.reportViolation(
+            Anomaly.MISSING_WRITE, "an inspection listed a step without its content", inspection);
+      }
+      listed.put(step.getStepIndex(), step.getStep());
+    }
+    listed.forEach(
+        (stepIndex, step) -> {
+          List<Call> sources =
+              stageCalls.stream()
+                  .filter(call -> findStep(call, stepIndex).anyMatch(step::equals))
+                  .toList();
+          if (!sources.isEmpty()
+              && sources.stream().noneMatch(call -> isAppliedWhole(call, listed))) {
+            findings.reportViolation(
+                Anomaly.MISSING_WRITE,
+                "a staging request applied in part, or although it was refused",
+                sources.getFirst(),
+                inspection);
+          }
+        });
+  }
+
+  private static boolean isAppliedWhole(Call stage, Map<Integer, Step> listed) {
+    List<Step> steps = listSteps(stage);
+    int firstIndex = stage.request().getStage().getStepIndex();
+    // Any other refusal may follow an unanswered send.
+    return stage.response().getRefusal().getCode() != RefusalCode.ID_REUSED
+        && IntStream.range(0, steps.size())
+            .allMatch(offset -> Objects.equals(steps.get(offset), listed.get(firstIndex + offset)));
   }
 
   /** Replaces each STAGED step whose content the history determines. */
@@ -94,12 +154,10 @@ final class StagedSteps {
   /** Returns true if body, after substitution, has every acknowledged step at its index. */
   boolean permitsCommit(TransactionTrace.Body body) {
     List<Step> steps = body.getSteps();
-    return acknowledgedCalls.values().stream()
-        .map(call -> call.request().getStage())
+    return acknowledgedSteps.values().stream()
         .allMatch(
-            stage ->
-                stage.getStepIndex() < steps.size()
-                    && steps.get(stage.getStepIndex()).equals(stage.getStep()));
+            staged ->
+                staged.stepIndex < steps.size() && steps.get(staged.stepIndex).equals(staged.step));
   }
 
   private Step findContent(int index, Step reference) {
@@ -107,21 +165,21 @@ final class StagedSteps {
     if (known != null) {
       return known;
     }
+    // Requests that were neither acknowledged nor refused may have taken effect.
     List<Step> candidates =
-        indeterminateRequests.stream()
-            .filter(request -> request.getStepIndex() == index)
-            .map(StageRequest::getStep)
+        stageCalls.stream()
+            .filter(call -> !call.response().hasDigest() && !call.response().hasRefusal())
+            .flatMap(call -> findStep(call, index))
             .distinct()
             .toList();
-    return candidates.size() == 1 && !acknowledgedCalls.containsKey(index)
+    return candidates.size() == 1 && !acknowledgedSteps.containsKey(index)
         ? candidates.getFirst()
         : reference;
   }
 
-  private static boolean isResultOf(StagedStep step, Call stage) {
-    StageRequest request = stage.request().getStage();
-    return step.getStepIndex() == request.getStepIndex()
-        && step.getDigest().equals(stage.response().getDigest())
-        && (!step.hasStep() || step.getStep().equals(request.getStep()));
+  private static boolean isResultOf(StagedStep step, AcknowledgedStep acknowledged) {
+    return step.getStepIndex() == acknowledged.stepIndex
+        && step.getDigest().equals(acknowledged.digest)
+        && (!step.hasStep() || step.getStep().equals(acknowledged.step));
   }
 }

@@ -23,7 +23,15 @@ final class ValueHashes {
     }
     Request.Builder builder = request.toBuilder();
     if (request.hasStage()) {
-      builder.getStageBuilder().setStep(hashValue(request.getStage().getStep()));
+      var stage =
+          builder
+              .getStageBuilder()
+              .setStep(hashValue(request.getStage().getStep()))
+              .clearFollowingSteps();
+      request
+          .getStage()
+          .getFollowingStepsList()
+          .forEach(step -> stage.addFollowingSteps(hashValue(step)));
     } else {
       var commit = request.getCommit().toBuilder().clearSteps();
       request.getCommit().getStepsList().forEach(step -> commit.addSteps(hashValue(step)));

@@ -1,0 +1,119 @@
+package io.cedarleaf.tx.transaction.coordinator;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.InspectRequest;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.StagedStepQuery;
+import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.state.Leadership;
+import io.cedarleaf.tx.transaction.state.StagedTransaction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One inspection at its home leader. It reports a status record and changes nothing. */
+public final class Inspection {
+  private final Leadership leadership;
+  private final StatusTable records;
+  private final InspectRequest request;
+  private final long deadlineNanos;
+  private final Responder responder;
+  private final Map<ByteString, Step> contentByDigest = new HashMap<>();
+  private int pendingReplyCount;
+
+  public Inspection(
+      Leadership leadership,
+      StatusTable records,
+      InspectRequest request,
+      int timeoutMillis,
+      Responder responder) {
+    this.leadership = leadership;
+    this.records = records;
+    this.request = request;
+    this.deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
+    this.responder = responder;
+  }
+
+  public void start() {
+    loadOpenRecord(
+        open -> {
+          List<StagedStep> steps = List.copyOf(open.getSteps());
+          if (request.getIncludeSteps()) {
+            loadContent(steps);
+          } else {
+            sendSteps(steps);
+          }
+        });
+  }
+
+  /** Answers the request, unless the record is OPEN. */
+  private void loadOpenRecord(Consumer<StagedTransaction> action) {
+    Consumer<StatusRecord> reportRecord =
+        status -> {
+          StagedTransaction open = records.findOpenRecord(status);
+          if (status.isFinal()) {
+            responder.sendResponse(status.createResponse());
+          } else if (records.isExpired(status)) {
+            responder.sendResponse(Messages.EXPIRED);
+          } else if (open == null) {
+            responder.sendResponse(
+                Messages.createResponse(
+                    Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND)));
+          } else {
+            action.accept(open);
+          }
+        };
+    leadership.confirmLeadership(
+        () -> records.loadRecord(request.getId(), deadlineNanos, reportRecord));
+  }
+
+  private void loadContent(List<StagedStep> steps) {
+    Map<Integer, StagedStepQuery.Builder> queries = new TreeMap<>();
+    for (StagedStep step : steps) {
+      queries
+          .computeIfAbsent(
+              leadership.context.getShard(step.getKey().getPartition()),
+              _ -> StagedStepQuery.newBuilder().setId(request.getId()))
+          .addDigests(step.getDigest());
+    }
+    pendingReplyCount = queries.size();
+    queries.forEach(
+        (shard, query) ->
+            leadership.router.call(
+                shard,
+                Call.newBuilder().setGetStagedSteps(query).build(),
+                () -> leadership.isActiveBefore(deadlineNanos),
+                reply -> receiveContent(steps, reply.getResponse().getOutcome())));
+  }
+
+  private void receiveContent(List<StagedStep> steps, Outcome content) {
+    content
+        .getStagedStepsList()
+        .forEach(found -> contentByDigest.put(found.getDigest(), found.getStep()));
+    if (--pendingReplyCount > 0) {
+      return;
+    }
+    if (steps.stream().allMatch(step -> contentByDigest.containsKey(step.getDigest()))) {
+      sendSteps(steps);
+    } else {
+      // Shards drop the content once the record is final, which may have happened meanwhile.
+      loadOpenRecord(_ -> sendSteps(steps));
+    }
+  }
+
+  private void sendSteps(List<StagedStep> steps) {
+    Outcome.Builder outcome = Outcome.newBuilder().setStatus(TransactionStatus.OPEN);
+    for (StagedStep step : steps) {
+      Step content = contentByDigest.get(step.getDigest());
+      outcome.addStagedSteps(content == null ? step : step.toBuilder().setStep(content).build());
+    }
+    responder.sendResponse(Messages.createResponse(outcome));
+  }
+}

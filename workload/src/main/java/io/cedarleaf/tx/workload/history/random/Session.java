@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -180,8 +181,39 @@ final class Session {
                 .thenCompose(_ -> otherClient.stage(id, stepIndex, otherStep)),
             executeCommit(client, createCommit(id, references).build()));
       }
+      case 8 -> raceHandlers(id, steps.size());
       default -> commitWithRace(id, references);
     };
+  }
+
+  /** Runs a handler and its retry, which has other steps, and then commits whatever is staged. */
+  private CompletableFuture<?> raceHandlers(TransactionId id, int stepCount) {
+    List<Step> firstSteps = generator.drawCommutingSteps();
+    List<Step> retrySteps = new ArrayList<>(generator.drawCommutingSteps());
+    retrySteps.addAll(random.nextBoolean() ? 0 : retrySteps.size(), firstSteps);
+    return ignoreExpectedFailure(
+            allOf(
+                runHandler(client, id, stepCount, firstSteps),
+                runHandler(otherClient, id, stepCount, retrySteps)))
+        .thenCompose(_ -> otherClient.resume(id))
+        .thenCompose(Transaction::commit);
+  }
+
+  private CompletableFuture<?> runHandler(
+      CedartxClient sender, TransactionId id, int stepCount, List<Step> steps) {
+    return drawDelay(MAX_RACE_DELAY_NANOS / 4)
+        .thenCompose(_ -> sender.resume(id, stepCount))
+        .thenCompose(
+            transaction -> {
+              for (Step step : steps) {
+                if (step.getOperation() == Operation.ADD) {
+                  transaction.add(step.getKey(), step.getDelta());
+                } else {
+                  transaction.append(step.getKey(), step.getValue());
+                }
+              }
+              return transaction.stage();
+            });
   }
 
   /**

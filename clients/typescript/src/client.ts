@@ -3,7 +3,13 @@ import { drawDelayMillis } from "./backoff.js";
 import { ClusterBinding } from "./cluster-binding.js";
 import { Dispatcher } from "./dispatcher.js";
 import { Endpoint, PROBE_TIMEOUT_MILLIS } from "./endpoint.js";
-import { CedartxError, checkPositiveInteger, ConflictError, createOutcomeError, RefusalError } from "./errors.js";
+import {
+  CedartxError,
+  checkPositiveInteger,
+  ConflictError,
+  createOutcomeError,
+  RefusalError,
+} from "./errors.js";
 import { HotSlots } from "./hot-slots.js";
 import { generateId } from "./ids.js";
 import { ResumePoint } from "./resume-point.js";

@@ -221,7 +221,7 @@ function classifyResponse(code: number, text: string): SendResult {
     const refusal = new RefusalError(reply.error, reply.message);
     return { refusal, inDoubt: code >= 500 && reply.error !== "UNAVAILABLE" };
   }
-  const hasAnswer = "status" in reply || "digest" in reply || "records" in reply;
+  const hasAnswer = "status" in reply || "digests" in reply || "records" in reply;
   if ((code === 200 || code === 409) && hasAnswer) return { answer: reply };
   return {
     refusal: new RefusalError(

@@ -148,7 +148,8 @@ class TransactionTest {
     cluster.getResult(transaction.stage());
     transaction.add(OTHER, 1);
     transaction.add(OTHER, 2);
-    cluster.getResult(CompletableFuture.allOf(transaction.stage(), transaction.stage()));
+    CompletableFuture<?> overlapping = transaction.stage();
+    cluster.getResult(CompletableFuture.allOf(overlapping, transaction.stage()));
     cluster.getResult(transaction.stage());
     assertThat(cluster.sends)
         .map(Send::request)

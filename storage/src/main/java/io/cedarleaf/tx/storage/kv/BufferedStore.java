@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects writes in a {@link WriteBuffer}, and drains each full buffer to a base store in key
- * order, as one table file for each table. Reads merge the buffers with the base store.
+ * order, in which a memtable takes writes cheaply. Reads merge the buffers with the base store.
  *
  * <p>A drain ends with a flush. If a crash keeps only a part of it, then the metadata table is at
- * the point before the drain, and each other table is at the point before or after it. Replay from
- * the checkpoints completes them.
+ * the point before the drain, and each key prefix of the other tables is at the point before or
+ * after it. Replay from the checkpoints completes them.
  */
 public final class BufferedStore implements KeyValueStore {
   /** The writes of buffer below limit. */

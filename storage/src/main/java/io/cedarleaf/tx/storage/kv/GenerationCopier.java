@@ -40,9 +40,7 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
       }
     } else {
       // An interrupted copy may have left rows that source had not flushed.
-      target.getRows().deleteFiles(startKey, endKey);
       target.getRows().deleteRows(startKey, endKey);
-      target.getRows().flush();
     }
     for (Table table : Table.values()) {
       byte[] lastKey = lastKeys.get(table);
@@ -52,7 +50,9 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
     }
     target.completeGroup(group);
     if (freesSource) {
-      source.getRows().deleteFiles(findFirstCopiedKey(group), endKey);
+      for (Table table : Table.values()) {
+        source.getRows().deleteFiles(table, findFirstCopiedKey(group), endKey);
+      }
     }
   }
 

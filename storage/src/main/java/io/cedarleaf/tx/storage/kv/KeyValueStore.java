@@ -63,12 +63,13 @@ public interface KeyValueStore extends AutoCloseable {
 
   /**
    * Like write, for the puts and deletes at addresses, which have ascending keys of table. Of equal
-   * keys, the first counts.
+   * keys, the first counts. It is atomic for the metadata table, and otherwise for each key prefix.
    */
   default void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
     var batch = new WriteBatch();
     for (int end = addresses.size(); end > 0; end--) {
-      writes.copyWrites(addresses, end - 1, end, batch);
+      int address = addresses.getInt(end - 1);
+      batch.addWrite(writes.getChunk(address), WriteArena.getPosition(address));
     }
     write(batch);
   }

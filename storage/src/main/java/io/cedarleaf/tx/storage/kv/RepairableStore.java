@@ -63,9 +63,8 @@ public final class RepairableStore implements KeyValueStore {
       if (batch.getOperation(position) == Operation.DELETE_RANGE
           && batch.getTable(position) == Table.METADATA
           && batch.getKeyLength(position) == Integer.BYTES) {
-        byte[] startKey = batch.copyKey(position);
-        byte[] endKey = batch.copyValue(position);
-        changeRows(_ -> finishGroupDeletion(startKey, endKey));
+        int group = Ints.fromByteArray(batch.copyKey(position));
+        changeRows(_ -> current.completeGroup(group));
       }
     }
   }
@@ -233,11 +232,6 @@ public final class RepairableStore implements KeyValueStore {
             .copyGroups();
       }
     }
-  }
-
-  private void finishGroupDeletion(byte[] startKey, byte[] endKey) throws IOException {
-    current.completeGroup(Ints.fromByteArray(startKey));
-    current.getRows().deleteFiles(startKey, endKey);
   }
 
   private void deleteOlderFiles() throws IOException {

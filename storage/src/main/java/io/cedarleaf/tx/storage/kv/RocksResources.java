@@ -25,6 +25,9 @@ public final class RocksResources implements AutoCloseable {
   /** One fills while the other is drained. */
   private static final int BUFFERS_PER_STORE = 2;
 
+  /** It holds one drain, outside the heap, until the flush that ends the drain. */
+  private static final int MEMTABLES_PER_STORE = 1;
+
   /** The write buffers, and the record indexes, each take at most this fraction of the heap. */
   private static final int HEAP_DIVISOR = 5;
 
@@ -76,9 +79,9 @@ public final class RocksResources implements AutoCloseable {
   }
 
   long getWriteBufferBytes() {
-    long bufferCount = (long) BUFFERS_PER_STORE * Math.max(1, stores.size());
-    long totalBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
-    return totalBytes / bufferCount;
+    long memoryShareBytes = memoryBytes / 2 / (BUFFERS_PER_STORE + MEMTABLES_PER_STORE);
+    long heapShareBytes = Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / BUFFERS_PER_STORE;
+    return Math.min(memoryShareBytes, heapShareBytes) / Math.max(1, stores.size());
   }
 
   long getRecordIndexBytes() {

@@ -17,23 +17,28 @@ public final class WriteArena {
   /** The first chunk starts small and grows. */
   private final List<WriteBatch> chunks = new ArrayList<>(List.of(new WriteBatch()));
 
-  private final IntArrayList endPositions = new IntArrayList();
   private int chunkIndex;
 
   WriteArena() {}
 
-  /** Adds the writes at the addresses from index start up to end to batch. */
-  void copyWrites(IntArrayList addresses, int start, int end, WriteBatch batch) {
-    // The cache misses of this first pass do not depend on each other, so they overlap.
-    endPositions.clear();
-    for (int index = start; index < end; index++) {
+  /** Fills sizes with those of the writes at the addresses from index start on, up to the last. */
+  void readSizes(IntArrayList addresses, int start, int[] sizes) {
+    for (int index = start; index < Math.min(addresses.size(), start + sizes.length); index++) {
       int address = addresses.getInt(index);
-      endPositions.addInt(getChunk(address).getNextPosition(getPosition(address)));
+      int position = getPosition(address);
+      sizes[index - start] = getChunk(address).getNextPosition(position) - position;
     }
-    for (int index = start; index < end; index++) {
-      int address = addresses.getInt(index);
-      batch.addBytes(getChunk(address), getPosition(address), endPositions.getInt(index - start));
-    }
+  }
+
+  boolean hasSameKey(int address, int otherAddress) {
+    WriteBatch other = getChunk(otherAddress);
+    int start = other.getKeyOffset(getPosition(otherAddress));
+    int end = other.getValueOffset(getPosition(otherAddress));
+    return getChunk(address).compareKey(getPosition(address), other.getArray(), start, end) == 0;
+  }
+
+  long getKeyPrefix(int address) {
+    return getChunk(address).getKeyPrefix(getPosition(address));
   }
 
   /** Returns the address of the copy. A write above the chunk size enlarges its chunk. */

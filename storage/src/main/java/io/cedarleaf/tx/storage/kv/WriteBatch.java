@@ -208,12 +208,6 @@ public final class WriteBatch {
         getArray(), getKeyOffset(position), getValueOffset(position), bytes, start, end);
   }
 
-  boolean hasSameKey(int position, int otherPosition) {
-    return compareKey(
-            position, getArray(), getKeyOffset(otherPosition), getValueOffset(otherPosition))
-        == 0;
-  }
-
   /** Returns the offset of the value, for which it reserves valueLength bytes. */
   @SuppressWarnings("EnumOrdinal") // A batch never leaves the process.
   private int addKey(
@@ -229,8 +223,7 @@ public final class WriteBatch {
     return sizeBytes - valueLength;
   }
 
-  /** Copies the writes from start up to end, none of which may be a range deletion. */
-  void addBytes(WriteBatch source, int start, int end) {
+  private void addBytes(WriteBatch source, int start, int end) {
     buffer.putBytes(sizeBytes, source.getArray(), start, end - start);
     sizeBytes += end - start;
   }

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.LogPosition;
+import io.cedarleaf.tx.raft.proto.Membership;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,25 @@ final class DataLossTest {
 
     cluster.awaitConvergence(index);
     assertThat(cluster.nodes).noneMatch(node -> node.replica.isLost());
+  }
+
+  /** Replicas that are wiped between moves restart with different voters. */
+  @Test
+  void reportsDataLossOfReplicasWithDifferentVoters() {
+    var cluster = new TestCluster(3, 2, RaftOptions.DEFAULT, 1);
+    cluster.commitValue();
+    cluster.nodes.forEach(TestNode::stop);
+    restartAsLost(cluster, 1);
+    var disk = new FakeDisk(Membership.newBuilder().addAllVoterIds(List.of(0, 1, 2)).build());
+    disk.markedLost = true;
+    // A vote request would get an answer that reports the loss too.
+    cluster.blockedMessages = message -> message.getControl().hasVoteRequest();
+
+    cluster.getNode(2).restartWith(disk);
+    cluster.runTicks(500);
+
+    assertThat(cluster.getNode(2).replica.getLostVoterIds()).containsExactly(0, 2);
+    assertThat(cluster.getNode(2).replica.isBlockedByDataLoss()).isTrue();
   }
 
   @Test

@@ -66,15 +66,6 @@ class SimulationTest {
         .isSubsetOf(EXEMPT_EVENTS);
   }
 
-  /** Three replicas are wiped between moves, and restart with different voters. */
-  @Test
-  void reportsDataLossOfReplicasWithDifferentVoters() {
-    SimulationResult result = Simulation.runSeed(64_792);
-
-    assertThat(result.failure()).isNull();
-    assertThat(result.eventCounts()).containsEntry("service_refused_after_data_loss", 1L);
-  }
-
   /** The other JVM has other identity hash codes and another salt for immutable collections. */
   @Test
   void repeatsEachTraceInAnotherJvm() throws Exception {

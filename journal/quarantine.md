@@ -38,4 +38,4 @@ recur costs a leader change.
   count. The repair is the usual one. The command acts on a whole node, so it skips a replica that is merely outvoted while another leads. If an operator trusts
   two nodes that differ, they have no majority, and the group refuses again.
 
-`ReplicaComparisonTest` covers these, except the skipped slices, and five rule-removal patches are named `scrub-quarantine-*`.
+`ReplicaComparisonTest` covers these, and six rule-removal patches are named `scrub-quarantine-*`.

@@ -108,7 +108,7 @@ class ReplicaComparisonTest extends ScriptedTest {
     cluster.runFor(SECOND.multipliedBy(5));
 
     assertThat(cluster.getEventCounts()).containsEntry(MISMATCH, 2L).containsEntry(DAMAGED, 0L);
-    assertThat(cluster.findLeader(0).orElseThrow()).isNotZero();
+    assertThat(cluster.findLeader(0).orElse(0)).isNotZero();
   }
 
   @Test
@@ -191,6 +191,7 @@ class ReplicaComparisonTest extends ScriptedTest {
         .dropMessages(
             Envelope.matching(ComparisonMessage.class, ComparisonMessage::hasVerdict)
                 .and(envelope -> envelope.targetId() == 2));
+    cluster.getNetwork().dropMessages(matchRequests().and(envelope -> envelope.sourceId() == 2));
     createThreeVersions();
 
     assertRefusesRead();
@@ -215,6 +216,39 @@ class ReplicaComparisonTest extends ScriptedTest {
     reports.stop();
     assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
     assertThat(cluster.getEventCounts()).containsEntry(MISMATCH, 1L);
+  }
+
+  @Test
+  void quarantineEndsOnlyAfterTheVerdictsOfAWholePass() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(2, 0, "wrong");
+    pause.stop();
+    cluster.runUntil(
+        () -> cluster.getEventCounts().getOrDefault(MISMATCH, 0L) > 0, SECOND.multipliedBy(10));
+    pause = dropRequests();
+    cluster.runFor(SECOND);
+    replaceStoredNote(2, 0, VALUE.toStringUtf8());
+    Predicate<ComparisonMessage> continuesPass = message -> message.getVerdict().hasNext();
+    MessageRule verdicts =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(ComparisonMessage.class, continuesPass)
+                    .and(envelope -> envelope.targetId() == 2));
+    pause.stop();
+    cluster.runFor(SECOND.multipliedBy(10));
+
+    pause = dropRequests();
+    cluster.disableLeaderBalancing();
+    assertThat(cluster.requestLeader(0, 2)).isFalse();
+    cluster.runFor(SECOND);
+    assertThat(cluster.getReplicaStatuses(0))
+        .allMatch(status -> status.getLeaderId() == 2 && !status.getServing());
+
+    verdicts.stop();
+    pause.stop();
+    assertAllReplicasBecomeCorrect();
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
   }
 
   @Test

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest entries of a log, with their data. Returns each to its pool when it is removed. */
 final class EntryCache {
+  private static final int MAX_RETAINED_SLOT_COUNT = 256;
+
   private final EntryPool pool;
 
   // A ring whose length is a power of two.
@@ -40,7 +42,7 @@ final class EntryCache {
   /** Adds the next entry, with a copy of body. */
   LogEntry addEntry(long term, EntryKind kind, DirectBuffer body) {
     if (endIndex - firstIndex == slots.length) {
-      growRing();
+      resizeRing(2 * slots.length);
     }
     LogEntry entry = pool.allocateEntry(endIndex, term, kind, body);
     slots[getSlotIndex(endIndex++, slots.length)] = entry;
@@ -52,6 +54,9 @@ final class EntryCache {
   void evictFirst() {
     releaseEntry(firstIndex);
     firstIndex++;
+    if (slots.length > MAX_RETAINED_SLOT_COUNT && endIndex - firstIndex < slots.length / 4) {
+      resizeRing(slots.length / 2);
+    }
   }
 
   /** Removes the entries at and above index, which is at most the next index. */
@@ -75,12 +80,12 @@ final class EntryCache {
     slots[getSlotIndex(index, slots.length)] = null;
   }
 
-  private void growRing() {
-    @Nullable LogEntry[] grownSlots = new LogEntry[2 * slots.length];
+  private void resizeRing(int slotCount) {
+    @Nullable LogEntry[] newSlots = new LogEntry[slotCount];
     for (long index = firstIndex; index < endIndex; index++) {
-      grownSlots[getSlotIndex(index, grownSlots.length)] = getEntry(index);
+      newSlots[getSlotIndex(index, newSlots.length)] = getEntry(index);
     }
-    slots = grownSlots;
+    slots = newSlots;
   }
 
   private static int getSlotIndex(long index, int slotCount) {

@@ -1,11 +1,11 @@
 package io.cedarleaf.tx.raft;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.AppendRequestEncoder;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -17,19 +17,17 @@ public final class LogEntry {
   private static final int HEADER_BYTES =
       AppendRequestEncoder.EntriesEncoder.sbeBlockLength()
           + AppendRequestEncoder.EntriesEncoder.bodyHeaderLength();
+  private static final UnsafeBuffer NO_BODY = BufferViews.createView();
 
   /** For {@link EntryCache}: the total size of all entries that it received before this one. */
   long startOffset;
 
-  private final byte[] memory;
-  private final UnsafeBuffer body = new UnsafeBuffer();
+  private UnsafeBuffer body = NO_BODY;
   private long index;
   private long term;
   private EntryKind kind = EntryKind.EMPTY;
 
-  LogEntry(int capacityBytes) {
-    memory = new byte[capacityBytes];
-  }
+  LogEntry() {}
 
   /** Returns a copy of stored that belongs to no pool. */
   static LogEntry fromProto(Entry stored) {
@@ -43,7 +41,7 @@ public final class LogEntry {
         stored.hasMembership()
             ? stored.getMembership().toByteArray()
             : stored.getData().toByteArray();
-    return new LogEntry(bytes.length)
+    return new LogEntry()
         .setContent(stored.getIndex(), stored.getTerm(), kind, new UnsafeBuffer(bytes));
   }
 
@@ -76,7 +74,7 @@ public final class LogEntry {
   public Entry toProto() {
     Entry.Builder entry = Entry.newBuilder().setIndex(index).setTerm(term);
     if (hasData()) {
-      entry.setData(ByteString.copyFrom(memory, 0, body.capacity()));
+      entry.setData(ByteString.copyFrom(body.byteArray(), 0, body.capacity()));
     } else if (hasMembership()) {
       entry.setMembership(parseMembership());
     }
@@ -92,26 +90,20 @@ public final class LogEntry {
     return HEADER_BYTES + body.capacity();
   }
 
-  int getCapacityBytes() {
-    return memory.length;
-  }
-
-  LogEntry setContent(long newIndex, long newTerm, EntryKind newKind, DirectBuffer newBody) {
+  /** newBody must be at the start of its array. */
+  LogEntry setContent(long newIndex, long newTerm, EntryKind newKind, UnsafeBuffer newBody) {
     index = newIndex;
     term = newTerm;
     kind = newKind;
-    newBody.getBytes(0, memory, 0, newBody.capacity());
-    body.wrap(memory, 0, newBody.capacity());
+    body = newBody;
     return this;
   }
 
-  /** Empties the body, so that a read after the release fails its bounds check. */
-  void clearContent() {
+  /** Empties this entry, and returns what was its body. */
+  UnsafeBuffer takeBody() {
+    UnsafeBuffer taken = body;
     index = RaftMessage.NO_INDEX;
-    body.wrap(memory, 0, 0);
-  }
-
-  void poisonMemory() {
-    Arrays.fill(memory, (byte) 0xA5);
+    body = NO_BODY;
+    return taken;
   }
 }

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.Random;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class EntryPoolTest {
-  private final EntryPool pool = new EntryPool(/* poisonsMemory= */ true);
+  private final EntryPool pool = new EntryPool(new BufferPool(/* poisonsMemory= */ true));
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 256, 257, 256 << 10, (256 << 10) + 1})
@@ -38,11 +39,21 @@ final class EntryPoolTest {
 
   @Test
   void reusesABoundedNumberOfEntries() {
-    List<LogEntry> released = Stream.generate(() -> allocateEntry(200 << 10)).limit(10).toList();
+    List<LogEntry> released = Stream.generate(() -> allocateEntry(1)).limit(2_000).toList();
     released.forEach(pool::releaseEntry);
 
-    assertThat(Stream.generate(() -> allocateEntry(150 << 10)).limit(10).filter(released::contains))
-        .hasSize(4);
+    assertThat(Stream.generate(() -> allocateEntry(1)).limit(2_000).filter(released::contains))
+        .hasSize(EntryPool.MAX_FREE_ENTRY_COUNT)
+        .allMatch(entry -> entry.getBody().capacity() == 1);
+  }
+
+  @Test
+  void detachesALargeBodyAtTheRelease() {
+    LogEntry entry = allocateEntry(1 << 20);
+    DirectBuffer body = entry.getBody();
+    pool.releaseEntry(entry);
+
+    assertThat(body.byteArray()).isEmpty();
   }
 
   private LogEntry allocateEntry(int length) {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Verify.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.nio.charset.StandardCharsets;
@@ -34,7 +35,7 @@ final class TestCluster {
   private static final int TIMEOUT_TICKS = 500;
 
   final RaftOptions options;
-  final EntryPool entryPool = new EntryPool(/* poisonsMemory= */ true);
+  final EntryPool entryPool = new EntryPool(new BufferPool(/* poisonsMemory= */ true));
   final SplittableRandom random;
   final SafetyChecker checker = new SafetyChecker();
   final List<TestNode> nodes = new ArrayList<>();

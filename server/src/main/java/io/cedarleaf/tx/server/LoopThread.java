@@ -199,6 +199,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   @Override
+  public boolean poisonsMemory() {
+    return false;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

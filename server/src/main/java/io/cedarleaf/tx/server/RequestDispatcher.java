@@ -206,6 +206,7 @@ final class RequestDispatcher implements RequestExecutor {
         metrics.sampleKeys(request);
         loop.submit(request, this);
       }
+      queue.view().releaseBytes();
       dispatch.buffer.release();
     }
 

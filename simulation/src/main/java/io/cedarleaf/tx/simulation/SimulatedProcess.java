@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.NodeLoop;
@@ -209,8 +208,8 @@ final class SimulatedProcess {
     }
 
     @Override
-    public EntryPool createEntryPool() {
-      return new EntryPool(/* poisonsMemory= */ true);
+    public boolean poisonsMemory() {
+      return true;
     }
 
     @Override

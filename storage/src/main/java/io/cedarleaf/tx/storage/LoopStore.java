@@ -27,7 +27,7 @@ public final class LoopStore implements AutoCloseable {
     this.store
         .getBlobs()
         .setReferenceListener(references -> environment.execute(() -> updateBlobs(references)));
-    this.indexBudget = new MemoryBudget(store::getRecordIndexBytes);
+    this.indexBudget = new MemoryBudget(store::getRecordIndexBytes, environment.poisonsMemory());
   }
 
   /** Blocks. From now on, rows refer to large values where log has written them. */

@@ -24,6 +24,11 @@ public interface StorageEnvironment {
     executeInBackground(task);
   }
 
+  /** Returns whether pools overwrite released memory, which exposes a view that outlives it. */
+  default boolean poisonsMemory() {
+    return false;
+  }
+
   /** Must stop the node. Called from any thread. Callbacks of the failed operation never run. */
   void reportFatalError(Throwable error);
 }

@@ -37,7 +37,7 @@ final class Shard implements GroupReplica {
     this.context = context;
     this.log = log;
     this.store = store;
-    this.state = new ShardState(store);
+    this.state = new ShardState(store, context.environment.getBufferPool());
     this.leaderFactory =
         term ->
             new ShardLeader(new Leadership(shard, term, context, router, ticks, log, store, state));

@@ -207,6 +207,7 @@ final class ShardLeader {
   }
 
   void tick() {
+    releaseScratchMemory();
     if (serving) {
       records.checkDeadlines();
       resolver.tick();
@@ -221,6 +222,13 @@ final class ShardLeader {
     } else if (needsFloor) {
       fetchFloor();
     }
+  }
+
+  /** No flyweight is in use between tasks. Trimming after each use would reallocate more often. */
+  private void releaseScratchMemory() {
+    leadership.proposals.releaseScratchMemory();
+    validator.releaseScratchMemory();
+    coordinator.releaseScratchMemory();
   }
 
   void finishTurn() {

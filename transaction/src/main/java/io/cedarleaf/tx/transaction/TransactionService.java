@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.gateway.Gateway;
 import io.cedarleaf.tx.transaction.gateway.ResponseSink;
@@ -25,6 +26,7 @@ import java.util.BitSet;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The transaction protocol on one event loop. Single-threaded and deterministic. */
 public final class TransactionService {
@@ -36,6 +38,7 @@ public final class TransactionService {
   private final TickClient ticks;
   private final Gateway gateway;
   private final Int2ObjectHashMap<GroupReplica> replicas = new Int2ObjectHashMap<>();
+  private final UnsafeBuffer receivedBytes = BufferViews.createView();
   private final TransactionMessage receivedMessage = new TransactionMessage();
   private final BitSet groupsWithDataLoss = new BitSet();
 
@@ -89,7 +92,9 @@ public final class TransactionService {
 
   /** Handles a {@link TransactionMessage}, whose bytes need to be valid during this call only. */
   public void receive(int sourceNodeId, DirectBuffer buffer, int offset, int length) {
-    handleMessage(sourceNodeId, receivedMessage.wrap(buffer, offset, length));
+    receivedBytes.wrap(buffer, offset, length);
+    handleMessage(sourceNodeId, receivedMessage.wrap(receivedBytes));
+    BufferViews.clearView(receivedBytes);
     context.runDeferredTasks();
   }
 
@@ -103,6 +108,7 @@ public final class TransactionService {
     } else {
       router.receiveReply(sourceNodeId, message);
     }
+    message.releaseBody();
   }
 
   private void handleCall(int sourceNodeId, TransactionMessage message) {

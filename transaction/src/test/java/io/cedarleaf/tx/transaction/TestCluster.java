@@ -73,6 +73,10 @@ public final class TestCluster {
     return addNode(currentMap.build(), options);
   }
 
+  List<TestNode> getNodes() {
+    return nodes;
+  }
+
   /** Adds nodes without replicas, whose map makes them choose relays among themselves. */
   List<TestNode> addGatewaysWithRelays(int count) {
     ClusterMap.Builder relayMap = map.toBuilder();

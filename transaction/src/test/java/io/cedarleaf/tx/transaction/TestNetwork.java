@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction;
 
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +46,10 @@ final class TestNetwork {
   private final List<Filter> filters = new ArrayList<>();
   private final ArrayDeque<Envelope> inFlight = new ArrayDeque<>();
   private final Runnable runUntilIdle;
+
+  /** Like that of a frame, one view serves all messages. */
+  private final UnsafeBuffer reservedBytes = BufferViews.createView();
+
   private Envelope reservedMessage;
 
   TestNetwork(Runnable runUntilIdle) {
@@ -87,7 +92,8 @@ final class TestNetwork {
     sendReservedMessage();
     var buffer = new UnsafeBuffer(new byte[length]);
     reservedMessage = new Envelope(sourceId, targetId, new TransactionMessage().wrap(buffer));
-    return buffer;
+    reservedBytes.wrap(buffer);
+    return reservedBytes;
   }
 
   private void sendReservedMessage() {
@@ -96,6 +102,7 @@ final class TestNetwork {
     }
     Envelope envelope = reservedMessage;
     reservedMessage = null;
+    BufferViews.clearView(reservedBytes);
     for (Filter filter : filters) {
       if (filter.predicate.test(envelope)) {
         filter.envelopes.add(envelope);

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
@@ -9,6 +10,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** One event loop. Storage timers fire at the next tick, and background tasks run on the loop. */
 final class TestNode implements Environment, StorageEnvironment {
+  private final BufferPool bufferPool = new BufferPool(/* poisonsMemory= */ true);
   final TransactionService service;
 
   private final TestCluster cluster;
@@ -55,6 +57,16 @@ final class TestNode implements Environment, StorageEnvironment {
   @Override
   public void requestTurn(long delayNanos) {
     // TestCluster runs a turn of every node whenever time passes.
+  }
+
+  @Override
+  public BufferPool getBufferPool() {
+    return bufferPool;
+  }
+
+  @Override
+  public boolean poisonsMemory() {
+    return true;
   }
 
   @Override

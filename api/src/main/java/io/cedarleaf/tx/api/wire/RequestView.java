@@ -63,6 +63,12 @@ public final class RequestView extends MessageView {
     return this;
   }
 
+  /** Drops every reference to the wrapped bytes, and the views that a large request needed. */
+  public void releaseBytes() {
+    bytes.clear();
+    clear();
+  }
+
   /** Throws {@link InvalidRequestException} if the decoded part of the bytes is malformed. */
   public void checkFormat() {
     if (formatError != null) {

@@ -9,7 +9,9 @@ import java.util.function.Supplier;
 
 /** A repeated message field. Elements beyond maxDecodedCount are only counted. */
 public final class ViewList<T extends MessageView> {
-  private final List<T> views = new ArrayList<>(4);
+  private static final int MAX_RETAINED_VIEW_COUNT = 64;
+
+  private List<T> views = new ArrayList<>(4);
   private final Supplier<T> factory;
   private final int maxDecodedCount;
   private int size;
@@ -28,6 +30,9 @@ public final class ViewList<T extends MessageView> {
   }
 
   void clear() {
+    if (views.size() > MAX_RETAINED_VIEW_COUNT) {
+      views = new ArrayList<>(views.subList(0, MAX_RETAINED_VIEW_COUNT));
+    }
     for (int index = Math.min(size, views.size()) - 1; index >= 0; index--) {
       views.get(index).clear();
     }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.EntryPool;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -19,6 +20,7 @@ final class LoopContext implements StorageEnvironment {
   private final LoopEnvironment environment;
   private final Runnable turnTask;
   private final Map<LoopEvent, long[]> eventCounts = new EnumMap<>(LoopEvent.class);
+  private final BufferPool bufferPool;
   private final EntryPool entryPool;
   private ClusterMap map;
   private long taskStartNanos;
@@ -34,7 +36,8 @@ final class LoopContext implements StorageEnvironment {
     this.identity = identity;
     this.map = map;
     this.taskStartNanos = environment.getNowNanos();
-    this.entryPool = environment.createEntryPool();
+    this.bufferPool = new BufferPool(environment.poisonsMemory());
+    this.entryPool = new EntryPool(bufferPool);
     this.options = options;
     this.environment = environment;
     this.turnTask = () -> runGuarded(endTurn);
@@ -74,6 +77,10 @@ final class LoopContext implements StorageEnvironment {
     return entryPool;
   }
 
+  BufferPool getBufferPool() {
+    return bufferPool;
+  }
+
   RandomGenerator getRandom() {
     return environment.getRandom();
   }
@@ -110,6 +117,11 @@ final class LoopContext implements StorageEnvironment {
     for (LoopEvent event : LoopEvent.values()) {
       counts.merge(event.name().toLowerCase(Locale.ROOT), getCounter(event)[0], Long::sum);
     }
+  }
+
+  @Override
+  public boolean poisonsMemory() {
+    return environment.poisonsMemory();
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.raft.EntryPool;
+import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -40,8 +40,9 @@ public interface LoopEnvironment {
   /** Runs task on this loop after delayNanos. */
   void schedule(long delayNanos, Runnable task);
 
-  default EntryPool createEntryPool() {
-    return new EntryPool(/* poisonsMemory= */ false);
+  /** See {@link StorageEnvironment#poisonsMemory}. */
+  default boolean poisonsMemory() {
+    return false;
   }
 
   /** Returns the pool of frames. sendToNode and sendToLoop take ownership of theirs. */

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import org.agrona.MutableDirectBuffer;
@@ -45,6 +46,11 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public void requestTurn(long delayNanos) {
     context.schedule(delayNanos, () -> {});
+  }
+
+  @Override
+  public BufferPool getBufferPool() {
+    return context.getBufferPool();
   }
 
   @Override

@@ -1,28 +1,31 @@
 package io.cedarleaf.tx.storage.index;
 
+import io.cedarleaf.tx.raft.memory.SizeClasses;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Small blocks of bytes, with a free list for each size. They are outside the heap, so that garbage
- * collection never copies them. A block's address is its chunk's index and its offset there.
+ * Small blocks of bytes, with a free list for each of the {@link SizeClasses}. They are outside the
+ * heap, so that garbage collection never copies them. A block's address is its chunk's index and
+ * its offset there.
  */
 final class ContentArena {
   static final int MAX_BLOCK_BYTES = 288;
   static final long NO_ADDRESS = -1;
 
-  private static final int ALIGNMENT_BYTES = 16;
   private static final int MIN_CHUNK_BYTES = 512;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   private final MemoryBudget budget;
   private final List<UnsafeBuffer> chunks = new ArrayList<>();
-  private final LongArrayList[] freeLists = new LongArrayList[getSizeClass(MAX_BLOCK_BYTES) + 1];
+
+  /** By size class. A free block starts with the address of the next one. */
+  private final long[] firstFreeAddresses = new long[SizeClasses.getSizeClass(MAX_BLOCK_BYTES) + 1];
+
   private long sizeBytes;
 
   /** The unused end of the last chunk. */
@@ -30,16 +33,18 @@ final class ContentArena {
 
   ContentArena(MemoryBudget budget) {
     this.budget = budget;
-    Arrays.setAll(freeLists, _ -> new LongArrayList());
+    Arrays.fill(firstFreeAddresses, NO_ADDRESS);
   }
 
   /** Returns NO_ADDRESS if the budget is exhausted. */
   long allocateBlock(int length) {
-    LongArrayList freeList = freeLists[getSizeClass(length)];
-    if (!freeList.isEmpty()) {
-      return freeList.popLong();
+    int sizeClass = SizeClasses.getSizeClass(length);
+    long address = firstFreeAddresses[sizeClass];
+    if (address != NO_ADDRESS) {
+      firstFreeAddresses[sizeClass] = getChunk(address).getLong(getOffset(address));
+      return address;
     }
-    int blockBytes = getSizeClass(length) * ALIGNMENT_BYTES;
+    int blockBytes = SizeClasses.getCapacityBytes(sizeClass);
     if (remainingBytes < blockBytes && !tryAddChunk()) {
       return NO_ADDRESS;
     }
@@ -49,7 +54,12 @@ final class ContentArena {
   }
 
   void freeBlock(long address, int length) {
-    freeLists[getSizeClass(length)].pushLong(address);
+    if (budget.poisonsMemory) {
+      SizeClasses.poisonBlock(getChunk(address), getOffset(address), length);
+    }
+    int sizeClass = SizeClasses.getSizeClass(length);
+    getChunk(address).putLong(getOffset(address), firstFreeAddresses[sizeClass]);
+    firstFreeAddresses[sizeClass] = address;
   }
 
   MutableDirectBuffer getChunk(long address) {
@@ -65,7 +75,7 @@ final class ContentArena {
     sizeBytes = 0;
     remainingBytes = 0;
     chunks.clear();
-    Arrays.setAll(freeLists, _ -> new LongArrayList());
+    Arrays.fill(firstFreeAddresses, NO_ADDRESS);
   }
 
   private boolean tryAddChunk() {
@@ -77,9 +87,5 @@ final class ContentArena {
     sizeBytes += chunkBytes;
     remainingBytes = chunkBytes;
     return true;
-  }
-
-  private static int getSizeClass(int length) {
-    return Math.max(1, Math.ceilDiv(length, ALIGNMENT_BYTES));
   }
 }

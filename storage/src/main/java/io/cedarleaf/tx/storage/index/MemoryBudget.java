@@ -4,10 +4,14 @@ import java.util.function.LongSupplier;
 
 /** The memory that the record indexes of one loop share. */
 public final class MemoryBudget {
+  /** Whether released blocks are overwritten. */
+  final boolean poisonsMemory;
+
   private final LongSupplier limitBytes;
   private long reservedBytes;
 
-  public MemoryBudget(LongSupplier limitBytes) {
+  public MemoryBudget(LongSupplier limitBytes, boolean poisonsMemory) {
+    this.poisonsMemory = poisonsMemory;
     this.limitBytes = limitBytes;
   }
 

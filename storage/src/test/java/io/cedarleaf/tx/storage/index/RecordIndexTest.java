@@ -162,7 +162,8 @@ class RecordIndexTest {
             return false;
           }
         };
-    var index = new RecordIndex(new MemoryBudget(() -> budgetBytes), emptyCache);
+    var index =
+        new RecordIndex(new MemoryBudget(() -> budgetBytes, /* poisonsMemory= */ true), emptyCache);
     index.clear(/* storeIsEmpty= */ true);
     return index;
   }

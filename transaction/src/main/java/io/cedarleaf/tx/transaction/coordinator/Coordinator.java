@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.KeyCache;
@@ -82,6 +83,11 @@ public final class Coordinator {
     }
     request.fingerprint = context.digester.computeFingerprint(readSteps(commit));
     records.loadRecord(commit.idHigh(), commit.idLow(), request);
+  }
+
+  public void releaseScratchMemory() {
+    BufferViews.clearView(stepBuffer);
+    BufferViews.clearView(commitContext.homeSteps);
   }
 
   private StepReader readSteps(EncodedCommit commit) {

@@ -145,6 +145,6 @@ final class ClientRequest {
 
   /** Answers a request that was not started. */
   void refuse(Response refusal) {
-    sink.acceptResponse(gateway.prepareResponse(this).setMessage(refusal));
+    gateway.sendResponse(sink, gateway.prepareResponse(this).setMessage(refusal));
   }
 }

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClientResponse {
   private static final int NO_HINT = -1;
 
-  private final WireWriter writer = new WireWriter();
   private long requestId;
   private Request.BodyCase requestType = Request.BodyCase.BODY_NOT_SET;
   private int hintShard = NO_HINT;
@@ -79,6 +78,7 @@ public final class ClientResponse {
 
   /** Writes {@link #getSerializedSize} bytes. */
   public void writeTo(MutableDirectBuffer output, int offset) {
+    var writer = new WireWriter();
     writer.wrap(output, offset);
     writer.writeVarint(Response.REQUEST_ID_FIELD_NUMBER, requestId);
     if (hintShard != NO_HINT) {
@@ -113,10 +113,14 @@ public final class ClientResponse {
     requestType = newRequestType;
     hintShard = NO_HINT;
     hotSlot = Sharding.NO_SLOT;
+    clearBody();
+    return this;
+  }
+
+  void clearBody() {
     message = Response.getDefaultInstance();
     commitTimestamp = 0;
     readResult = null;
-    return this;
   }
 
   /** body must have no request ID and no leader hint. */

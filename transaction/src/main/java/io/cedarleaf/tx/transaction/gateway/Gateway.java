@@ -73,7 +73,8 @@ public final class Gateway {
   }
 
   private void answerAtOnce(RequestView request, ResponseSink sink, Response.Builder body) {
-    sink.acceptResponse(
+    sendResponse(
+        sink,
         reusedResponse
             .reset(request.getRequestId(), request.getBodyCase())
             .setMessage(body.build()));
@@ -128,8 +129,13 @@ public final class Gateway {
       response.setLeaderHint(client.shards[0], leaderId);
     }
     Response message = response.getMessage();
-    client.sink.acceptResponse(response);
+    sendResponse(client.sink, response);
     admission.releaseRequest(client, message);
+  }
+
+  void sendResponse(ResponseSink sink, ClientResponse response) {
+    sink.acceptResponse(response);
+    response.clearBody();
   }
 
   public void finishTurn() {

@@ -124,7 +124,7 @@ final class ReadSender {
 
   /** A read that fails need not release its merger. */
   void releaseMerger(ResultMerger merger) {
-    if (freeMergers.size() < MAX_POOLED_MERGER_COUNT && merger.isSmall()) {
+    if (freeMergers.size() < MAX_POOLED_MERGER_COUNT && merger.trimCapacity()) {
       freeMergers.add(merger);
     }
   }

@@ -2,17 +2,18 @@ package io.cedarleaf.tx.transaction.gateway;
 
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.WireWriter;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 
 /** Puts the serialized records of several shards into the order of the request. Reusable. */
 final class ResultMerger {
-  private static final int MAX_SMALL_BYTES = 64 << 10;
+  private static final int MAX_RETAINED_BYTES = 16 << 10;
+  private static final int MAX_RETAINED_KEY_COUNT = 128;
 
   /** The records in the order of their arrival, and then the merged result. */
-  private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+  private final ScratchBuffer buffer = new ScratchBuffer(MAX_RETAINED_BYTES);
 
   private final WireWriter writer = new WireWriter();
   private int[] keyShards = new int[0];
@@ -73,9 +74,12 @@ final class ResultMerger {
     return recordCount == keyShards.length;
   }
 
-  /** Returns whether this object holds little enough memory to be kept. */
-  boolean isSmall() {
-    return buffer.capacity() <= MAX_SMALL_BYTES;
+  /**
+   * Discards the result. Returns whether this object then holds little enough memory to be kept.
+   */
+  boolean trimCapacity() {
+    buffer.trimCapacity();
+    return recordOffsets.length <= MAX_RETAINED_KEY_COUNT;
   }
 
   void sendResult(long snapshot, ClientRequest client) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A leader's {@link KeyState} objects for the keys in use. An evicted object serves another key.
  */
 public final class KeyCache {
-  private static final int MAX_POOLED_KEY_COUNT = 1_024;
+  private static final int MAX_POOLED_KEY_COUNT = 256;
   private static final float LOAD_FACTOR = 0.3f;
 
   private final Leadership leadership;

@@ -1,19 +1,22 @@
 package io.cedarleaf.tx.transaction.intent;
 
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one key: its newest committed state, and the claims on it. */
 @SuppressWarnings("EnumOrdinal") // useCounts is never stored or sent.
 public final class KeyState {
+  private static final int MAX_RETAINED_KEY_BYTES = 128;
+  private static final int MAX_RETAINED_USE_COUNT = 16;
+
   public final EncodedKey key = new EncodedKey();
-  private final ExpandableArrayBuffer keyBytes = new ExpandableArrayBuffer(48);
+  private final ScratchBuffer keyBytes = new ScratchBuffer(MAX_RETAINED_KEY_BYTES);
 
   /** kind, version and counter are meaningful only if this is set. */
   public boolean loaded;
@@ -42,7 +45,8 @@ public final class KeyState {
   /** The object that counter refers to while the key is a counter. */
   private final Counter reusedCounter = new Counter();
 
-  private final List<KeyUse> uses = new ArrayList<>();
+  private final ArrayList<KeyUse> uses = new ArrayList<>();
+  private int peakUseCount;
 
   /** The number of uses by the ordinal of their access. */
   private final int[] useCounts = new int[Access.values().length];
@@ -57,8 +61,13 @@ public final class KeyState {
     key.wrap(keyBytes, 0, source.getLength());
   }
 
-  /** Forgets the key, which has no use. */
+  /** Forgets the key, which has no use. Less than 1 KiB remains. */
   void clear() {
+    keyBytes.trimCapacity();
+    if (peakUseCount > MAX_RETAINED_USE_COUNT) {
+      uses.trimToSize();
+    }
+    peakUseCount = 0;
     key.wrap(keyBytes, 0, 0);
     setHead(Head.NEVER_WRITTEN);
     reusedCounter.reset(0, 0);
@@ -79,6 +88,7 @@ public final class KeyState {
   void addUse(KeyUse use) {
     use.index = uses.size();
     uses.add(use);
+    peakUseCount = Math.max(peakUseCount, uses.size());
     countUse(use, 1);
   }
 

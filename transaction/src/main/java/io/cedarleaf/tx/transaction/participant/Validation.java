@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Validation implements Waiter {
   private static final int MAX_REPORTED_CONFLICTS = 16;
+  private static final int MAX_REUSED_KEY_COUNT = 64;
+  private static final int MAX_REUSED_STEP_BYTES = 16 << 10;
 
   /** Receives one call, unless the validation is cancelled first. */
   public interface Listener {
@@ -104,6 +106,11 @@ public final class Validation implements Waiter {
       request.copySteps();
     }
     return listener == null;
+  }
+
+  /** Returns whether this object holds little enough memory to be kept for reuse. */
+  boolean isSmall() {
+    return keys.size() <= MAX_REUSED_KEY_COUNT && request.stepsLength <= MAX_REUSED_STEP_BYTES;
   }
 
   private StepReader readSteps() {

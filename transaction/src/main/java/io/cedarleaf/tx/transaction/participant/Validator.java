@@ -37,6 +37,11 @@ public final class Validator {
     this.reruns = new RerunQueue(leadership, keys, claims);
   }
 
+  public void releaseScratchMemory() {
+    stepReader.clear();
+    effects.trimCapacity();
+  }
+
   /**
    * Starts to validate request, which need only be valid during this call. Returns null if listener
    * has been called already.
@@ -45,7 +50,7 @@ public final class Validator {
     Validation validation = freeValidation == null ? new Validation(this) : freeValidation;
     freeValidation = null;
     if (validation.start(request, listener)) {
-      freeValidation = validation;
+      freeValidation = validation.isSmall() ? validation : null;
       return null;
     }
     return validation;

@@ -73,6 +73,8 @@ public final class Reader {
   }
 
   public void tick() {
+    keyList.clear();
+    resultWriter.trimCapacity();
     if (!queues.isEmpty()) {
       queues.values().removeIf(this::releaseIfEmpty);
     }

@@ -13,19 +13,21 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.storage.index.CachedRow;
 import io.cedarleaf.tx.transaction.runtime.WireWriter;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 
 /** Serializes a {@link ReadResult} from rows in memory, without building its objects. Reusable. */
 final class ResultWriter {
   private static final int ID_BYTES =
       2 * CodedOutputStream.computeFixed64Size(TransactionId.HIGH_FIELD_NUMBER, 0);
 
-  private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+  private static final int MAX_RETAINED_BYTES = 16 << 10;
+
+  private final ScratchBuffer buffer = new ScratchBuffer(MAX_RETAINED_BYTES);
   private final WireWriter writer = new WireWriter();
   private long snapshot;
 
@@ -38,6 +40,11 @@ final class ResultWriter {
   /** Returns the buffer whose first {@link #getLength} bytes are the result. */
   DirectBuffer getBuffer() {
     return buffer;
+  }
+
+  /** Discards the result, and the memory that a large one needed. */
+  void trimCapacity() {
+    buffer.trimCapacity();
   }
 
   int getLength() {

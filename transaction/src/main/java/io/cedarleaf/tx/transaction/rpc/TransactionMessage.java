@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.rpc;
 
 import com.google.protobuf.Parser;
 import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.sbe.CallHeaderDecoder;
@@ -9,7 +10,6 @@ import io.cedarleaf.tx.transaction.sbe.CommitCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.CommittedReplyDecoder;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionMessage {
   public static final int BODY_OFFSET = CallHeaderDecoder.BLOCK_LENGTH;
 
-  private static final DirectBuffer EMPTY_BUFFER = new UnsafeBuffer(new byte[0]);
-
   private final CallHeaderDecoder header = new CallHeaderDecoder();
   private final CommitCallDecoder commitCall = new CommitCallDecoder();
   private final CommittedReplyDecoder committedReply = new CommittedReplyDecoder();
-  private DirectBuffer buffer = EMPTY_BUFFER;
+  private DirectBuffer buffer = BufferViews.EMPTY;
   private int bodyOffset;
   private int bodyLength;
 
@@ -49,6 +47,11 @@ public final class TransactionMessage {
     wrap(encodedHeader);
     body = localBody;
     return this;
+  }
+
+  /** Drops the body, which may be large, once the message has been handled. */
+  public void releaseBody() {
+    body = null;
   }
 
   public MessageType getType() {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import org.agrona.MutableDirectBuffer;
 
 /** The clock and network of one event loop. */
@@ -16,6 +17,9 @@ public interface Environment {
 
   /** Makes the loop run a turn after delayNanos, even if it has no input. */
   void requestTurn(long delayNanos);
+
+  /** Returns the pool that all replicas of the loop share. */
+  BufferPool getBufferPool();
 
   /** Returns a random number that differs between starts of the process. */
   long getIncarnation();

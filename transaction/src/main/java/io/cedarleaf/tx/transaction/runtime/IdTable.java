@@ -13,7 +13,7 @@ public final class IdTable<V> {
   private static final int MIN_CAPACITY = 16;
 
   /** A table of up to this capacity does not shrink, so that a varying load causes no resizing. */
-  private static final int RETAINED_CAPACITY = 4_096;
+  private static final int RETAINED_CAPACITY = 1_024;
 
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 

@@ -1,18 +1,24 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import java.nio.ByteOrder;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A reusable iterator over the keys of an {@link EncodedRead}. */
 public final class KeyListReader {
-  private final UnsafeBuffer keys = new UnsafeBuffer(new byte[0]);
+  private final UnsafeBuffer keys = BufferViews.createView();
   private final EncodedKey key = new EncodedKey();
   private int nextOffset;
 
   public void wrap(EncodedRead read) {
     keys.wrap(read.keys);
     nextOffset = 0;
+  }
+
+  /** Drops the reference to the last read. */
+  public void clear() {
+    BufferViews.clearView(keys);
   }
 
   /** Advances to the next key, and returns false if there is none. */

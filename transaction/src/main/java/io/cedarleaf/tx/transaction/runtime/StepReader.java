@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.StepRecordDecoder;
@@ -25,6 +26,13 @@ public final class StepReader {
     nextOffset = offset;
     endOffset = offset + length;
     return this;
+  }
+
+  /** Drops the references to the last buffer. */
+  public void clear() {
+    wrap(BufferViews.EMPTY, 0, 0);
+    key.wrap(BufferViews.EMPTY, 0, 0);
+    value.wrap(BufferViews.EMPTY, 0, 0, ValueSlice.NO_LOG_POSITION);
   }
 
   /** Moves to the next step. Returns false if there is none. */

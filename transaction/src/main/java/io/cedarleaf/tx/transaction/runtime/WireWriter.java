@@ -4,13 +4,15 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Writes protobuf fields to a buffer. Unlike a {@link CodedOutputStream}, it is reusable. */
 public final class WireWriter {
-  private MutableDirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+  private static final MutableDirectBuffer NO_BUFFER = BufferViews.createView();
+
+  private MutableDirectBuffer buffer = NO_BUFFER;
   private int offset;
 
   public static int computeVarintSize(int fieldNumber, long value) {

@@ -1,19 +1,25 @@
 package io.cedarleaf.tx.transaction.state;
 
-import org.agrona.ExpandableArrayBuffer;
+import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 
 /** A reusable buffer to which a subclass appends encoded messages. */
 abstract class AppendBuffer {
-  private static final int MAX_RETAINED_BYTES = 256 << 10;
-
-  ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+  final ScratchBuffer buffer;
   int length;
 
-  /** Discards the content, and the memory that an unusually large one needed. */
+  AppendBuffer(int maxRetainedBytes) {
+    buffer = new ScratchBuffer(maxRetainedBytes);
+  }
+
+  /** Discards the content. Its bytes stay readable until the next write or trim. */
   public void clear() {
     length = 0;
-    if (buffer.capacity() > MAX_RETAINED_BYTES) {
-      buffer = new ExpandableArrayBuffer();
+  }
+
+  /** Releases the memory that a large content needed, unless there is new content. */
+  public void trimCapacity() {
+    if (length == 0) {
+      buffer.trimCapacity();
     }
   }
 }

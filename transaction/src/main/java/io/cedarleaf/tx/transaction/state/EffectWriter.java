@@ -9,8 +9,14 @@ import org.agrona.DirectBuffer;
 
 /** Builds an {@link EffectList}. */
 public final class EffectWriter extends AppendBuffer {
+  private static final int MAX_RETAINED_BYTES = 16 << 10;
+
   private final EffectRecordEncoder encoder = new EffectRecordEncoder();
   private final EffectList effects = new EffectList();
+
+  public EffectWriter() {
+    super(MAX_RETAINED_BYTES);
+  }
 
   /** previousKind and previousVersion describe the record that the value makes garbage. */
   public void writeValue(
@@ -45,7 +51,9 @@ public final class EffectWriter extends AppendBuffer {
     length = encoder.putValue(value, valueOffset, valueLength).limit();
   }
 
-  /** Returns the effects written since the last call. They are valid until the next write. */
+  /**
+   * Returns the effects written since the last call. They are valid until the next write or trim.
+   */
   public EffectList takeEffects() {
     effects.wrap(buffer, 0, length);
     clear();

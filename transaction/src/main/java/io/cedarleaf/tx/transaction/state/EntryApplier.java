@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -17,11 +18,13 @@ import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.WatermarkCommandDecoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads the commands that an {@link EntryWriter} wrote, in place, and applies them. */
 final class EntryApplier {
   private final ShardState state;
   private final ShardStore store;
+  private final UnsafeBuffer buffer = BufferViews.createView();
   private final CommandHeaderDecoder header = new CommandHeaderDecoder();
   private final ValidateCommandDecoder validation = new ValidateCommandDecoder();
   private final ResolveCommandDecoder resolution = new ResolveCommandDecoder();
@@ -44,33 +47,34 @@ final class EntryApplier {
   /** See {@link ShardState#applyEntry}. */
   void applyEntry(
       long index,
-      DirectBuffer buffer,
+      DirectBuffer source,
       int offset,
       int length,
       long logPosition,
       Supplier<Proposer> proposers) {
-    int formatVersion = buffer.getByte(offset);
+    buffer.wrap(source, offset, length);
+    int formatVersion = buffer.getByte(0);
     verify(
         formatVersion == EntryWriter.FORMAT_VERSION,
         "the entry at index=%s has the unknown formatVersion=%s",
         index,
         formatVersion);
-    for (nextOffset = offset + 1; nextOffset < offset + length; ) {
+    for (nextOffset = 1; nextOffset < length; ) {
       CommandType type =
           header.wrap(buffer, nextOffset, CommandHeaderDecoder.BLOCK_LENGTH, 0).commandType();
       int messageOffset = header.limit();
-      long messagePosition = EffectList.advancePosition(logPosition, messageOffset - offset);
-      if (applyCommand(index, type, buffer, messageOffset, messagePosition)) {
+      long messagePosition = EffectList.advancePosition(logPosition, messageOffset);
+      if (applyCommand(index, type, messageOffset, messagePosition)) {
         proposers.get().onApplied(index);
       } else {
         proposers.get().onExpired();
       }
     }
+    BufferViews.clearView(buffer);
   }
 
   /** Returns false if the command has an expired ID. logPosition is that of offset. */
-  private boolean applyCommand(
-      long index, CommandType type, DirectBuffer buffer, int offset, long logPosition) {
+  private boolean applyCommand(long index, CommandType type, int offset, long logPosition) {
     switch (type) {
       case VALIDATE -> {
         validation.wrap(buffer, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0);
@@ -83,7 +87,7 @@ final class EntryApplier {
         state.applyResolution(resolution);
       }
       case COMMIT -> {
-        return applyCommit(buffer, offset, logPosition);
+        return applyCommit(offset, logPosition);
       }
       case WATERMARK -> {
         nextOffset =
@@ -108,7 +112,7 @@ final class EntryApplier {
     return true;
   }
 
-  private boolean applyCommit(DirectBuffer buffer, int offset, long logPosition) {
+  private boolean applyCommit(int offset, long logPosition) {
     commit.wrap(buffer, offset, CommitCommandDecoder.BLOCK_LENGTH, 0);
     participants.reset(commit.attemptTerm(), commit.attemptSequence());
     for (CommitCommandDecoder.ParticipantsDecoder participant : commit.participants()) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.state;
 
+import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.sbe.CommandHeaderEncoder;
@@ -18,6 +19,8 @@ public final class EntryWriter extends AppendBuffer {
   /** The first byte of an entry. */
   static final byte FORMAT_VERSION = 2;
 
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
+
   private final CommandHeaderEncoder header = new CommandHeaderEncoder();
   private final ValidateCommandEncoder validation = new ValidateCommandEncoder();
   private final ResolveCommandEncoder resolution = new ResolveCommandEncoder();
@@ -25,7 +28,11 @@ public final class EntryWriter extends AppendBuffer {
   private final WatermarkCommandEncoder watermark = new WatermarkCommandEncoder();
   private final FoldCommandEncoder fold = new FoldCommandEncoder();
   private final ProtobufCommandEncoder protobuf = new ProtobufCommandEncoder();
-  private final UnsafeBuffer entry = new UnsafeBuffer();
+  private final UnsafeBuffer entry = BufferViews.createView();
+
+  EntryWriter() {
+    super(MAX_RETAINED_BYTES);
+  }
 
   public void writeValidation(
       long idHigh,
@@ -119,7 +126,15 @@ public final class EntryWriter extends AppendBuffer {
     return header.wrap(buffer, length).commandType(type).limit();
   }
 
-  /** Returns the commands written since the last call. They are valid until the next write. */
+  @Override
+  public void trimCapacity() {
+    BufferViews.clearView(entry);
+    super.trimCapacity();
+  }
+
+  /**
+   * Returns the commands written since the last call. They are valid until the next write or trim.
+   */
   DirectBuffer takeEntry() {
     entry.wrap(buffer, 0, length);
     clear();

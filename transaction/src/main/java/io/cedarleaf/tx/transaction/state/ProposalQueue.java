@@ -61,13 +61,17 @@ public final class ProposalQueue {
     return sealed && proposers.isEmpty();
   }
 
+  public void releaseScratchMemory() {
+    openEntry.trimCapacity();
+  }
+
   public void flush() {
     if (openEntry.length > 0) {
       log.requestProposal();
     }
   }
 
-  /** Returns the next entry, which is valid until the next proposal, or null. */
+  /** Returns the next entry, which is valid until the next call of any method, or null. */
   public @Nullable DirectBuffer takeEntry() {
     if (fullEntries.isEmpty()) {
       return openEntry.length == 0 ? null : openEntry.takeEntry();

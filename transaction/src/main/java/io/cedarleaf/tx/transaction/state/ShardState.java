@@ -6,6 +6,7 @@ import com.google.protobuf.Int64Value;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.ValueSlice;
@@ -40,7 +41,6 @@ public final class ShardState {
 
   private final List<StagingTable> tables = List.of(stagedIntents, openRecords);
   private final EntryApplier applier;
-  private final Format1Migration migration = new Format1Migration();
 
   /** Rows of format 1, which the next checkpoint replaces. */
   private final List<StateRow> convertedRows = new ArrayList<>();
@@ -52,10 +52,10 @@ public final class ShardState {
   private long readCeiling;
   private long finishCount;
 
-  public ShardState(ShardStore store) {
+  public ShardState(ShardStore store, BufferPool pool) {
     this.store = store;
     this.applier = new EntryApplier(this, store);
-    this.validatedIntents = new IntentTable(store);
+    this.validatedIntents = new IntentTable(store, pool);
     this.maintenance = new MaintenanceTable(store);
     this.abortDetails = new AbortDetailTable(store, maintenance);
     this.stagedSteps = new StagedStepBuffer(store);
@@ -119,7 +119,7 @@ public final class ShardState {
       long logPosition,
       Supplier<Proposer> proposers) {
     if (buffer.getByte(offset) == Format1Migration.FIRST_ENTRY_BYTE) {
-      applyConvertedEntry(index, migration.convertEntry(buffer, offset, length));
+      applyConvertedEntry(index, new Format1Migration().convertEntry(buffer, offset, length));
     } else {
       applier.applyEntry(index, buffer, offset, length, logPosition, proposers);
     }
@@ -295,6 +295,7 @@ public final class ShardState {
     store.setNewestCommitTimestamp(newestCommitTimestamp);
     readCeiling = findTimestamp(rows, READ_CEILING_KEY, 0);
     convertedRows.clear();
+    var migration = new Format1Migration();
     for (StateRow row : rows) {
       if (migration.convertRow(row, this)) {
         convertedRows.add(row);

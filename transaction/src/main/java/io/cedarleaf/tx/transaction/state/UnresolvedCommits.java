@@ -28,6 +28,9 @@ public final class UnresolvedCommits {
   private static final int COMMIT_TIMESTAMP = 5;
   private static final int FIELD_COUNT = 6;
 
+  /** An array of up to this length does not shrink. */
+  private static final int RETAINED_LENGTH = 512;
+
   /** Receives a committed intent. */
   public interface Visitor {
     void visitIntent(
@@ -151,7 +154,7 @@ public final class UnresolvedCommits {
     if (startOffset < endOffset) {
       long[] fields = fieldsByShard[shard];
       System.arraycopy(fields, endOffset, fields, startOffset, lengths[shard] - endOffset);
-      lengths[shard] -= endOffset - startOffset;
+      setLength(shard, lengths[shard] - (endOffset - startOffset));
       changed = true;
     }
   }
@@ -177,7 +180,8 @@ public final class UnresolvedCommits {
       Arrays.fill(fieldsByShard, lengths.length, shard + 1, new long[0]);
       lengths = Arrays.copyOf(lengths, shard + 1);
     }
-    if (length > fieldsByShard[shard].length) {
+    int capacity = fieldsByShard[shard].length;
+    if (length > capacity || capacity > Math.max(RETAINED_LENGTH, 16 * length)) {
       fieldsByShard[shard] = Arrays.copyOf(fieldsByShard[shard], 2 * length);
     }
     lengths[shard] = length;

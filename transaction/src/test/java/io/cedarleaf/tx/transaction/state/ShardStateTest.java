@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
@@ -99,7 +100,8 @@ class ShardStateTest {
                       recordCall(method.getName(), arguments);
                     }
                     return null;
-                  }));
+                  }),
+          new BufferPool(/* poisonsMemory= */ true));
   private final EntryWriter entry = new EntryWriter();
 
   @Test

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.util.Collection;
 
 /**
@@ -9,20 +10,21 @@ import java.util.Collection;
  *
  * <p>Each replica, leader or not, keeps the flushed entries that another replica has not reported,
  * so that one which was down briefly needs no snapshot. It stops doing so when they are too old and
- * that replica does not respond, or when the log is too large. Only the entries that follow a
- * snapshot in transit are exempt from the size limit; without them, a large snapshot would be
- * obsolete on arrival, every time.
+ * that replica does not respond, or when the log is too large. The entries that follow a snapshot
+ * in transit have a higher limit; without them, a large snapshot would be obsolete on arrival,
+ * every time.
  */
 final class LogCompactor {
   private static final int CHECKPOINT_INTERVAL_TICKS = 100;
   private static final int TRUNCATION_INTERVAL_TICKS = 25;
-  private static final long MAX_REWRITE_BYTES = 64 << 20;
+  private static final int MAINTENANCE_INTERVAL_TICKS = 100;
 
   private final LoopContext context;
   private final LoopDisk disk;
   private final Collection<ReplicaDriver> replicas;
   private final LoopOptions.Retention options;
   private boolean flushing;
+  private boolean ignoresHolds;
   private long lastFlushNanos;
   private long lastErasureNanos;
   private long lastFlushAppendedBytes;
@@ -43,6 +45,9 @@ final class LogCompactor {
         replica.writeCheckpoint();
       }
     }
+    if (tickNumber % MAINTENANCE_INTERVAL_TICKS == 0) {
+      disk.getLog().maintainFiles();
+    }
     if (tickNumber % TRUNCATION_INTERVAL_TICKS == 0) {
       if (!flushing
           && context.getNowNanos() - lastErasureNanos
@@ -60,14 +65,16 @@ final class LogCompactor {
   private void eraseObsoleteFiles() {
     lastErasureNanos = context.getNowNanos();
     if (disk.getLog().expireSegments()) {
-      rewriteOldestEntries();
+      context.countEvent(LoopEvent.LOG_REWRITTEN);
     }
     disk.getStore().forceNextFlush();
     flushStore();
   }
 
   private boolean isFlushDue() {
-    long flushBytes = Math.min(options.flushBytes(), disk.getMaxLogBytes());
+    // Unflushed entries cannot be truncated, so they must stay well below the limit.
+    long maxLogBytes = disk.getLogLimits().computeMaxBytes(disk.getLog().getAvailableBytes());
+    long flushBytes = Math.min(options.flushBytes(), maxLogBytes / 2);
     return (context.getNowNanos() - lastFlushNanos >= options.flushInterval().toNanos()
             || disk.getAppendedBytes() - lastFlushAppendedBytes >= flushBytes
             || disk.getStore().isWriteBufferAlmostFull())
@@ -102,6 +109,8 @@ final class LogCompactor {
   }
 
   private void truncateLog() {
+    WriteAheadLog log = disk.getLog();
+    ignoresHolds = disk.getLogLimits().isHoldLimitExceededBy(log);
     long nowNanos = context.getNowNanos();
     for (ReplicaDriver replica : replicas) {
       LogRetention retention = replica.getRetention();
@@ -112,24 +121,16 @@ final class LogCompactor {
       }
       truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED);
     }
-    if (disk.getLog().getSizeBytes() > disk.getMaxLogBytes()) {
-      long ageNanos =
-          replicas.stream()
-              .mapToLong(replica -> replica.getRetention().getOldestFlushAgeNanos(nowNanos))
-              .max()
-              .orElse(-1);
+    long maxBytes = disk.getLogLimits().computeRetainableBytes(log);
+    if (log.getSizeBytes() > maxBytes) {
       for (ReplicaDriver replica : replicas) {
-        long index = replica.getRetention().getIndexFlushedBy(nowNanos - ageNanos);
+        long excessIndex = log.findLastExcessIndex(replica.getGroup(), maxBytes);
+        long index = Math.min(excessIndex, replica.getRetention().getFlushedIndex());
         truncateGroup(replica, index, LoopEvent.LOG_TRUNCATED_BY_SIZE);
       }
-      rewriteOldestEntries();
     }
-  }
-
-  /** A group without a majority cannot apply its last entries, and so never releases them. */
-  private void rewriteOldestEntries() {
-    long maxBytes = Math.min(MAX_REWRITE_BYTES, disk.getMaxLogBytes() / 4);
-    if (disk.getLog().rewriteOldestEntries(maxBytes) > 0) {
+    // A replica that is damaged, erased or without a majority never releases its entries.
+    if (log.getSizeBytes() > maxBytes && log.rewriteOldestEntries()) {
       context.countEvent(LoopEvent.LOG_REWRITTEN);
     }
   }
@@ -147,7 +148,9 @@ final class LogCompactor {
   private void truncateGroup(ReplicaDriver replica, long flushedIndex, LoopEvent event) {
     // An applied entry may not have reached the log yet.
     long index = Math.min(flushedIndex, replica.getCompletedIndex());
-    index = Math.min(index, replica.getRetention().getHeldIndex(context.getNowNanos()));
+    if (!ignoresHolds) {
+      index = Math.min(index, replica.getRetention().getHeldIndex(context.getNowNanos()));
+    }
     if (replica.isRunning() && replica.getRetention().advanceTruncatedIndex(index)) {
       replica.getRaft().compactLog(index);
       disk.getLog().releaseEntries(replica.getGroup(), index);

@@ -62,11 +62,6 @@ final class LogRetention {
     return index;
   }
 
-  /** Returns the time since the oldest flush whose entries are still in the log, or -1. */
-  long getOldestFlushAgeNanos(long nowNanos) {
-    return flushPoints.isEmpty() ? -1 : nowNanos - flushPoints.getFirst().flushedNanos();
-  }
-
   /** Keeps the entries above index for nodeId until untilNanos. Replaces its earlier hold. */
   void holdEntries(int nodeId, long index, long untilNanos) {
     holdsByNodeId.put(nodeId, new Hold(index, untilNanos));
@@ -80,7 +75,10 @@ final class LogRetention {
 
   /** Returns the highest index up to which the holds permit a truncation. */
   long getHeldIndex(long nowNanos) {
-    holdsByNodeId.values().removeIf(hold -> nowNanos - hold.untilNanos() > 0);
+    // A hold is useless once its first entry is gone.
+    holdsByNodeId
+        .values()
+        .removeIf(hold -> nowNanos - hold.untilNanos() > 0 || hold.index() < truncatedIndex);
     return holdsByNodeId.values().stream().mapToLong(Hold::index).min().orElse(Long.MAX_VALUE);
   }
 

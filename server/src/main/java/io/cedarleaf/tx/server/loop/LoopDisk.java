@@ -34,15 +34,12 @@ final class LoopDisk implements AutoCloseable {
   /** How long after a stall the disk counts as healthy again. */
   private static final long QUARANTINE_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** The logs of all loops together are limited to this fraction of the file system. */
-  private static final int LOG_CAPACITY_DIVISOR = 8;
-
   private final LoopContext context;
   private final WriteAheadLog log;
   private final LoopStore store;
   private final ReplicaMarks marks;
   private final InstallSpace installSpace;
-  private final long maxLogBytes;
+  private final LogLimits logLimits;
   private final Queue<Runnable> durabilityCallbacks = new ArrayDeque<>();
   private final Runnable finishSyncTask = this::finishSync;
 
@@ -66,17 +63,17 @@ final class LoopDisk implements AutoCloseable {
       throws IOException {
     this.context = context;
     marks = new ReplicaMarks(context, markDirectory);
-    log = WriteAheadLog.open(directory, context.getOptions().log(), context);
+    logLimits =
+        new LogLimits(
+            context.getOptions().retention().maxLogBytes(),
+            directory.getCapacityBytes(),
+            context.getIdentity().loopCount());
+    log =
+        WriteAheadLog.open(directory, logLimits.limitOptions(context.getOptions().log()), context);
     log.getRecoveryProblem().ifPresent(this::reportLogDamage);
     store = new LoopStore(keyValueStore, context);
     store.attachLog(log);
     installSpace = new InstallSpace(store, keyValueStore);
-    long capacityBytes = directory.getCapacityBytes();
-    long shareBytes = capacityBytes / LOG_CAPACITY_DIVISOR / context.getIdentity().loopCount();
-    maxLogBytes =
-        Math.min(
-            context.getOptions().retention().maxLogBytes(),
-            capacityBytes == 0 ? Long.MAX_VALUE : shareBytes);
     storeAvailableNanos = context.getNowNanos();
     healthyFromNanos = storeAvailableNanos;
   }
@@ -102,9 +99,8 @@ final class LoopDisk implements AutoCloseable {
     context.countEvent(LoopEvent.LOG_CORRUPTION_FOUND);
   }
 
-  /** Returns the retention option of that name, or less on a small disk. */
-  long getMaxLogBytes() {
-    return maxLogBytes;
+  LogLimits getLogLimits() {
+    return logLimits;
   }
 
   /** Returns the size of the entry data that was appended since the start. */

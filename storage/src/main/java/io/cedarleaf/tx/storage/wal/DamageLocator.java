@@ -86,15 +86,18 @@ final class DamageLocator {
         record.setGroup(input.readInt32());
         fieldNumber = readFieldNumber(input);
       }
-      if (fieldNumber != LogRecord.ENTRY_FIELD_NUMBER
+      boolean isCopy = fieldNumber == LogRecord.COPIED_ENTRY_FIELD_NUMBER;
+      if ((fieldNumber != LogRecord.ENTRY_FIELD_NUMBER && !isCopy)
           || input.readInt32() != length - input.getTotalBytesRead()
           || readFieldNumber(input) != Entry.INDEX_FIELD_NUMBER) {
         return null;
       }
       Entry.Builder entry = Entry.newBuilder().setIndex(input.readInt64());
-      return readFieldNumber(input) == Entry.TERM_FIELD_NUMBER
-          ? record.setEntry(entry.setTerm(input.readInt64())).build()
-          : null;
+      if (readFieldNumber(input) != Entry.TERM_FIELD_NUMBER) {
+        return null;
+      }
+      entry.setTerm(input.readInt64());
+      return (isCopy ? record.setCopiedEntry(entry) : record.setEntry(entry)).build();
     } catch (IOException malformedField) {
       return null;
     }

@@ -16,6 +16,9 @@ import java.util.List;
 
 /** A directory of the real file system. */
 public final class DiskDirectory implements LogDirectory {
+  /** The JDK copies a heap buffer to a direct one of the same size, which its thread then keeps. */
+  private static final int MAX_HEAP_TRANSFER_BYTES = 256 << 10;
+
   private final Path path;
 
   /** Creates path and its missing parents durably. */
@@ -89,6 +92,11 @@ public final class DiskDirectory implements LogDirectory {
     }
   }
 
+  private static ByteBuffer limitTransfer(ByteBuffer buffer) {
+    int maxBytes = buffer.isDirect() ? Integer.MAX_VALUE : MAX_HEAP_TRANSFER_BYTES;
+    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), maxBytes));
+  }
+
   private record DiskFile(FileChannel channel, PageCacheReader cacheReader) implements LogFile {
     @Override
     public long getSize() throws IOException {
@@ -98,10 +106,11 @@ public final class DiskDirectory implements LogDirectory {
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
       while (target.hasRemaining()) {
-        int byteCount = channel.read(target, position);
+        int byteCount = channel.read(limitTransfer(target), position);
         if (byteCount < 0) {
           throw new EOFException("end of file at position " + position);
         }
+        target.position(target.position() + byteCount);
         position += byteCount;
       }
     }
@@ -114,7 +123,9 @@ public final class DiskDirectory implements LogDirectory {
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
       while (source.hasRemaining()) {
-        position += channel.write(source, position);
+        int byteCount = channel.write(limitTransfer(source), position);
+        source.position(source.position() + byteCount);
+        position += byteCount;
       }
     }
 

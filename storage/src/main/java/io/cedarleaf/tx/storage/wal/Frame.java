@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * to the writer, which adds the checksums.
  */
 final class Frame {
-  private static final int MAX_REUSED_BUFFER_BYTES = 8 << 20;
+  private static final int MAX_REUSED_BUFFER_BYTES = 2 << 20;
   private static final byte[] PAGE_OF_ZEROS = new byte[4096];
 
   private ByteBuffer reusedBuffer = ByteBuffer.allocate(2 * PAGE_OF_ZEROS.length);
@@ -31,6 +31,11 @@ final class Frame {
     this.segment = segment;
     position = segment.sizeBytes;
     buffer = reusedBuffer.clear().position(FRAME_HEADER_BYTES);
+  }
+
+  /** Frees the memory of a frame that was too large for reusedBuffer. */
+  void releaseBuffer() {
+    buffer = reusedBuffer;
   }
 
   Segment getSegment() {

@@ -23,9 +23,9 @@ final class LogFormat {
 
   private static final long SEGMENT_MAGIC = 0x4345444152_57414CL; // "CEDARWAL"
   private static final int FRAME_MAGIC = 0xF7A3E001;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** Version 2 only adds fields to LogRecord. */
+  /** Later versions only add fields to LogRecord. */
   private static final int MIN_FORMAT_VERSION = 1;
 
   /** oldestSequence is the oldest segment that the log needs once this frame is durable. */

@@ -16,7 +16,11 @@ final class LogIndex {
       HardState.newBuilder().setVotedFor(-1).build();
 
   private static final class GroupLog {
-    final EntryLocations locations = new EntryLocations();
+    EntryLocations locations = new EntryLocations();
+
+    /** The entries that {@link EntryRewriter} has copied so far. */
+    EntryLocations copies = new EntryLocations();
+
     HardState hardState = INITIAL_HARD_STATE;
     LogPosition releasedPosition = LogPosition.getDefaultInstance();
 
@@ -38,6 +42,16 @@ final class LogIndex {
     GroupLog log = getOrCreateLog(record.getGroup());
     switch (record.getChangeCase()) {
       case ENTRY -> appendEntry(log, record, segment, position, LogFormat.getRecordBytes(record));
+      case COPIED_ENTRY ->
+          appendCopy(
+              log, record.getCopiedEntry(), segment, position, LogFormat.getRecordBytes(record));
+      case DAMAGED_ENTRY ->
+          appendCopy(log, record.getDamagedEntry(), segment, position, /* sizeBytes= */ 0);
+      case COPIES_COMPLETE -> {
+        log.locations.discardFrom(0);
+        log.locations = log.copies;
+        log.copies = new EntryLocations();
+      }
       case HARD_STATE -> {
         log.hardState = record.getHardState();
         log.mayLackVote = false;
@@ -46,6 +60,7 @@ final class LogIndex {
       case INCOMPLETE -> log.setIncomplete(record.getIncomplete());
       case REMOVED -> {
         log.locations.discardFrom(0);
+        log.copies.discardFrom(0);
         groups.remove(record.getGroup());
       }
       case CHANGE_NOT_SET -> throw new IllegalArgumentException("log record has no change");
@@ -69,15 +84,37 @@ final class LogIndex {
   /** Adds an entry whose data is unreadable. Returns false if it does not fit its group's log. */
   boolean applyDamagedEntry(LogRecord record, Segment segment, long position) {
     GroupLog log = groups.get(record.getGroup());
-    Entry entry = record.getEntry();
+    Entry entry = record.hasEntry() ? record.getEntry() : record.getCopiedEntry();
+    long index = entry.getIndex();
     if (log == null
         || entry.getTerm() > log.hardState.getTerm()
-        || entry.getIndex() <= log.releasedPosition.getIndex()
-        || !log.locations.canAppend(entry.getIndex())) {
+        || index <= log.releasedPosition.getIndex()) {
       return false;
     }
-    appendEntry(log, record, segment, position, /* sizeBytes= */ 0);
-    return true;
+    if (record.hasEntry() && log.locations.canAppend(index)) {
+      appendEntry(log, record, segment, position, /* sizeBytes= */ 0);
+      return true;
+    }
+    if (record.hasCopiedEntry()
+        && (log.copies.endsBefore(index) || index == log.releasedPosition.getIndex() + 1)) {
+      appendCopy(log, entry, segment, position, /* sizeBytes= */ 0);
+      return true;
+    }
+    return false;
+  }
+
+  /** Releases the segments of copies that will not be completed. */
+  void discardCopies() {
+    groups.values().forEach(log -> log.copies.discardFrom(0));
+  }
+
+  /** Returns the size of the records of all retained entries. */
+  long getRetainedBytes() {
+    return groups.values().stream().mapToLong(log -> log.locations.getSizeBytes()).sum();
+  }
+
+  long getEntryCount() {
+    return groups.values().stream().mapToLong(log -> log.locations.size()).sum();
   }
 
   /** Notes that records of any group may be missing at this point of the replay. */
@@ -132,10 +169,23 @@ final class LogIndex {
       GroupLog log, LogRecord record, Segment segment, long position, int sizeBytes) {
     Entry entry = record.getEntry();
     discardReplacedEntries(log, record.getGroup(), entry.getIndex(), entry.getTerm());
-    log.locations.addEntry(
+    addLocation(log.locations, entry, segment, position, sizeBytes);
+  }
+
+  private static void appendCopy(
+      GroupLog log, Entry entry, Segment segment, long position, int sizeBytes) {
+    if (!log.copies.endsBefore(entry.getIndex())) {
+      log.copies.discardFrom(0);
+    }
+    addLocation(log.copies, entry, segment, position, sizeBytes);
+  }
+
+  private static void addLocation(
+      EntryLocations locations, Entry entry, Segment segment, long position, int sizeBytes) {
+    locations.addEntry(
         entry.getIndex(), entry.getTerm(), segment, position, sizeBytes, entry.getData().size());
     if (entry.hasMembership()) {
-      log.locations.setMembership(entry.getIndex(), entry.getMembership());
+      locations.setMembership(entry.getIndex(), entry.getMembership());
     }
   }
 
@@ -164,6 +214,7 @@ final class LogIndex {
   private static void releaseEntries(GroupLog log, LogRecord record) {
     long index = record.getReleasedIndex();
     log.locations.discardThrough(index);
+    log.copies.discardThrough(index);
     if (index == Long.MAX_VALUE) {
       log.releasedPosition = LogPosition.getDefaultInstance();
       log.mayLackEntries = false;

@@ -62,6 +62,7 @@ final class LogRecovery {
       recordProblem(files.getMarkedSequence(), "is missing");
       index.markGap();
     }
+    index.discardCopies();
     directory.sync();
     return segments;
   }
@@ -187,7 +188,7 @@ final class LogRecovery {
         DamageLocator.correctPrefix(payload, LogFormat::decodeRecord)
             ? LogFormat.decodeRecord(payload)
             : DamageLocator.decodeEntryPrefix(payload);
-    if (record == null || record.hasEntry()) {
+    if (record == null || record.hasEntry() || record.hasCopiedEntry()) {
       return record != null && index.applyDamagedEntry(record, segment, position);
     }
     index.applyRecord(record, segment, position);

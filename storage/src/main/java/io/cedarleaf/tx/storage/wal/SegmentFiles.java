@@ -27,14 +27,27 @@ final class SegmentFiles {
   /** The spares at the last deleteUnusedSpares. */
   private List<String> oldSpareNames = List.of();
 
+  private volatile long availableBytes;
+
   SegmentFiles(LogDirectory directory) throws IOException {
     this.directory = directory;
+    measureAvailableBytes();
     newestMark = new NewestSegmentMark(directory);
   }
 
   /** Returns the sequence of the {@link NewestSegmentMark}, or 0. */
   long getMarkedSequence() {
     return newestMark.getSequence();
+  }
+
+  /** Returns the result of the last measureAvailableBytes. Does not block. */
+  long getAvailableBytes() {
+    return availableBytes;
+  }
+
+  void measureAvailableBytes() {
+    availableBytes =
+        directory.getCapacityBytes() == 0 ? Long.MAX_VALUE : directory.getAvailableBytes();
   }
 
   LogFile openFile(String name) throws IOException {

@@ -59,6 +59,9 @@ class WriteAheadLogTest {
         if (seed >= 200 && position % 7 == 0) {
           log.expireSegments();
         }
+        if (seed % 2 == 1 && position % 5 == 0) {
+          log.rewriteOldestEntries();
+        }
         int changePosition = position;
         log.sync(() -> syncedPosition[0] = changePosition);
         environment.runTasks(random.nextInt(4));

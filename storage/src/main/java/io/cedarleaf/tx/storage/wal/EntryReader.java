@@ -1,0 +1,109 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.BackgroundTasks;
+import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.WorkerGroup;
+import io.cedarleaf.tx.storage.proto.LogRecord;
+import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads retained entries from their segments, on background threads. */
+final class EntryReader {
+  private static final int WORKER_COUNT = 2;
+
+  private final LogIndex index;
+  private final StorageEnvironment environment;
+  private final WorkerGroup workers;
+  private final Executor afterSync;
+
+  /** afterSync runs a task once all earlier changes of the log are durable. */
+  EntryReader(
+      LogIndex index,
+      StorageEnvironment environment,
+      BackgroundTasks backgroundTasks,
+      Executor afterSync) {
+    this.index = index;
+    this.environment = environment;
+    this.afterSync = afterSync;
+    workers = new WorkerGroup(backgroundTasks, WORKER_COUNT);
+  }
+
+  /** See {@link WriteAheadLog#readEntries}. */
+  void readEntries(
+      int group, long firstIndex, long lastIndex, long maxBytes, Consumer<List<Entry>> callback) {
+    List<Location> locations = selectLocations(group, firstIndex, lastIndex, maxBytes);
+    locations.forEach(location -> location.segment().referenceCount++);
+    BackgroundTasks.Task read =
+        () -> {
+          List<Entry> entries = readLocations(locations);
+          environment.execute(
+              () -> {
+                locations.forEach(location -> location.segment().referenceCount--);
+                callback.accept(entries);
+              });
+        };
+    // The range may include entries that are still buffered.
+    afterSync.execute(() -> workers.submitTask(read));
+  }
+
+  private List<Location> selectLocations(
+      int group, long firstIndex, long lastIndex, long maxBytes) {
+    List<Location> retained = index.getLocations(group);
+    checkArgument(
+        !retained.isEmpty()
+            && retained.getFirst().index() <= firstIndex
+            && firstIndex <= lastIndex
+            && lastIndex <= retained.getLast().index(),
+        "group=%s does not retain firstIndex=%s to lastIndex=%s",
+        group,
+        firstIndex,
+        lastIndex);
+    var locations = new ArrayList<Location>();
+    long totalBytes = 0;
+    for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
+      Location location = retained.get((int) (entryIndex - retained.getFirst().index()));
+      totalBytes += location.sizeBytes();
+      if (totalBytes > maxBytes && !locations.isEmpty()) {
+        break;
+      }
+      locations.add(location);
+    }
+    return locations;
+  }
+
+  private static List<Entry> readLocations(List<Location> locations) throws IOException {
+    var entries = new ArrayList<Entry>(locations.size());
+    for (Location location : locations) {
+      Entry entry = readEntry(location);
+      if (entry == null || entry.getIndex() != location.index()) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private static @Nullable Entry readEntry(Location location) throws IOException {
+    try {
+      LogRecord record =
+          LogFormat.decodeRecord(
+              LogRecovery.readBytes(
+                  location.segment().getFile(), location.position(), location.sizeBytes()));
+      if (record == null) {
+        return null;
+      }
+      return record.hasCopiedEntry() ? record.getCopiedEntry() : record.getEntry();
+    } catch (EOFException truncatedFile) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.cedarleaf.tx.storage.wal;
+
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.proto.LogRecord;
+import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Copies all entries of a group to the newest segment, so that older segments can be retired. It
+ * holds one step of one group in memory at a time. The originals stay valid until a last record
+ * completes the copies, so a crash keeps either. A group whose entries change is skipped.
+ */
+final class EntryRewriter {
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** A group's entries when it was selected. */
+  private record Range(int group, Location first, Location last) {}
+
+  private final LogIndex index;
+  private final EntryReader reader;
+  private final Consumer<LogRecord.Builder> recordWriter;
+  private final Executor afterSync;
+
+  /** The first is being copied. */
+  private final Queue<Range> ranges = new ArrayDeque<>();
+
+  EntryRewriter(
+      LogIndex index,
+      EntryReader reader,
+      Consumer<LogRecord.Builder> recordWriter,
+      Executor afterSync) {
+    this.index = index;
+    this.reader = reader;
+    this.recordWriter = recordWriter;
+    this.afterSync = afterSync;
+  }
+
+  /**
+   * Starts to copy the groups that use a segment below sequence. Returns false if there are none,
+   * or if earlier copies are in progress.
+   */
+  boolean rewriteEntries(long sequence) {
+    if (!ranges.isEmpty()) {
+      return false;
+    }
+    for (int group : index.getGroups()) {
+      List<Location> locations = index.getLocations(group);
+      if (!locations.isEmpty() && locations.getFirst().segment().sequence < sequence) {
+        ranges.add(new Range(group, locations.getFirst(), locations.getLast()));
+      }
+    }
+    return startNextRange();
+  }
+
+  private boolean startNextRange() {
+    ranges.removeIf(this::hasChanged);
+    Range range = ranges.peek();
+    if (range != null) {
+      readStep(range, range.first().index());
+    }
+    return range != null;
+  }
+
+  private void readStep(Range range, long firstIndex) {
+    reader.readEntries(
+        range.group(),
+        firstIndex,
+        range.last().index(),
+        STEP_BYTES,
+        entries -> writeStep(range, firstIndex, entries));
+  }
+
+  private void writeStep(Range range, long firstIndex, List<Entry> entries) {
+    if (hasChanged(range)) {
+      index.discardCopies();
+      finishRange();
+      return;
+    }
+    entries.forEach(entry -> recordWriter.accept(createRecord(range).setCopiedEntry(entry)));
+    if (entries.isEmpty()) {
+      Location damaged =
+          index.getLocations(range.group()).get((int) (firstIndex - range.first().index()));
+      recordWriter.accept(createRecord(range).setDamagedEntry(damaged.createOutline()));
+    }
+    long nextIndex = firstIndex + Math.max(1, entries.size());
+    if (nextIndex <= range.last().index()) {
+      readStep(range, nextIndex);
+    } else {
+      recordWriter.accept(createRecord(range).setCopiesComplete(true));
+      finishRange();
+    }
+  }
+
+  private void finishRange() {
+    afterSync.execute(
+        () -> {
+          ranges.remove();
+          startNextRange();
+        });
+  }
+
+  private boolean hasChanged(Range range) {
+    List<Location> locations = index.getLocations(range.group());
+    return locations.isEmpty()
+        || !locations.getFirst().equals(range.first())
+        || !locations.getLast().equals(range.last());
+  }
+
+  private static LogRecord.Builder createRecord(Range range) {
+    return LogRecord.newBuilder().setGroup(range.group());
+  }
+}

@@ -33,7 +33,7 @@ final class AsyncStore {
   private static final long WRITE_DELAY_NANOS = 20_000_000;
   private static final int WRITE_BATCH_BYTES = 256 << 10;
   private static final int MAX_REUSED_BATCH_COUNT = 4;
-  private static final int MAX_REUSED_BATCH_BYTES = 4 << 20;
+  private static final int MAX_REUSED_BATCH_BYTES = 1 << 20;
   private static final long MIN_COLLECTION_DELAY_NANOS = 5_000_000;
   private static final long MAX_COLLECTION_DELAY_NANOS = 20_000_000;
 
@@ -80,6 +80,7 @@ final class AsyncStore {
   private final WorkerGroup pointWorkers;
   private final WorkerGroup rangeWorkers;
   private final WorkerGroup flushWorker;
+  private final GarbageLocations garbageLocations;
   private final AtomicLong submittedBytes = new AtomicLong();
   private final Queue<WriteBatch> freeWriteBatches =
       new ArrayBlockingQueue<>(MAX_REUSED_BATCH_COUNT);
@@ -100,6 +101,7 @@ final class AsyncStore {
     this.environment = environment;
     backgroundTasks = new BackgroundTasks(environment);
     store = new BlobStore(base, backgroundTasks);
+    garbageLocations = new GarbageLocations(base::getWriteBufferBytes);
     pointWorkers = new WorkerGroup(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
     flushWorker = new WorkerGroup(backgroundTasks, 1);
@@ -125,6 +127,10 @@ final class AsyncStore {
 
   BlobStore getBlobs() {
     return store;
+  }
+
+  GarbageLocations getGarbageLocations() {
+    return garbageLocations;
   }
 
   /** Runs a query that reads a few rows. */
@@ -327,7 +333,7 @@ final class AsyncStore {
   }
 
   private void reuseWriteBatch(WriteBatch writes) {
-    if (writes.getSizeBytes() <= MAX_REUSED_BATCH_BYTES) {
+    if (writes.getCapacityBytes() <= MAX_REUSED_BATCH_BYTES) {
       writes.clear();
       freeWriteBatches.offer(writes);
     }

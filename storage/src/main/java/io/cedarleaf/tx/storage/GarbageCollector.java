@@ -11,11 +11,8 @@ import io.cedarleaf.tx.storage.proto.GarbageList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Tombstones stay until the tombstone horizon has passed them too.
  */
 final class GarbageCollector {
-  private static final int MAX_REUSED_LIST_COUNT = 8;
-  private static final int MAX_LOCATED_LIST_COUNT = 512;
+  private static final int MAX_REUSED_LIST_COUNT = 2;
+  private static final int MAX_RETAINED_STEP_BYTES = 64 << 10;
   private static final int MAX_STEP_BYTES = 128 << 10;
   private static final long STEP_DELAY_NANOS = 5_000_000;
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
@@ -40,15 +37,8 @@ final class GarbageCollector {
   private final List<GarbageListEncoder> pendingLists = new ArrayList<>();
   private final Deque<GarbageListEncoder> freeLists = new ArrayDeque<>();
 
-  /**
-   * By list key, the blob locations of the list's rows, which spare the blob collector its lookups.
-   * They are never stored, since a list may be exported to a replica with other locations.
-   */
-  private final NavigableMap<byte[], long[]> blobLocations =
-      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-
   /** The result of the one step that runs at a time. */
-  private final WriteBatch stepWrites = new WriteBatch();
+  private WriteBatch stepWrites = new WriteBatch();
 
   private LoadEpoch loadEpoch = new LoadEpoch();
   private boolean collecting;
@@ -58,6 +48,7 @@ final class GarbageCollector {
     this.keys = keys;
     this.store = store;
     this.environment = environment;
+    store.getGarbageLocations().removeGroup(keys);
   }
 
   /** Marks row as garbage for reads at or above timestamp. blobLocation is 0 if unknown. */
@@ -75,9 +66,7 @@ final class GarbageCollector {
     for (int index = 0; index < pendingLists.size(); index++) {
       GarbageListEncoder list = pendingLists.get(index);
       byte[] key = keys.createGarbageKey(list.getMaxTimestamp(), checkpointIndex, index);
-      if (blobLocations.size() < MAX_LOCATED_LIST_COUNT) {
-        blobLocations.put(key, list.copyBlobLocations());
-      }
+      store.getGarbageLocations().addLocations(key, list.copyBlobLocations());
       list.writeList(key, store.openWrites());
       if (freeLists.size() < MAX_REUSED_LIST_COUNT) {
         freeLists.push(list);
@@ -113,6 +102,12 @@ final class GarbageCollector {
     return stopped;
   }
 
+  /** Returns the memory that stays between checkpoints and collections. */
+  long getRetainedBytes() {
+    return stepWrites.getCapacityBytes()
+        + freeLists.stream().mapToLong(GarbageListEncoder::getCapacityBytes).sum();
+  }
+
   private GarbageListEncoder selectList() {
     if (pendingLists.isEmpty() || pendingLists.getLast().isFull()) {
       pendingLists.add(freeLists.isEmpty() ? new GarbageListEncoder() : freeLists.pop());
@@ -136,6 +131,8 @@ final class GarbageCollector {
           if (collecting) {
             store.openWrites().addWrites(deletes);
             environment.schedule(STEP_DELAY_NANOS, nextStep);
+          } else if (stepWrites.getCapacityBytes() > MAX_RETAINED_STEP_BYTES) {
+            stepWrites = new WriteBatch();
           }
         });
   }
@@ -188,7 +185,7 @@ final class GarbageCollector {
 
     /** Returns the covering rows of list. Parsing it as a message would allocate for each row. */
     private List<ByteString> deleteListedRows(byte[] list, WriteBatch deletes) throws IOException {
-      long[] locations = blobLocations.remove(listKey);
+      long[] locations = store.getGarbageLocations().removeLocations(listKey);
       var covering = new ArrayList<ByteString>();
       var input = CodedInputStream.newInstance(list);
       int rowIndex = 0;

@@ -10,6 +10,7 @@ import org.agrona.collections.LongArrayList;
 /** Builds the serialized form of one {@link GarbageList} at a time, in reused memory. */
 final class GarbageListEncoder {
   private static final int MAX_KEY_COUNT = 1024;
+  private static final int MAX_LIST_BYTES = 32 << 10;
 
   private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
   private final LongArrayList blobLocations = new LongArrayList();
@@ -27,7 +28,11 @@ final class GarbageListEncoder {
   }
 
   boolean isFull() {
-    return keyCount == MAX_KEY_COUNT;
+    return keyCount == MAX_KEY_COUNT || sizeBytes >= MAX_LIST_BYTES;
+  }
+
+  long getCapacityBytes() {
+    return buffer.capacity() + (long) Long.BYTES * blobLocations.capacity();
   }
 
   long getMaxTimestamp() {

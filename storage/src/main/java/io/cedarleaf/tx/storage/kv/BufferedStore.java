@@ -9,8 +9,10 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +35,6 @@ public final class BufferedStore implements KeyValueStore {
 
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
-
-  private final IntArrayList drainAddresses = new IntArrayList();
 
   private WriteBuffer active = new WriteBuffer();
   private @Nullable WriteBuffer frozen;
@@ -120,8 +120,17 @@ public final class BufferedStore implements KeyValueStore {
     base.close();
   }
 
+  /** Returns the memory of the buffers, without those that only a view still holds. */
+  synchronized long getCapacityBytes() {
+    return Stream.of(active, frozen, drained)
+        .filter(Objects::nonNull)
+        .mapToLong(WriteBuffer::getCapacityBytes)
+        .sum();
+  }
+
   private synchronized long addWrites(WriteBatch batch) {
     active.addWrites(batch);
+    active.trimCapacity(getWriteBufferBytes());
     activeBytes = active.getSizeBytes();
     return activeBytes;
   }
@@ -207,14 +216,15 @@ public final class BufferedStore implements KeyValueStore {
     base.flush();
     synchronized (this) {
       frozen = null;
-      drained = buffer;
+      // A large batch can leave a buffer far above its limit.
+      drained = buffer.getSizeBytes() <= getWriteBufferBytes() / 8 * 9 ? buffer : null;
     }
   }
 
   private void drainTable(WriteBuffer buffer, Table table) {
-    buffer.listAddresses(table, drainAddresses);
-    if (!drainAddresses.isEmpty()) {
-      base.writeSorted(table, buffer.getWrites(), drainAddresses);
+    IntArrayList addresses = buffer.listAddresses(table);
+    if (!addresses.isEmpty()) {
+      base.writeSorted(table, buffer.getWrites(), addresses);
     }
   }
 

@@ -8,8 +8,9 @@ import java.util.Arrays;
  */
 final class PrefixTable {
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
+  private static final int MIN_SLOT_COUNT = 8;
 
-  private long[] entries = new long[8];
+  private long[] entries = new long[MIN_SLOT_COUNT];
   private int entryCount;
 
   /** Returns 0 if prefix has no list. */
@@ -34,6 +35,11 @@ final class PrefixTable {
     return entryCount;
   }
 
+  /** Returns the memory beyond that of an empty table. */
+  long getGrownBytes() {
+    return (long) Long.BYTES * (entries.length - MIN_SLOT_COUNT);
+  }
+
   /** Writes getEntryCount entries to the start of output, in no particular order. */
   void copyEntries(long[] output) {
     int count = 0;
@@ -45,8 +51,8 @@ final class PrefixTable {
 
   /** Keeps the memory, unless most of it was unused. */
   void clear() {
-    if (entries.length > 8 * (entryCount + 1)) {
-      entries = new long[entries.length / 2];
+    if (entries.length > MIN_SLOT_COUNT * (entryCount + 1)) {
+      entries = new long[MIN_SLOT_COUNT * Integer.highestOneBit(entryCount + 1)];
     } else {
       Arrays.fill(entries, 0);
     }

@@ -19,6 +19,9 @@ public final class WriteArena {
 
   private int chunkIndex;
 
+  /** The capacity of the chunks below chunkIndex. */
+  private long fullChunkBytes;
+
   WriteArena() {}
 
   /** Fills sizes with those of the writes at the addresses from index start on, up to the last. */
@@ -45,19 +48,19 @@ public final class WriteArena {
   int addWrite(WriteBatch source, int position) {
     WriteBatch chunk = chunks.get(chunkIndex);
     if (chunk.getSizeBytes() + source.getNextPosition(position) - position > CHUNK_BYTES) {
+      fullChunkBytes += chunk.getCapacityBytes();
       if (++chunkIndex == chunks.size()) {
         chunks.add(new WriteBatch(CHUNK_BYTES));
       }
       chunk = chunks.get(chunkIndex);
     }
-    int address = getSizeBytes();
+    int address = Math.multiplyExact(chunkIndex, 1 << POSITION_BITS) + chunk.getSizeBytes();
     chunk.addWrite(source, position);
     return address;
   }
 
-  int getSizeBytes() {
-    return Math.multiplyExact(chunkIndex, 1 << POSITION_BITS)
-        + chunks.get(chunkIndex).getSizeBytes();
+  long getSizeBytes() {
+    return fullChunkBytes + chunks.get(chunkIndex).getSizeBytes();
   }
 
   WriteBatch getChunk(int address) {
@@ -68,8 +71,25 @@ public final class WriteArena {
     return address & ((1 << POSITION_BITS) - 1);
   }
 
+  long getCapacityBytes() {
+    return chunks.stream().mapToLong(WriteBatch::getCapacityBytes).sum();
+  }
+
+  /** Releases the unused chunks that end above maxBytes. */
+  void trimCapacity(long maxBytes) {
+    while (chunks.size() > chunkIndex + 1 && (long) chunks.size() * CHUNK_BYTES > maxBytes) {
+      chunks.removeLast();
+    }
+  }
+
+  /** Keeps the chunks, except those that a large write has enlarged. */
   void clear() {
+    chunks.removeIf(chunk -> chunk.getCapacityBytes() > CHUNK_BYTES);
+    if (chunks.isEmpty()) {
+      chunks.add(new WriteBatch());
+    }
     chunks.forEach(WriteBatch::clear);
     chunkIndex = 0;
+    fullChunkBytes = 0;
   }
 }

@@ -139,6 +139,10 @@ public final class WriteBatch {
     return sizeBytes;
   }
 
+  public int getCapacityBytes() {
+    return buffer.capacity();
+  }
+
   public boolean hasRangeDeletion() {
     return hasRangeDeletion;
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteBuffer {
   private static final int MAX_HEIGHT = 9;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int PREFIX_TABLE_BYTES_PER_LIST = 24;
+  private static final int MIN_NODES_LENGTH = 256;
 
   /** The lists of one table and group. */
   private static final class Section {
@@ -45,14 +45,13 @@ final class WriteBuffer {
   private final Long2ObjectHashMap<Section> sectionsById = new Long2ObjectHashMap<>();
 
   private final NavigableMap<Long, Section> orderedSections = new TreeMap<>();
-  private int[] nodes = new int[256];
+  private int[] nodes = new int[MIN_NODES_LENGTH];
   private int nodeLimit = 1;
-  private int listCount;
+  private long prefixTableBytes;
+  private final int[] writeCountsByTable = new int[Table.values().length];
 
-  /** Reused by addWrites and listAddresses. */
-  private final IntArrayList batchHeads = new IntArrayList();
-
-  private long[] sortedHeads = {};
+  /** Reused by addWrites. */
+  private IntArrayList batchHeads = new IntArrayList();
 
   /** Open cursors and views, which prevent reuse. Guarded by the {@link BufferedStore}. */
   int readerCount;
@@ -73,16 +72,27 @@ final class WriteBuffer {
       }
       moveFinger(section, head, batch, position);
       insertNode(section.finger, writes.addWrite(batch, position));
+      writeCountsByTable[batch.getTable(position).getId()]++;
       position = batch.getNextPosition(position);
     }
   }
 
   synchronized boolean isEmpty() {
-    return listCount == 0;
+    return nodeLimit == 1;
   }
 
+  /** Includes the unused part of the index, but not the unused chunks. */
   synchronized long getSizeBytes() {
-    return writes.getSizeBytes() + 4L * nodeLimit + (long) PREFIX_TABLE_BYTES_PER_LIST * listCount;
+    return writes.getSizeBytes() + getIndexBytes();
+  }
+
+  synchronized long getCapacityBytes() {
+    return writes.getCapacityBytes() + getIndexBytes();
+  }
+
+  /** Releases the unused chunks that, together with the index, exceed maxBytes. */
+  synchronized void trimCapacity(long maxBytes) {
+    writes.trimCapacity(maxBytes - getIndexBytes());
   }
 
   /** Returns the limit at which a cursor sees exactly the writes made so far. */
@@ -90,14 +100,21 @@ final class WriteBuffer {
     return nodeLimit;
   }
 
+  /** Keeps the memory that the same writes would need again. */
   synchronized void clear() {
     writes.clear();
+    prefixTableBytes = 0;
     for (Section section : orderedSections.values()) {
       section.heads.clear();
       section.fingerHead = 0;
+      prefixTableBytes += section.heads.getGrownBytes();
+    }
+    if (nodes.length > Math.max(MIN_NODES_LENGTH, 2L * nodeLimit)) {
+      nodes = new int[Math.max(MIN_NODES_LENGTH, nodeLimit)];
     }
     nodeLimit = 1;
-    listCount = 0;
+    Arrays.fill(writeCountsByTable, 0);
+    batchHeads = new IntArrayList();
   }
 
   /** Returns what listAddresses refers to. */
@@ -106,11 +123,13 @@ final class WriteBuffer {
   }
 
   /**
-   * Sets addresses to those of the writes to table, in key order and newest first. For one thread,
+   * Returns the addresses of the writes to table, in key order and newest first. For one thread,
    * after the last write; it takes no lock, so that cursors need not wait for it.
    */
-  void listAddresses(Table table, IntArrayList addresses) {
-    addresses.clear();
+  IntArrayList listAddresses(Table table) {
+    var addresses =
+        new IntArrayList(writeCountsByTable[table.getId()], IntArrayList.DEFAULT_NULL_VALUE);
+    long[] sortedHeads = {};
     for (Section section :
         orderedSections
             .subMap(getSectionId(table, 0), true, getSectionId(table, -1), true)
@@ -129,6 +148,7 @@ final class WriteBuffer {
         }
       }
     }
+    return addresses;
   }
 
   /** Opens a cursor that ends with the prefix of the seek key. */
@@ -139,6 +159,10 @@ final class WriteBuffer {
   /** Opens a cursor over the whole table. It sorts the prefixes of each group that it reaches. */
   Cursor openOrderedCursor(Table table, int limit) {
     return new Cursor(table, limit, /* crossesPrefixes= */ true);
+  }
+
+  private long getIndexBytes() {
+    return (long) Integer.BYTES * nodes.length + prefixTableBytes;
   }
 
   private static long getSectionId(Table table, long prefix) {
@@ -165,8 +189,9 @@ final class WriteBuffer {
     if (head == 0) {
       head = allocateNode(MAX_HEIGHT);
       Arrays.fill(nodes, head, nodeLimit, 0);
+      prefixTableBytes -= section.heads.getGrownBytes();
       section.heads.addHead(prefix, head);
-      listCount++;
+      prefixTableBytes += section.heads.getGrownBytes();
     }
     return head;
   }
@@ -229,7 +254,7 @@ final class WriteBuffer {
 
   private int allocateNode(int length) {
     if (nodeLimit + length > nodes.length) {
-      nodes = Arrays.copyOf(nodes, 2 * nodes.length);
+      nodes = Arrays.copyOf(nodes, nodes.length + nodes.length / 4);
     }
     nodeLimit += length;
     return nodeLimit - length;

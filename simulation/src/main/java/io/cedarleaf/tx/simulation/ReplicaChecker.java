@@ -1,8 +1,16 @@
 package io.cedarleaf.tx.simulation;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.storage.BackgroundTasks;
+import io.cedarleaf.tx.storage.blob.BlobStore;
+import io.cedarleaf.tx.storage.kv.DamageException;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.storage.kv.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +30,7 @@ final class ReplicaChecker {
 
   /** Runs until the replicas of each group have applied one index, and fails if they differ. */
   void compareReplicas() {
+    checkBlobs();
     cluster
         .getGroups()
         .forEach(
@@ -35,6 +44,38 @@ final class ReplicaChecker {
   void checkScrubberFindings() {
     if (cluster.getEventCounts().getOrDefault("replica_mismatch_found", 0L) > 0) {
       throw new SimulationFailure("a comparison found replicas with different data");
+    }
+  }
+
+  /**
+   * Fails if a replica has recovered although it lacks a blob. Reads copies of the disks, since a
+   * node would repair what it finds. Only a corrupted file may stay unnoticed.
+   */
+  private void checkBlobs() {
+    for (int group : cluster.getGroups().toArray()) {
+      for (SimulatedNode node : cluster.getReplicaNodes(group)) {
+        MemoryStore store = node.getDisk().getStore(group);
+        if (!store.hasCorruptedBlobFile() && !node.hasDamage(group)) {
+          try {
+            readValues(store.copy(), group);
+          } catch (DamageException damage) {
+            throw new SimulationFailure(
+                "node %d has not repaired group=%d: %s"
+                    .formatted(node.getId(), group, damage.getMessage()));
+          }
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("NullAway") // Reads start no background task.
+  private static void readValues(MemoryStore rows, int group) {
+    try (var store = new BlobStore(rows, new BackgroundTasks(null));
+        View snapshot = store.openSnapshot(Ints.toByteArray(group + 1))) {
+      Cursor cursor = snapshot.getCursor(Table.DATA);
+      for (byte[] key = cursor.seek(Ints.toByteArray(group)); key != null; key = cursor.next()) {
+        cursor.getValue();
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +91,7 @@ class ReleaseUpgradeTest {
 
     startNodes();
     replayExchanges("exchanges");
+    checkReplicasAgree();
     List<Integer> saveCounts = checkInterruptedSaves();
     commitStagedTransactions();
     for (int index = 0; index < 30; index++) {
@@ -135,7 +137,10 @@ class ReleaseUpgradeTest {
                   "-Xmx512m",
                   "-XX:TieredStopAtLevel=1",
                   "-Djdk.net.hosts.file=" + directory.resolve("hosts")),
-              options.valueStream().map(JsonNode::asString).toList());
+              Stream.concat(
+                      options.valueStream().map(JsonNode::asString),
+                      Stream.of("--scrub-interval=1s"))
+                  .toList());
     }
     while (!canReadAllShards()) {
       for (NodeProcess node : nodes) {
@@ -143,6 +148,29 @@ class ReleaseUpgradeTest {
       }
       Thread.sleep(100);
     }
+  }
+
+  /** A conversion that left the replicas with different rows would stop their group. */
+  private void checkReplicasAgree() throws Exception {
+    long startNanos = System.nanoTime();
+    double elapsedSeconds;
+    do {
+      Thread.sleep(100);
+      elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+      for (NodeProcess node : nodes) {
+        assertThat(node.getLogFile()).content().doesNotContain("match no majority");
+      }
+    } while (readOldestComparisonAgeSeconds() >= elapsedSeconds);
+  }
+
+  private double readOldestComparisonAgeSeconds() throws Exception {
+    return TestCluster.sendRequest(endpoint, "GET", "/metrics", "")
+        .text()
+        .lines()
+        .filter(line -> line.startsWith("cedartx_replica_comparison_age_seconds"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .max()
+        .orElseThrow();
   }
 
   private boolean canReadAllShards() throws Exception {

@@ -32,6 +32,7 @@ public final class BufferedStore implements KeyValueStore {
   private final Executor backgroundExecutor;
   private final Runnable beforeDrain;
   private final FailureLatch failureLatch = new FailureLatch();
+  private final BacklogSuspension drainSuspension;
 
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
@@ -45,6 +46,7 @@ public final class BufferedStore implements KeyValueStore {
   public BufferedStore(KeyValueStore base, Executor backgroundExecutor, Runnable beforeDrain) {
     this.beforeDrain = beforeDrain;
     this.base = base;
+    drainSuspension = new BacklogSuspension(base.getIoBudget());
     this.backgroundExecutor = backgroundExecutor;
   }
 
@@ -55,7 +57,9 @@ public final class BufferedStore implements KeyValueStore {
   @Override
   public void write(WriteBatch batch) {
     if (batch.hasRangeDeletion()) {
-      changeBase(() -> deleteRanges(batch));
+      try (var _ = getIoBudget().suspendPacing()) {
+        changeBase(() -> deleteRanges(batch));
+      }
     } else if (addWrites(batch) >= getWriteBufferBytes()) {
       freezeActiveBuffer();
       backgroundExecutor.execute(this::drainFrozenBuffer);
@@ -99,6 +103,11 @@ public final class BufferedStore implements KeyValueStore {
   }
 
   @Override
+  public IoBudget getIoBudget() {
+    return base.getIoBudget();
+  }
+
+  @Override
   public BlobOptions getBlobOptions() {
     return base.getBlobOptions();
   }
@@ -117,6 +126,7 @@ public final class BufferedStore implements KeyValueStore {
 
   @Override
   public void close() {
+    drainSuspension.setBehind(false);
     base.close();
   }
 
@@ -132,6 +142,7 @@ public final class BufferedStore implements KeyValueStore {
     active.addWrites(batch);
     active.trimCapacity(getWriteBufferBytes());
     activeBytes = active.getSizeBytes();
+    drainSuspension.setBehind(frozen != null && activeBytes >= getWriteBufferBytes() / 4 * 3);
     return activeBytes;
   }
 
@@ -216,6 +227,7 @@ public final class BufferedStore implements KeyValueStore {
     base.flush();
     synchronized (this) {
       frozen = null;
+      drainSuspension.setBehind(false);
       // A large batch can leave a buffer far above its limit.
       drained = buffer.getSizeBytes() <= getWriteBufferBytes() / 8 * 9 ? buffer : null;
     }

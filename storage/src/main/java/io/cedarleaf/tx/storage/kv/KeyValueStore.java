@@ -119,6 +119,11 @@ public interface KeyValueStore extends AutoCloseable {
 
   BlobOptions getBlobOptions();
 
+  /** Returns the budget that all background I/O of the node shares. */
+  default IoBudget getIoBudget() {
+    return IoBudget.UNPACED;
+  }
+
   /** Opens a cheap view whose cursors end with the {@link Table#PREFIX_BYTES} of the seek key. */
   View openPrefixView();
 

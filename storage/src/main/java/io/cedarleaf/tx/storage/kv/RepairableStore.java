@@ -129,6 +129,11 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
+  public IoBudget getIoBudget() {
+    return resources.ioBudget;
+  }
+
+  @Override
   public BlobOptions getBlobOptions() {
     return blobOptions;
   }

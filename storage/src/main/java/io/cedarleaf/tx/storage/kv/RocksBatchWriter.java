@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.kv;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.collections.IntArrayList;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
@@ -15,17 +16,22 @@ final class RocksBatchWriter {
   /** Fetching this many scattered writes in one loop overlaps their cache misses. */
   private static final int PREFETCHED_WRITE_COUNT = 128;
 
-  private static final int SORTED_BATCH_BYTES = 256 << 10;
+  private static final int SORTED_BATCH_BYTES = 64 << 10;
 
   private final RocksDB database;
   private final List<ColumnFamilyHandle> columnFamilies;
   private final WriteOptions options;
+  private final IoBudget ioBudget;
   private final ByteBuffer key = ByteBuffer.allocateDirect(Short.MAX_VALUE);
   private final ByteBuffer value = ByteBuffer.allocateDirect(Short.MAX_VALUE);
   private final int[] writeSizes = new int[PREFETCHED_WRITE_COUNT];
 
   RocksBatchWriter(
-      RocksDB database, List<ColumnFamilyHandle> columnFamilies, WriteOptions options) {
+      RocksDB database,
+      List<ColumnFamilyHandle> columnFamilies,
+      WriteOptions options,
+      IoBudget ioBudget) {
+    this.ioBudget = ioBudget;
     this.database = database;
     this.columnFamilies = columnFamilies;
     this.options = options;
@@ -58,6 +64,8 @@ final class RocksBatchWriter {
             && writes.getKeyPrefix(address) != writes.getKeyPrefix(previous)) {
           database.write(options, output);
           output.clear();
+          // Yields the core to the loops about every half millisecond.
+          LockSupport.parkNanos(ioBudget.getDatabaseNanos(outputBytes) / 2);
           outputBytes = 0;
         }
         addWrite(output, writes.getChunk(address), WriteArena.getPosition(address));

@@ -5,9 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.Cache;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
 /** The memory and the settings that all RocksDB instances of a node share. Close it after them. */
@@ -38,10 +42,20 @@ public final class RocksResources implements AutoCloseable {
   static final int BACKGROUND_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 6);
 
+  /** At 64 MiB/s, RocksDB then writes about 256 KiB at a time. */
+  private static final long REFILL_PERIOD_MICROS = 4_000;
+
+  private static final long RATE_UPDATE_PERIOD_MILLIS = 250;
+
   final Semaphore drainPermits = new Semaphore(BACKGROUND_THREAD_COUNT, /* fair= */ true);
   final Cache cache;
+  final RateLimiter rateLimiter;
+  final IoBudget ioBudget;
   final Duration maxFileAge;
   final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService rateUpdater =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("io-budget").factory());
   private final long memoryBytes;
   private final long maxDiskBytes;
 
@@ -70,6 +84,14 @@ public final class RocksResources implements AutoCloseable {
     RocksDB.loadLibrary();
     cache = new HyperClockCache(memoryBytes / 4, /* estimatedEntryCharge= */ 0, -1, false);
     this.memoryBytes = memoryBytes;
+    rateLimiter = new RateLimiter(IoBudget.MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
+    ioBudget = new IoBudget(System::nanoTime, this::setDatabaseRate);
+    var _ =
+        rateUpdater.scheduleWithFixedDelay(
+            () -> ioBudget.updateRates(rateLimiter.getTotalBytesThrough()),
+            RATE_UPDATE_PERIOD_MILLIS,
+            RATE_UPDATE_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Returns the size limit of a table file, and so of a flush, on a disk of capacityBytes. */
@@ -91,6 +113,19 @@ public final class RocksResources implements AutoCloseable {
 
   @Override
   public void close() {
+    rateUpdater.close();
+    synchronized (rateUpdater) {
+      rateLimiter.close();
+    }
     cache.close();
+  }
+
+  /** A suspension may end after close, when the native call would crash the process. */
+  private void setDatabaseRate(long bytesPerSecond) {
+    synchronized (rateUpdater) {
+      if (rateLimiter.isOwningHandle()) {
+        rateLimiter.setBytesPerSecond(bytesPerSecond);
+      }
+    }
   }
 }

@@ -21,6 +21,7 @@ class WriteBufferMemoryTest {
   @BeforeEach
   void openStore(@TempDir Path directory) throws IOException {
     store = new BufferedStore(RocksStore.open(directory, resources), Runnable::run, () -> {});
+    var _ = store.getIoBudget().suspendPacing();
   }
 
   @AfterEach

@@ -154,6 +154,7 @@ final class Leader {
     }
     if (heartbeatDue) {
       peers.getReplicators().forEach(Replicator::requestPeriodicHeartbeat);
+      PresenceProbes.sendProbes(state, peers);
       timeoutNowDue = true;
     }
     // A leader that is no voter stays until the voters hold its log, so that one of them can win.
@@ -180,7 +181,8 @@ final class Leader {
 
   void extendAbsences(long tickCount) {
     for (Replicator replicator : peers.getReplicators()) {
-      if (!replicator.isResponsive()) {
+      if (replicator.getAbsentTicks() >= state.options.minElectionTicks()
+          && !replicator.isResponsive()) {
         replicator.setAbsentTicks(replicator.getAbsentTicks() + tickCount);
       }
     }

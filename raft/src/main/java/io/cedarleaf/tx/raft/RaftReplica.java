@@ -90,6 +90,10 @@ public final class RaftReplica {
       }
       return;
     }
+    if (message.getControl().hasPresenceProbe()) {
+      PresenceProbes.handleProbe(state, leader, message);
+      return;
+    }
     boolean isNewProcess = state.peerHistory.recordMessage(message);
     boolean stale = message.getTerm() < getTerm();
     if (!stale && message.getControl().hasVoteRequest() && elector.isDisruptive(message)) {
@@ -448,7 +452,7 @@ public final class RaftReplica {
       }
       case VOTE_GRANT -> elector.handleGrant(message);
       case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getControl().getTimeoutNow());
-      case START_NOTICE, SUPERSEDED_NOTICE, BODY_NOT_SET -> {}
+      case START_NOTICE, SUPERSEDED_NOTICE, PRESENCE_PROBE, BODY_NOT_SET -> {}
     }
   }
 

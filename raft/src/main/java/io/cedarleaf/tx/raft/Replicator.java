@@ -99,7 +99,7 @@ final class Replicator {
     return state.nowTick - contactTick < options.minElectionTicks();
   }
 
-  /** Returns for how long the peer has been silent, or a voter that neither counts nor advances. */
+  /** Returns for how long no voter has reached the peer, or it has neither counted nor advanced. */
   long getAbsentTicks() {
     return state.nowTick - presenceTick;
   }
@@ -119,6 +119,11 @@ final class Replicator {
     if (awaitsAdmission ? 0 < matchIndex && matchIndex < index : !isLate) {
       presenceTick = state.nowTick;
     }
+  }
+
+  /** Records that the peer has answered a probe of sendTick through another voter. */
+  void recordProbeAnswer(long sendTick) {
+    presenceTick = Math.max(presenceTick, sendTick);
   }
 
   /** Returns whether the peer is healthy and has been sent the whole committed log. */

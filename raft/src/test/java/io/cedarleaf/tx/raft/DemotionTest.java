@@ -74,6 +74,44 @@ final class DemotionTest {
   }
 
   @Test
+  void keepsAVoterThatAnotherVoterReaches() {
+    cutLinkBetweenAAndC();
+    cluster.runTicks(DEMOTION_TICKS);
+    nodeA.runTurn(raft -> raft.reportSkippedTicks(DEMOTION_TICKS));
+    cluster.runTicks(100);
+    long index = cluster.commitValue();
+    assertThat(nodeA.isLeader()).isTrue();
+
+    nodeA.stop();
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+  }
+
+  @Test
+  void demotesAVoterThatDiesBehindACutLinkDespiteLateProbes() {
+    cutLinkBetweenAAndC();
+    cluster.runTicks(100);
+    List<RaftMessage> probes =
+        cluster.deliveredMessages.stream()
+            .filter(message -> message.getControl().hasPresenceProbe())
+            .toList();
+    assertThat(probes).isNotEmpty();
+    nodeC.stop();
+    cluster.runTicks(DEMOTION_TICKS / 2);
+    probes.forEach(cluster::deliverMessage);
+    cluster.runTicks(DEMOTION_TICKS / 2);
+    assertThat(nodeA.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
+  }
+
+  /** The new process counts for nothing, and the leader cannot admit it. */
+  @Test
+  void demotesAVoterThatRestartsBehindACutLink() {
+    cutLinkBetweenAAndC();
+    nodeC.restartWith(nodeC.disk);
+    cluster.runTicks(DEMOTION_TICKS);
+    assertThat(nodeA.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
+  }
+
+  @Test
   void countsSkippedTicksOnlyForUnresponsiveVoters() {
     nodeC.stop();
     nodeA.runTurn(raft -> raft.reportSkippedTicks(DEMOTION_TICKS));
@@ -205,6 +243,11 @@ final class DemotionTest {
       slowNode.completeWrite();
     }
     assertThat(leader.getNamedNonce(2)).isEqualTo(slowNode.replica.getNonce());
+  }
+
+  private void cutLinkBetweenAAndC() {
+    cluster.blockedMessages =
+        message -> involvesNode(message, nodeA.id) && involvesNode(message, nodeC.id);
   }
 
   private void demoteNodeC() {

@@ -116,7 +116,32 @@ final class Simulation {
           cluster.nodes);
       runTick();
     }
+    if (demotesVoters && cluster.options.demotionTicks() > cluster.options.maxElectionTicks()) {
+      checkCutLink();
+    }
     return cluster.checker.eventCounts;
+  }
+
+  /** Requires that a voter which only the leader cannot reach outlasts the demotion delay. */
+  private void checkCutLink() {
+    TestNode leader = cluster.getLeader();
+    if (leader == null || leader.replica.getMembership().getVoterIdsCount() < 3) {
+      return;
+    }
+    TestNode voter = cluster.getNode(chooseFrom(leader.replica.getMembership().getVoterIdsList()));
+    if (leader.getNamedNonce(voter.id) != voter.replica.getNonce()) {
+      return;
+    }
+    blockedLinks.addAll(List.of(new Link(leader, voter), new Link(voter, leader)));
+    for (int i = 0; i < 2 * cluster.options.demotionTicks(); i++) {
+      runTick();
+    }
+    verify(
+        !leader.replica.getMembership().getDemotedIdsList().contains(voter.id),
+        "nodeId=%s was demoted although other voters reach it: %s",
+        voter.id,
+        cluster.nodes);
+    cluster.checker.countEvent("cut link");
   }
 
   private boolean hasConverged(long index) {

@@ -30,6 +30,7 @@ final class SimulationTest {
         .containsKeys(
             "all-voter membership",
             "confirmation",
+            "cut link",
             "damaged store",
             "membership with a demoted voter",
             "superseded",

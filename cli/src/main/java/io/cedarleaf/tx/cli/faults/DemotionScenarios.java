@@ -8,7 +8,7 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.List;
 
-/** Outages that outlast the demotion delay. */
+/** Outages and cut links that outlast the demotion delay. */
 final class DemotionScenarios {
   private static final int NODE_A = 0;
   private static final int NODE_B = 1;
@@ -23,6 +23,22 @@ final class DemotionScenarios {
   DemotionScenarios(ScenarioRun run) {
     this.run = run;
     cluster = run.cluster;
+  }
+
+  /** Each of nodes A and C leads some groups, and node B reaches both. */
+  void runCutLink() throws IOException, InterruptedException {
+    List<KeyRecord> expected = run.commitAndReadCounters();
+    run.proxies.blockLinks(
+        FaultInjector.selectLinksOf(NODE_A).and(FaultInjector.selectLinksOf(NODE_C)));
+    Thread.sleep(DEMOTION_DURATION);
+    long demotionCount =
+        run.fetchEventCount(NODE_A, "voter_demoted") + run.fetchEventCount(NODE_C, "voter_demoted");
+    run.addFinding(demotionCount == 0, "%d voters were demoted behind the cut link", demotionCount);
+
+    cluster.getNode(NODE_A).kill();
+    cluster.waitUntil(ClusterStatus::serving, LocalCluster.START_TIMEOUT);
+    run.addFinding(run.readCounters().equals(expected), "without A, every commit is readable");
+    run.commitAndReadCounters();
   }
 
   /** Node A keeps the voters {A, B}, while B and the trusted node C commit without it. */

@@ -28,6 +28,7 @@ final class ScenarioCommand implements Callable<Integer> {
     OLD_DISKS,
     WIPED_NODE,
     TRUSTED_DEMOTED_NODE,
+    CUT_LINK,
     CONTENTION,
     OVERLOAD;
 
@@ -68,6 +69,7 @@ final class ScenarioCommand implements Callable<Integer> {
         case OLD_DISKS -> new DiskScenarios(run).runOldDisks();
         case WIPED_NODE -> new DiskScenarios(run).runWipedNode();
         case TRUSTED_DEMOTED_NODE -> new DemotionScenarios(run).runTrustedDemotedNode();
+        case CUT_LINK -> new DemotionScenarios(run).runCutLink();
         case CONTENTION -> new LoadScenarios(run).runContention();
         case OVERLOAD -> new LoadScenarios(run).runOverload(nodeCpus);
       }

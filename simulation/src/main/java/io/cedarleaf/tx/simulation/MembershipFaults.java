@@ -166,20 +166,8 @@ final class MembershipFaults {
           .anyMatch(replica -> replica.getGroup() == group && replica.getRecovering())) {
         cluster.logEvent("the disk of node " + nodeId + " is trusted");
         cluster.countEvent("disk_trusted");
-        node.trustDisk(/* acceptDataLoss= */ isLostNewReplica(node, group));
+        node.trustDisk(/* acceptDataLoss= */ false);
       }
     }
-  }
-
-  /** A replica that a move added, and that was still empty at a start, looks like a wiped one. */
-  private boolean isLostNewReplica(SimulatedNode node, int group) {
-    return Sharding.getPlacement(cluster.getMap(), group)
-            .getMove()
-            .getAddedNodeIdsList()
-            .contains(node.getId())
-        && node.getReplicaStatuses().stream()
-            .anyMatch(
-                replica ->
-                    replica.getGroup() == group && replica.getLost() && replica.getLastIndex() > 0);
   }
 }

@@ -120,6 +120,25 @@ class MembershipTest {
   }
 
   @Test
+  void remembersAcrossAPowerCutThatAnAddedReplicaIsNew() {
+    SimulatedNode node = stopNodeOnceAMoveAddsIt();
+    node.start();
+    assertThat(waitForFirstReplica(node).getLost()).isFalse();
+    operator.waitUntilSettled();
+    assertThat(node.getDisk().marks().listFiles()).isEmpty();
+  }
+
+  @Test
+  void countsAnAddedReplicaOnAWipedDiskAsLost() {
+    SimulatedNode node = stopNodeOnceAMoveAddsIt();
+    ClusterMap map = node.getStoredMap();
+    node.wipeDisk();
+    node.storeMap(map);
+    node.start();
+    assertThat(waitForFirstReplica(node).getLost()).isTrue();
+  }
+
+  @Test
   void rebuildsAndDecommissionsADemotedNode() {
     startCluster(3, 1);
     cluster.getNode(0).destroy();
@@ -317,6 +336,26 @@ class MembershipTest {
     client = cluster.createClient();
     cluster.waitUntilReady();
     writeValues(2);
+  }
+
+  /** Cuts the power after the map is stored, and before the replica is created. */
+  private SimulatedNode stopNodeOnceAMoveAddsIt() {
+    startCluster(3, 1);
+    cluster.getNode(0).destroy();
+    operator.joinSpareNodes();
+    SimulatedNode node = cluster.getNode(3);
+    assertThat(
+            cluster.runUntil(
+                () -> !SimulatedOperator.listGroups(node.getStoredMap(), node.getId()).isEmpty(),
+                SECOND.multipliedBy(30)))
+        .isTrue();
+    node.cutPower();
+    return node;
+  }
+
+  private ReplicaStatus waitForFirstReplica(SimulatedNode node) {
+    cluster.runUntil(() -> !node.getReplicaStatuses().isEmpty(), SECOND);
+    return node.getReplicaStatuses().getFirst();
   }
 
   private void writeValues(int count) {

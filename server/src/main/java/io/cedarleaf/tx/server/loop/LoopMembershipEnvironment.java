@@ -10,7 +10,11 @@ import java.util.random.RandomGenerator;
 
 /** Gives the membership classes the network and disk of one loop. */
 record LoopMembershipEnvironment(
-    LoopContext context, LoopEnvironment environment, Outbox outbox, LocalFrames localFrames)
+    LoopContext context,
+    LoopEnvironment environment,
+    Outbox outbox,
+    LocalFrames localFrames,
+    ReplicaMarks marks)
     implements MembershipEnvironment {
   @Override
   public int getNodeId() {
@@ -37,6 +41,6 @@ record LoopMembershipEnvironment(
 
   @Override
   public void storeMap(ClusterMap map) {
-    environment.storeMap(map);
+    marks.markAddedReplicas(map, () -> environment.storeMap(map));
   }
 }

@@ -113,7 +113,7 @@ public final class NodeLoop implements AutoCloseable {
                 environment::listFileChecks));
     balancer = new LeaderBalancer(context, disk, outbox, snapshotSender, replicasByGroup.values());
     var membershipEnvironment =
-        new LoopMembershipEnvironment(context, environment, outbox, localFrames);
+        new LoopMembershipEnvironment(context, environment, outbox, localFrames, disk.getMarks());
     mapAgent = new MapAgent(membershipEnvironment, map);
     moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
     replicaSet =

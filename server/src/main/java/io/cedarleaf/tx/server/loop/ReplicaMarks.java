@@ -7,9 +7,11 @@ import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Remembers across restarts which replicas of one loop have lost data. A mark is an empty file
@@ -21,6 +23,8 @@ public final class ReplicaMarks {
   enum Kind {
     /** Nothing, although it is empty: the cluster is being founded. Ends before its first start. */
     NEW,
+    /** Nothing, although it is empty: a move has added it. Ends before its first start. */
+    ADDED,
     /** Log entries or votes. Ends when the replica is readmitted. */
     LOST,
     /** Rows of the store. Ends when a snapshot has replaced them. */
@@ -64,6 +68,32 @@ public final class ReplicaMarks {
     directory.sync();
   }
 
+  /**
+   * Marks the replicas that newMap adds, on all loops, and then runs storeMap. Otherwise a start
+   * from newMap could not tell them from those of a wiped disk.
+   */
+  void markAddedReplicas(ClusterMap newMap, Runnable storeMap) {
+    List<String> names =
+        IntStream.rangeClosed(0, Sharding.getMetadataGroup(newMap))
+            .filter(group -> isAdded(group, context.getMap(), newMap))
+            .mapToObj(group -> formatName(group, Kind.ADDED))
+            .toList();
+    if (names.isEmpty()) {
+      storeMap.run();
+    } else {
+      createFiles(names, storeMap);
+    }
+  }
+
+  /**
+   * Returns whether a move in newMap adds this node to group, of which oldMap gives it no replica.
+   */
+  boolean isAdded(int group, ClusterMap oldMap, ClusterMap newMap) {
+    int nodeId = context.getNodeId();
+    return Sharding.getPlacement(newMap, group).getMove().getAddedNodeIdsList().contains(nodeId)
+        && !Sharding.getReplicaNodes(oldMap, group).contains(nodeId);
+  }
+
   boolean hasMark(int group, Kind kind) {
     return fileNames.contains(formatName(group, kind));
   }
@@ -72,9 +102,15 @@ public final class ReplicaMarks {
   void addMark(int group, Kind kind, Runnable callback) {
     String name = formatName(group, kind);
     fileNames.add(name);
+    createFiles(List.of(name), callback);
+  }
+
+  private void createFiles(List<String> names, Runnable callback) {
     writer.submitTask(
         () -> {
-          directory.openFile(name).close();
+          for (String name : names) {
+            directory.openFile(name).close();
+          }
           directory.sync();
           context.execute(callback);
         });
@@ -90,7 +126,7 @@ public final class ReplicaMarks {
           for (Kind kind : Kind.values()) {
             boolean applies =
                 switch (kind) {
-                  case NEW, QUARANTINED, INCONSISTENT -> true;
+                  case NEW, ADDED, QUARANTINED, INCONSISTENT -> true;
                   case LOST -> replica.getRaft().isLost();
                   case DAMAGED -> replica.isDamaged();
                   case ERASED -> replica.isErased();

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.raft.proto.HardState;
@@ -61,7 +62,7 @@ final class ReplicaSet {
   private final Map<Integer, ReplicaStore> obsoleteStores = new TreeMap<>();
 
   private boolean flushing;
-  private boolean hasLoaded;
+  private ClusterMap followedMap;
 
   ReplicaSet(
       LoopContext context,
@@ -74,6 +75,7 @@ final class ReplicaSet {
     this.snapshotReceiver = snapshotReceiver;
     this.host = host;
     this.replicasByGroup = replicasByGroup;
+    followedMap = context.getMap();
   }
 
   /** Loads the replicas, and resumes the deletions that a crash has interrupted. */
@@ -91,8 +93,13 @@ final class ReplicaSet {
     LoopIdentity identity = context.getIdentity();
     int lastGroup = Sharding.getMetadataGroup(context.getMap());
     for (int group = identity.loopIndex(); group <= lastGroup; group += identity.loopCount()) {
+      if (disk.getMarks().isAdded(group, followedMap, context.getMap())) {
+        // The loop that stored the map has created this mark, but only this loop removes it.
+        disk.getMarks().addMark(group, Kind.ADDED, () -> {});
+      }
       followPlacement(group);
     }
+    followedMap = context.getMap();
     reportIfLoaded();
   }
 
@@ -227,18 +234,21 @@ final class ReplicaSet {
     if (!loadingStores.remove(group, store)) {
       return;
     }
-    Runnable start = () -> startReplica(group, store, checkpoint, damage);
-    if (disk.getMarks().hasMark(group, Kind.NEW)) {
+    // A node that the map lists as a voter has held the log before.
+    boolean isAdded = disk.getMarks().hasMark(group, Kind.ADDED) && !isVoterInMap(group);
+    Runnable start = () -> startReplica(group, store, checkpoint, damage, isAdded);
+    boolean isLogMissing = !disk.getLog().hasTerm(group);
+    boolean hasLostData =
+        disk.getLog().hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
+    if (disk.getMarks().hasMark(group, Kind.NEW) || (isAdded && isLogMissing && !hasLostData)) {
       initializeLog(group, start);
       return;
     }
-    boolean isLost =
-        isLogMissing(group)
-            || disk.getLog()
-                .hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
+    disk.getMarks().removeMark(group, Kind.ADDED);
+    boolean isLost = isLogMissing || hasLostData;
     // An empty disk may have got a stale map from a peer, and must run to learn the current one.
     boolean mayHaveStaleMap =
-        isLogMissing(group)
+        isLogMissing
             && disk.getLog().getRecoveryProblem().isEmpty()
             && context.getMap().getNodesCount() > 1;
     if (isLost && isSoleReplica(group) && !mayHaveStaleMap) {
@@ -265,24 +275,17 @@ final class ReplicaSet {
         .sync(
             () -> {
               disk.getMarks().removeMark(group, Kind.NEW);
+              disk.getMarks().removeMark(group, Kind.ADDED);
               disk.getMarks().sync(callback);
             });
-  }
-
-  /** Only a replica that a move has added since this process started is known to be new. */
-  private boolean isLogMissing(int group) {
-    return !disk.getLog().hasTerm(group)
-        && (!hasLoaded
-            || Sharding.getPlacement(context.getMap(), group)
-                .getNodeIdsList()
-                .contains(context.getNodeId()));
   }
 
   private void startReplica(
       int group,
       ReplicaStore store,
       Optional<SnapshotMetadata> checkpoint,
-      Optional<String> damage) {
+      Optional<String> damage,
+      boolean isAdded) {
     loadingGroups.remove(group);
     // After a move these are not the group's first voters. The replica cannot lead before it holds
     // the map's committed position, and by then a membership entry has replaced them.
@@ -301,6 +304,9 @@ final class ReplicaSet {
             checkpoint.orElse(emptyCheckpoint),
             log -> host.addStateMachine(group, log, store));
     replicasByGroup.put(group, replica);
+    if (isAdded) {
+      replica.getRaft().reportAddedEmpty();
+    }
     restoreReplica(replica, damage);
     if (!voterIds.contains(context.getNodeId())) {
       context.countEvent(LoopEvent.REPLICA_ADDED);
@@ -315,8 +321,6 @@ final class ReplicaSet {
   private void restoreReplica(ReplicaDriver replica, Optional<String> damage) {
     if (disk.getMarks().hasMark(replica.getGroup(), Kind.LOST)) {
       replica.getRaft().reportLostData();
-    } else if (!disk.getLog().hasTerm(replica.getGroup())) {
-      replica.getRaft().reportAddedEmpty();
     }
     if (damage.isPresent() || disk.getMarks().hasMark(replica.getGroup(), Kind.DAMAGED)) {
       replica.reportDamage(damage.orElse("damage was found before the node restarted"));
@@ -331,7 +335,6 @@ final class ReplicaSet {
 
   private void reportIfLoaded() {
     if (loadingGroups.isEmpty()) {
-      hasLoaded = true;
       host.reportLoaded();
     }
   }
@@ -344,7 +347,10 @@ final class ReplicaSet {
   private void finishDeletion(int group) {
     deletingGroups.remove(group);
     for (Kind kind : Kind.values()) {
-      disk.getMarks().removeMark(group, kind);
+      // A newer map may already have added the replica again.
+      if (kind != Kind.ADDED) {
+        disk.getMarks().removeMark(group, kind);
+      }
     }
     context.countEvent(LoopEvent.REPLICA_DELETED);
     followPlacement(group);
@@ -352,6 +358,12 @@ final class ReplicaSet {
 
   private boolean isListed(int group) {
     return Sharding.getReplicaNodes(context.getMap(), group).contains(context.getNodeId());
+  }
+
+  private boolean isVoterInMap(int group) {
+    return Sharding.getPlacement(context.getMap(), group)
+        .getNodeIdsList()
+        .contains(context.getNodeId());
   }
 
   /** The learner or new voter of an unfinished move may lack commits. */

@@ -20,6 +20,9 @@ public final class Limits {
   /** Keys and values in the result of one read or scan. */
   public static final int MAX_RESULT_BYTES = 32 << 20;
 
+  /** What each log entry counts toward MAX_RESULT_BYTES besides its value. */
+  public static final int LOG_ENTRY_OVERHEAD_BYTES = 48;
+
   /** One encoded request or response, or a batch of them. */
   public static final int MAX_MESSAGE_BYTES = 48 << 20;
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each string is its UTF-8 bytes plus one, then a zero. UTF-8 has no 0xFF byte, so this keeps
  * the order and allows NUL. Equality is by content, so only a {@link #copy} may be a map's key.
  */
-public final class EncodedKey {
+public final class EncodedKey implements Comparable<EncodedKey> {
   /** The encoded length minus the UTF-8 lengths of the partition and the item. */
   public static final int OVERHEAD_BYTES = Integer.BYTES + 2;
 
@@ -117,6 +117,14 @@ public final class EncodedKey {
     return new EncodedKey().wrap(new UnsafeBuffer(bytes), 0, length);
   }
 
+  /** Returns a bound above exactly the keys that this key is a prefix of. It is not a valid key. */
+  public EncodedKey createPrefixEnd() {
+    byte[] bytes = new byte[length];
+    buffer.getBytes(offset, bytes);
+    bytes[length - 1] = (byte) 0xFF;
+    return new EncodedKey().wrap(new UnsafeBuffer(bytes), 0, length);
+  }
+
   public Key decodeKey() {
     return Steps.key(decodeString(offset + Integer.BYTES, findPartitionEnd()), decodeItem());
   }
@@ -135,6 +143,26 @@ public final class EncodedKey {
 
   String decodeItem() {
     return decodeString(findPartitionEnd() + 1, offset + length - 1);
+  }
+
+  /** Orders keys by their unsigned bytes, as the store does. */
+  @Override
+  public int compareTo(EncodedKey key) {
+    int commonLength = Math.min(length, key.length);
+    int index = 0;
+    while (index + Long.BYTES <= commonLength
+        && buffer.getLong(offset + index) == key.buffer.getLong(key.offset + index)) {
+      index += Long.BYTES;
+    }
+    for (; index < commonLength; index++) {
+      int order =
+          Byte.compareUnsigned(
+              buffer.getByte(offset + index), key.buffer.getByte(key.offset + index));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(length, key.length);
   }
 
   @Override

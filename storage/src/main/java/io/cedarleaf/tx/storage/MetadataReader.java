@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /** Reads the rows of one group that are not user data: its protocol state and final records. */
 record MetadataReader(GroupKeys keys, View view) {
@@ -33,20 +34,24 @@ record MetadataReader(GroupKeys keys, View view) {
     return Optional.ofNullable(view.getValue(Table.METADATA, keys.createFilterKey()));
   }
 
-  List<StagedStep> readStagedSteps(TransactionId id) throws IOException {
+  List<StagedStep> readStagedSteps(TransactionId id, BiPredicate<Integer, ByteString> filter)
+      throws IOException {
     var steps = new ArrayList<StagedStep>();
     Cursor cursor = view.getCursor(Table.METADATA);
     byte[] firstKey = keys.createStagedKey(id, 0, ByteString.EMPTY);
     byte[] key = cursor.seek(firstKey);
     for (; key != null && GroupKeys.haveSameTransaction(firstKey, key); key = cursor.next()) {
-      Step step = Step.parseFrom(cursor.getValue());
-      steps.add(
-          StagedStep.newBuilder()
-              .setStepIndex(GroupKeys.getStagedIndex(key))
-              .setDigest(GroupKeys.getStagedDigest(key))
-              .setKey(step.getKey())
-              .setStep(step)
-              .build());
+      int stepIndex = GroupKeys.getStagedIndex(key);
+      ByteString digest = GroupKeys.getStagedDigest(key);
+      if (filter.test(stepIndex, digest)) {
+        Step step = Step.parseFrom(cursor.getValue());
+        steps.add(
+            StagedStep.newBuilder()
+                .setStepIndex(stepIndex)
+                .setDigest(digest)
+                .setStep(step)
+                .build());
+      }
     }
     return steps;
   }

@@ -34,12 +34,9 @@ final class RecordReader {
    */
   private static final int LOG_CURSOR_BYTES = Long.BYTES + RecordKey.STEP_SUFFIX_BYTES;
 
-  /** Counts toward the result size, so that empty entries cannot exceed the message limit. */
-  private static final int LOG_ENTRY_OVERHEAD_BYTES = 48;
-
   /** The room that a scan needs to be sure that one more record fits. */
   private static final int MAX_RECORD_BYTES =
-      Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + LOG_ENTRY_OVERHEAD_BYTES;
+      Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + Limits.LOG_ENTRY_OVERHEAD_BYTES;
 
   private final int group;
   private final View view;
@@ -80,7 +77,7 @@ final class RecordReader {
     byte[] row = recordKey.createRow(version, RecordKey.VALUE);
     byte[] value = view.getValue(Table.DATA, row);
     if (value == null) {
-      return readRecords(request);
+      return readRecords(request, /* reservedBytes= */ 0);
     }
     KeyRecord.Builder record = describeRow(request.getKeys(0), recordKey, row);
     record.setValue(UnsafeByteOperations.unsafeWrap(value));
@@ -88,7 +85,8 @@ final class RecordReader {
     return Response.newBuilder().setReadResult(result).build();
   }
 
-  Response readRecords(ReadRequest request) {
+  Response readRecords(ReadRequest request, long reservedBytes) {
+    remainingBytes -= reservedBytes;
     ByteString logCursor = CursorScope.getPosition(request.getCursor());
     if (!request.getCursor().isEmpty()
         && (logCursor.size() != LOG_CURSOR_BYTES || request.getKeysCount() != 1)) {
@@ -244,7 +242,7 @@ final class RecordReader {
     byte[] row = newestRow;
     while (row != null && recordKey.getType(row) == RecordKey.LOG_ENTRY) {
       byte[] value = entries.size() < entryLimit ? getCursor().getValue() : null;
-      if (value == null || value.length + LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
+      if (value == null || value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
         var logCursor = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
         logCursor.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
         record.setCursor(
@@ -252,7 +250,7 @@ final class RecordReader {
                 .encodeCursor(ByteString.copyFrom(logCursor.array())));
         break;
       }
-      remainingBytes -= value.length + LOG_ENTRY_OVERHEAD_BYTES;
+      remainingBytes -= value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES;
       entries.add(createLogEntry(recordKey, row, value));
       row = filterRow(recordKey, getCursor().next());
     }

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,12 @@ public interface ShardStore {
    * Reads at request.snapshot, which is set. The response has a read_result, or a refusal for a
    * malformed cursor or a result above the size limit. Logs are shortened to fit that limit.
    */
-  void readRecords(ReadRequest request, Consumer<Response> callback);
+  default void readRecords(ReadRequest request, Consumer<Response> callback) {
+    readRecords(request, /* reservedBytes= */ 0, callback);
+  }
+
+  /** reservedBytes of the size limit are for records that the caller adds to the result. */
+  void readRecords(ReadRequest request, long reservedBytes, Consumer<Response> callback);
 
   /**
    * Like readRecords; skips absent keys. A scan cursor starts with the snapshot as 8 big-endian
@@ -134,8 +140,14 @@ public interface ShardStore {
 
   void deleteStagedStep(TransactionId id, int stepIndex, ByteString digest);
 
-  /** Returns the transaction's staged steps on this shard, with content, in index order. */
-  void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback);
+  /**
+   * Returns the transaction's staged steps on this shard, with content, in index order. filter
+   * selects them by step index and digest, on another thread.
+   */
+  void loadStagedSteps(
+      TransactionId id,
+      BiPredicate<Integer, ByteString> filter,
+      Consumer<List<StagedStep>> callback);
 
   void putStateRow(StateRow row);
 

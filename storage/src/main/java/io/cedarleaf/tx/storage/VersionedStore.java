@@ -8,6 +8,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -36,6 +37,7 @@ import io.cedarleaf.tx.storage.proto.SlicePosition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
@@ -162,8 +164,10 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
   }
 
   @Override
-  public void readRecords(ReadRequest request, Consumer<Response> callback) {
-    if (request.getKeysCount() == 1 && request.getCursor().isEmpty()) {
+  public void readRecords(ReadRequest request, long reservedBytes, Consumer<Response> callback) {
+    if (request.getKeysCount() == 1
+        && reservedBytes <= Limits.MAX_VALUE_BYTES
+        && request.getCursor().isEmpty()) {
       Head head = findHead(EncodedKey.encodeKey(request.getKeys(0)));
       if (head != null
           && head.kind() == RecordKind.VALUE
@@ -173,7 +177,8 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
         return;
       }
     }
-    Query<Response> query = view -> new RecordReader(group, view).readRecords(request);
+    Query<Response> query =
+        view -> new RecordReader(group, view).readRecords(request, reservedBytes);
     if (request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT) {
       loadPoint(query, callback);
     } else {
@@ -264,8 +269,11 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
   }
 
   @Override
-  public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
-    loadPoint(view -> new MetadataReader(keys, view).readStagedSteps(id), callback);
+  public void loadStagedSteps(
+      TransactionId id,
+      BiPredicate<Integer, ByteString> filter,
+      Consumer<List<StagedStep>> callback) {
+    loadPoint(view -> new MetadataReader(keys, view).readStagedSteps(id, filter), callback);
   }
 
   @Override

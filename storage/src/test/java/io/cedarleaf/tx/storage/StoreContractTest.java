@@ -218,12 +218,14 @@ abstract class StoreContractTest {
   @Test
   void keepsStagedStepsPerTransactionInIndexOrder() {
     ByteString digest = copyFromUtf8("digest");
-    for (int stepIndex : List.of(300, 0, 2)) {
+    for (int stepIndex : List.of(300, 0, 2, 7)) {
       store.putStagedStep(ID, stepIndex, digest, Steps.add(KEY, stepIndex));
       store.putStagedStep(createId(1, 3), stepIndex, digest, Steps.add(KEY, -1));
     }
     store.deleteStagedStep(ID, 2, digest);
-    List<StagedStep> steps = environment.awaitResult(done -> store.loadStagedSteps(ID, done));
+    List<StagedStep> steps =
+        environment.awaitResult(
+            done -> store.loadStagedSteps(ID, (stepIndex, _) -> stepIndex != 7, done));
     assertThat(steps).extracting(StagedStep::getStepIndex).containsExactly(0, 300);
     assertThat(steps.getLast().getStep()).isEqualTo(Steps.add(KEY, 300));
     assertThat(steps.getLast().getDigest()).isEqualTo(digest);

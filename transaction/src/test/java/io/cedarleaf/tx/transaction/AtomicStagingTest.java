@@ -87,6 +87,20 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  void lateIntentOfFailedRequestDoesNotReplaceListedStep() {
+    Filter intent = network.hold(isCall(STAGE, PARTICIPANT).and(_ -> home.getLeader().term == 1));
+    var request = Steps.createStageRequest(0, steps).setId(id);
+    submit(Request.newBuilder().setStage(request).setTimeoutMillis(100)).awaitRefusal(UNAVAILABLE);
+    home.replaceLeader();
+    Step listed = stage(0, add(KEY, 5));
+    intent.release();
+
+    assertThat(inspectSteps()).containsExactly(add(KEY, 5));
+    startCommit(id, listed).awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(5);
+  }
+
+  @Test
   void newHomeLeaderListsWholeRequestWithItsContent() {
     home.holdCommits();
     PendingResponse staging = startStage(0, steps);

@@ -86,7 +86,7 @@ class StagingTest extends Scenario {
 
   private List<StagedStep> loadStoredSteps() {
     var steps = new AtomicReference<List<StagedStep>>();
-    participant.getLeader().store.loadStagedSteps(id, steps::set);
+    participant.getLeader().store.loadStagedSteps(id, (_, _) -> true, steps::set);
     cluster.advanceMillis(10);
     return requireNonNull(steps.get());
   }

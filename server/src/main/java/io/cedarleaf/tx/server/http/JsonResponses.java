@@ -140,7 +140,7 @@ public final class JsonResponses {
   private void writeStagedStep(StagedStep staged) {
     json.writeNumberProperty("step_index", staged.getStepIndex());
     json.writeStringProperty("digest", formatDigest(staged.getDigest()));
-    writeKey(staged.getKey());
+    writeKey(staged.hasKey() ? staged.getKey() : staged.getStep().getKey());
     if (staged.getIndexInferred()) {
       json.writeBooleanProperty("index_inferred", true);
     }

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
-import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.StagedStep;
@@ -20,12 +20,15 @@ import java.util.function.Consumer;
 
 /** One inspection at its home leader. It reports a status record and changes nothing. */
 public final class Inspection {
+  /** A larger outcome omits the keys that its steps repeat, so that it fits in a message. */
+  private static final int MAX_OUTCOME_BYTES = Limits.MAX_MESSAGE_BYTES - (1 << 20);
+
   private final Leadership leadership;
   private final StatusTable records;
   private final InspectRequest request;
   private final long deadlineNanos;
   private final Responder responder;
-  private final Map<ByteString, Step> contentByDigest = new HashMap<>();
+  private final Map<Integer, Step> contentByIndex = new HashMap<>();
   private int pendingReplyCount;
 
   public Inspection(
@@ -81,7 +84,7 @@ public final class Inspection {
           .computeIfAbsent(
               leadership.context.getShard(step.getKey().getPartition()),
               _ -> StagedStepQuery.newBuilder().setId(request.getId()))
-          .addDigests(step.getDigest());
+          .putDigestsByIndex(step.getStepIndex(), step.getDigest());
     }
     pendingReplyCount = queries.size();
     queries.forEach(
@@ -96,11 +99,11 @@ public final class Inspection {
   private void receiveContent(List<StagedStep> steps, Outcome content) {
     content
         .getStagedStepsList()
-        .forEach(found -> contentByDigest.put(found.getDigest(), found.getStep()));
+        .forEach(found -> contentByIndex.put(found.getStepIndex(), found.getStep()));
     if (--pendingReplyCount > 0) {
       return;
     }
-    if (steps.stream().allMatch(step -> contentByDigest.containsKey(step.getDigest()))) {
+    if (steps.stream().allMatch(step -> contentByIndex.containsKey(step.getStepIndex()))) {
       sendSteps(steps);
     } else {
       // Shards drop the content once the record is final, which may have happened meanwhile.
@@ -111,8 +114,13 @@ public final class Inspection {
   private void sendSteps(List<StagedStep> steps) {
     Outcome.Builder outcome = Outcome.newBuilder().setStatus(TransactionStatus.OPEN);
     for (StagedStep step : steps) {
-      Step content = contentByDigest.get(step.getDigest());
+      Step content = contentByIndex.get(step.getStepIndex());
       outcome.addStagedSteps(content == null ? step : step.toBuilder().setStep(content).build());
+    }
+    if (outcome.build().getSerializedSize() > MAX_OUTCOME_BYTES) {
+      outcome.getStagedStepsBuilderList().stream()
+          .filter(StagedStep.Builder::hasStep)
+          .forEach(StagedStep.Builder::clearKey);
     }
     responder.sendResponse(Messages.createResponse(outcome));
   }

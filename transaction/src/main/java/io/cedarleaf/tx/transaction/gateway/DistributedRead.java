@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -19,6 +21,9 @@ final class DistributedRead implements TickWaiter {
   /** 0 if the only shard chooses it. A restart lowers it, which voids the earlier calls. */
   private long snapshot;
 
+  /** See {@link ReadSender#sendParts}. */
+  private int @Nullable [] nextIndexes;
+
   /** Null until the first of several shards has replied. */
   private @Nullable ResultMerger merger;
 
@@ -30,7 +35,7 @@ final class DistributedRead implements TickWaiter {
 
   void start(TickClient ticks) {
     if (hasOneShard()) {
-      sender.sendRead(this, client.shards[0], client.getRead());
+      sender.sendRead(this, /* firstIndex= */ 0, client.getRead());
     } else if (snapshot != 0) {
       readAt(snapshot);
     } else {
@@ -59,10 +64,10 @@ final class DistributedRead implements TickWaiter {
   private void readAt(long timestamp) {
     snapshot = timestamp;
     merger = null;
-    sender.sendParts(this, snapshot);
+    nextIndexes = sender.sendParts(this, snapshot);
   }
 
-  void receiveReply(TransactionMessage reply) {
+  void receiveReply(TransactionMessage reply, int firstIndex) {
     if (reply.getReply().hasBlockedTimestamp()) {
       readAt(reply.getReply().getBlockedTimestamp() - 1);
     } else if (reply.getType() != MessageType.READ_RESULT) {
@@ -70,17 +75,17 @@ final class DistributedRead implements TickWaiter {
     } else if (merger == null && hasOneShard()) {
       client.finishRead(reply.getBuffer(), reply.getBodyOffset(), reply.getBodyLength());
     } else {
-      mergeResult(reply);
+      mergeResult(reply, firstIndex);
     }
   }
 
-  private void mergeResult(TransactionMessage reply) {
+  private void mergeResult(TransactionMessage reply, int firstIndex) {
     if (merger == null) {
       merger = sender.acquireMerger();
-      merger.reset(client.shards);
+      merger.reset(requireNonNull(nextIndexes));
     }
-    merger.addResult(reply);
-    if (merger.getRecordBytes() > Limits.MAX_RESULT_BYTES) {
+    merger.addResult(reply, firstIndex);
+    if (merger.exceedsResultLimit()) {
       client.finish(
           Messages.createRefusal(
               RefusalCode.LIMIT_EXCEEDED,

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.gateway;
 
+import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -10,7 +11,6 @@ import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ReadCallEncoder;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Map;
 import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +26,15 @@ final class ReadSender {
   /** One client's read on one shard. The first of several equal ones makes the call for all. */
   private final class ShardRead extends PendingCall {
     final DistributedRead owner;
-    final int shard;
+    final int firstIndex;
     final EncodedRead read;
 
     /** The next equal read that this one's call serves. */
     @Nullable ShardRead nextEqual;
 
-    ShardRead(DistributedRead owner, int shard, EncodedRead read) {
+    ShardRead(DistributedRead owner, int firstIndex, EncodedRead read) {
       this.owner = owner;
-      this.shard = shard;
+      this.firstIndex = firstIndex;
       this.read = read;
     }
 
@@ -65,7 +65,7 @@ final class ReadSender {
     protected void onReply(TransactionMessage reply) {
       for (ShardRead equal = this; equal != null; equal = equal.nextEqual) {
         if (equal.owner.isActiveAt(read.snapshot)) {
-          equal.owner.receiveReply(reply);
+          equal.owner.receiveReply(reply, equal.firstIndex);
         }
       }
     }
@@ -78,7 +78,7 @@ final class ReadSender {
   private final ArrayDeque<ShardRead> unsentReads = new ArrayDeque<>();
   private final Map<EncodedRead, ShardRead> unsentReadsByContent = new Object2ObjectHashMap<>();
   private final ArrayDeque<ResultMerger> freeMergers = new ArrayDeque<>();
-  private final BitSet visitedShards = new BitSet();
+  private int[] firstIndexByShard = {};
 
   ReadSender(LoopContext context, Router router, TickClient ticks) {
     this.context = context;
@@ -86,20 +86,34 @@ final class ReadSender {
     this.ticks = ticks;
   }
 
-  /** Sends each shard that owner names the read of its keys at snapshot. */
-  void sendParts(DistributedRead owner, long snapshot) {
+  /**
+   * Sends each shard that owner names the read of its keys at snapshot. Returns for each key the
+   * index of the next one on its shard, or -1.
+   */
+  int[] sendParts(DistributedRead owner, long snapshot) {
     int[] shards = owner.client.shards;
-    visitedShards.clear();
+    int[] nextIndexes = new int[shards.length];
+    firstIndexByShard = Ints.ensureCapacity(firstIndexByShard, context.map.getShardsCount(), 0);
     for (int shard : shards) {
-      if (!visitedShards.get(shard)) {
-        visitedShards.set(shard);
-        sendRead(owner, shard, owner.client.getRead().selectKeys(shards, shard, snapshot));
+      firstIndexByShard[shard] = -1;
+    }
+    for (int index = shards.length - 1; index >= 0; index--) {
+      nextIndexes[index] = firstIndexByShard[shards[index]];
+      firstIndexByShard[shards[index]] = index;
+    }
+    EncodedRead read = owner.client.getRead();
+    int[] keyOffsets = read.findKeyOffsets(shards.length);
+    for (int index = 0; index < shards.length; index++) {
+      if (firstIndexByShard[shards[index]] == index) {
+        sendRead(owner, index, read.selectKeys(keyOffsets, index, nextIndexes, snapshot));
       }
     }
+    return nextIndexes;
   }
 
-  void sendRead(DistributedRead owner, int shard, EncodedRead read) {
-    var added = new ShardRead(owner, shard, read);
+  /** firstIndex is the index of read's first key in the client's request. */
+  void sendRead(DistributedRead owner, int firstIndex, EncodedRead read) {
+    var added = new ShardRead(owner, firstIndex, read);
     ShardRead first = unsentReadsByContent.putIfAbsent(read, added);
     if (first == null) {
       unsentReads.add(added);
@@ -114,7 +128,7 @@ final class ReadSender {
     while (!unsentReads.isEmpty()) {
       ShardRead first = unsentReads.remove();
       unsentReadsByContent.remove(first.read);
-      router.startCall(first.shard, first);
+      router.startCall(first.owner.client.shards[first.firstIndex], first);
     }
   }
 

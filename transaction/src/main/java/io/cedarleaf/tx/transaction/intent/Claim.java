@@ -43,7 +43,6 @@ public class Claim {
   public final long priority;
   @Nullable KeyUse firstUse;
   @Nullable KeyUse lastUse;
-  boolean checksRanges;
   private @Nullable List<Waiter> waiters;
   private boolean released;
 

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.intent;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
@@ -13,9 +14,14 @@ import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Indexes a leader's claims by key and range, and keeps the cached keys in step with commits. */
@@ -23,13 +29,10 @@ public final class ClaimTable {
   /** The time between the folds of a counter, and the age of the deltas that one takes. */
   private static final long FOLD_DELAY = Timestamps.toInterval(Duration.ofMillis(100));
 
-  /** A range that a claim checks. */
-  public record RangeUse(Claim claim, EncodedKey range) {}
-
   private final Leadership leadership;
   private final KeyCache keys;
-  private final List<RangeUse> rangeUses = new ArrayList<>();
-  private final Set<RangeCheck> rangeChecks = new LinkedHashSet<>();
+  private final Map<Claim, RangeIndex<Claim>> rangesByClaim = new LinkedHashMap<>();
+  private final Set<RangeIndex<RangeCheck>> rangeChecks = new LinkedHashSet<>();
 
   /** Validated intents by transaction. Home intents are not included. */
   private final IdTable<Intent> intents = new IdTable<>();
@@ -72,12 +75,19 @@ public final class ClaimTable {
         : Math.min(watermark, oldest.logIndex - 1);
   }
 
-  public List<RangeUse> getRangeUses() {
-    return rangeUses;
+  public boolean hasRangeUses() {
+    return !rangesByClaim.isEmpty();
   }
 
-  /** Returns the range checks in progress, which are told of each committed write. */
-  public Set<RangeCheck> getRangeChecks() {
+  /** Passes each claim whose ranges have one of writtenKeys to action, at least once. */
+  public void findRangeClaims(NavigableSet<EncodedKey> writtenKeys, Consumer<Claim> action) {
+    for (RangeIndex<Claim> ranges : rangesByClaim.values()) {
+      ranges.visitMatches(writtenKeys, (_, claim) -> action.accept(claim));
+    }
+  }
+
+  /** Returns the range checks of each running validation, which are told of committed writes. */
+  public Set<RangeIndex<RangeCheck>> getRangeChecks() {
     return rangeChecks;
   }
 
@@ -98,8 +108,7 @@ public final class ClaimTable {
   }
 
   public void addRangeUse(Claim claim, EncodedKey range) {
-    claim.checksRanges = true;
-    rangeUses.add(new RangeUse(claim, range.copy()));
+    rangesByClaim.computeIfAbsent(claim, _ -> new RangeIndex<>()).putRange(range.copy(), claim);
   }
 
   /** Adds a validated intent, and reads effects to their end. Calls must be in log order. */
@@ -197,8 +206,8 @@ public final class ClaimTable {
       use.key.removeUse(use);
       keys.releaseKey(use.key);
     }
-    if (claim.checksRanges) {
-      rangeUses.removeIf(use -> use.claim.equals(claim));
+    if (hasRangeUses()) {
+      rangesByClaim.remove(claim);
     }
     if (claim instanceof Intent intent && !intent.isHomeIntent) {
       intents.remove(intent.idHigh, intent.idLow);
@@ -218,17 +227,28 @@ public final class ClaimTable {
     releaseClaim(intent);
     for (KeyUse use = intent.firstUse; use != null; use = use.next) {
       if (use.writtenKind != null) {
-        applyWrite(use.key, use.writtenKind, use.delta, commitTimestamp);
+        use.key.applyWrite(use.writtenKind, use.delta, commitTimestamp);
+        foldCounter(use.key);
       }
+    }
+    if (!rangeChecks.isEmpty()) {
+      reportWrites(intent, commitTimestamp);
     }
   }
 
-  private void applyWrite(KeyState key, RecordKind kind, long delta, long commitTimestamp) {
-    key.applyWrite(kind, delta, commitTimestamp);
-    if (!rangeChecks.isEmpty()) {
-      rangeChecks.forEach(check -> check.observeWrite(key.key, kind, commitTimestamp));
+  private void reportWrites(Intent intent, long commitTimestamp) {
+    var kindsByKey = new TreeMap<EncodedKey, RecordKind>();
+    for (KeyUse use = intent.firstUse; use != null; use = use.next) {
+      if (use.writtenKind != null) {
+        kindsByKey.put(use.key.key, use.writtenKind);
+      }
     }
-    foldCounter(key);
+    for (RangeIndex<RangeCheck> checks : rangeChecks) {
+      checks.visitMatches(
+          kindsByKey.navigableKeySet(),
+          (key, check) ->
+              check.observeWrite(key, requireNonNull(kindsByKey.get(key)), commitTimestamp));
+    }
   }
 
   private void foldCounter(KeyState key) {

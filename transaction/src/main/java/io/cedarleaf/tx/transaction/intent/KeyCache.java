@@ -11,6 +11,7 @@ import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,11 @@ public final class KeyCache {
     return activeKeys.get(key);
   }
 
-  /** Returns the keys in range that have a claim. */
-  public List<KeyState> findKeysInRange(EncodedKey range) {
+  /** Returns the keys that have a claim and satisfy filter, in one pass over all keys in use. */
+  public List<KeyState> findClaimedKeys(Predicate<EncodedKey> filter) {
     List<KeyState> found = new ArrayList<>();
     for (KeyState state : activeKeys.values()) {
-      if (!state.getUses().isEmpty() && range.isPrefixOf(state.key)) {
+      if (!state.getUses().isEmpty() && filter.test(state.key)) {
         found.add(state);
       }
     }

@@ -6,6 +6,8 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one check_range step: what the store found, and the writes committed since. */
@@ -19,12 +21,25 @@ public final class RangeCheck {
     this.snapshot = snapshot;
   }
 
+  /** Maps each key to the check with the oldest snapshot among those whose range has it. */
+  public static RangeIndex<RangeCheck> createIndex(List<RangeCheck> checks) {
+    var index = new RangeIndex<RangeCheck>();
+    checks.stream()
+        .sorted(
+            Comparator.<RangeCheck>comparingLong(check -> check.snapshot)
+                .thenComparingInt(check -> check.range.getLength())
+                .reversed())
+        .forEachOrdered(check -> index.putRange(check.range, check));
+    return index;
+  }
+
   public @Nullable Conflict getConflict() {
     return conflict;
   }
 
+  /** key must be in the range. */
   void observeWrite(EncodedKey key, RecordKind kind, long commitTimestamp) {
-    if (commitTimestamp > snapshot && range.isPrefixOf(key)) {
+    if (commitTimestamp > snapshot) {
       setConflict(key.decodeKey(), kind, commitTimestamp);
     }
   }

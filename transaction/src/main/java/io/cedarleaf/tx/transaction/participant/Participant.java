@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
@@ -23,9 +22,7 @@ import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.state.StagingTable;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -241,14 +238,13 @@ public final class Participant {
         () ->
             leadership.loadStagedSteps(
                 query.getId(),
-                steps -> {
-                  Set<ByteString> digests = new HashSet<>(query.getDigestsList());
+                query.getDigestsByIndexMap(),
+                stepsByIndex -> {
                   var found = Outcome.newBuilder();
-                  for (StagedStep step : steps) {
-                    if (digests.remove(step.getDigest())) {
-                      found.addStagedSteps(step);
-                    }
-                  }
+                  stepsByIndex.forEach(
+                      (index, step) ->
+                          found.addStagedSteps(
+                              StagedStep.newBuilder().setStepIndex(index).setStep(step)));
                   responder.sendResponse(Messages.createResponse(found));
                 }));
   }

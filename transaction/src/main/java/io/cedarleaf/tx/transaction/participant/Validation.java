@@ -9,15 +9,15 @@ import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
-import io.cedarleaf.tx.transaction.intent.ClaimTable.RangeUse;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.RangeCheck;
+import io.cedarleaf.tx.transaction.intent.RangeIndex;
 import io.cedarleaf.tx.transaction.intent.Waiter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,17 @@ public final class Validation implements Waiter {
   private final List<KeySteps> keys = new ArrayList<>(1);
 
   private int keyCount;
-  private final List<RangeCheck> rangeChecks = new ArrayList<>();
+
+  /**
+   * The check_range steps, except those that an older or equal snapshot of a wider range implies.
+   */
+  private List<RangeCheck> rangeChecks = List.of();
+
+  private @Nullable RangeIndex<RangeCheck> rangeIndex;
+
+  /** The snapshot of a check_range step that another cluster has issued, or 0. */
+  private long foreignSnapshot;
+
   private final List<Claim> blockers;
   private long deadlineNanos;
   private int pendingLoadCount;
@@ -96,9 +107,15 @@ public final class Validation implements Waiter {
     deadlineNanos = leadership.context.getDeadlineNanos(request.timeoutMillis);
     finished = false;
     keyCount = 0;
-    if (hasStagedStep()) {
+    rangeChecks = List.of();
+    rangeIndex = null;
+    foreignSnapshot = 0;
+    Map<Integer, ByteString> digestsByIndex = findStagedDigests();
+    if (!digestsByIndex.isEmpty()) {
       leadership.loadStagedSteps(
-          TransactionIds.createId(request.idHigh, request.idLow), this::substituteStagedSteps);
+          TransactionIds.createId(request.idHigh, request.idLow),
+          digestsByIndex,
+          this::substituteStagedSteps);
     } else {
       loadKeys();
     }
@@ -123,21 +140,21 @@ public final class Validation implements Waiter {
     return taken;
   }
 
-  private boolean hasStagedStep() {
+  private Map<Integer, ByteString> findStagedDigests() {
+    Map<Integer, ByteString> digestsByIndex = Map.of();
     for (StepReader step = readSteps(); step.next(); ) {
       if (step.getOperation() == Operation.STAGED) {
-        return true;
+        digestsByIndex = digestsByIndex.isEmpty() ? new HashMap<>() : digestsByIndex;
+        digestsByIndex.put(step.getStepIndex(), step.getValue().toByteString());
       }
     }
-    return false;
+    return digestsByIndex;
   }
 
-  private void substituteStagedSteps(List<StagedStep> stagedSteps) {
+  private void substituteStagedSteps(Map<Integer, Step> stepsByIndex) {
     if (finished) {
       return;
     }
-    Map<ByteString, Step> stepsByDigest = new HashMap<>();
-    stagedSteps.forEach(staged -> stepsByDigest.put(staged.getDigest(), staged.getStep()));
     var steps = new ExpandableArrayBuffer();
     int length = 0;
     for (StepReader step = readSteps(); step.next(); ) {
@@ -146,7 +163,7 @@ public final class Validation implements Waiter {
         length += step.getLength();
         continue;
       }
-      Step staged = stepsByDigest.get(step.getValue().toByteString());
+      Step staged = stepsByIndex.get(step.getStepIndex());
       if (staged == null) {
         finishValidation();
         takeListener().onStepMissing(step.getStepIndex());
@@ -159,12 +176,17 @@ public final class Validation implements Waiter {
   }
 
   private void loadKeys() {
+    List<RangeCheck> checks = null;
     for (StepReader step = readSteps(); step.next(); ) {
       if (step.getOperation() == Operation.CHECK_RANGE) {
-        loadRange(new RangeCheck(step.getKey(), step.getConditionSnapshot()));
+        checks = checks == null ? new ArrayList<>() : checks;
+        checks.add(new RangeCheck(step.getKey(), step.getConditionSnapshot()));
       } else {
         loadKey(validator.keys.getKey(step.getKey())).addStep(step);
       }
+    }
+    if (checks != null) {
+      loadRanges(checks);
     }
     if (pendingLoadCount == 0) {
       resume();
@@ -190,9 +212,18 @@ public final class Validation implements Waiter {
     return keys.get(keyCount++);
   }
 
+  private void loadRanges(List<RangeCheck> checks) {
+    for (RangeCheck check : checks) {
+      foreignSnapshot =
+          leadership.isForeignSnapshot(check.snapshot) ? check.snapshot : foreignSnapshot;
+    }
+    rangeIndex = RangeCheck.createIndex(checks);
+    validator.claims.getRangeChecks().add(rangeIndex);
+    rangeChecks = rangeIndex.listValues();
+    rangeChecks.forEach(this::loadRange);
+  }
+
   private void loadRange(RangeCheck check) {
-    rangeChecks.add(check);
-    validator.claims.getRangeChecks().add(check);
     pendingLoadCount++;
     leadership.store.findWriteSince(
         check.range.decodeKey(),
@@ -248,22 +279,21 @@ public final class Validation implements Waiter {
   /** Collects the incompatible intents, and the incompatible claims of older transactions. */
   private void findBlockers() {
     for (int index = 0; index < keyCount; index++) {
-      findKeyBlockers(keys.get(index));
+      KeySteps steps = keys.get(index);
+      addIncompatibleUses(steps.key, steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess());
     }
-    for (int index = 0; index < rangeChecks.size(); index++) {
-      for (KeyState key : validator.keys.findKeysInRange(rangeChecks.get(index).range)) {
-        addIncompatibleUses(key, Access.CHECK);
+    if (validator.claims.hasRangeUses()) {
+      var writtenKeys = new TreeSet<EncodedKey>();
+      for (KeySteps steps : keys.subList(0, keyCount)) {
+        if (steps.getAccess() != Access.CHECK) {
+          writtenKeys.add(steps.key.key);
+        }
       }
+      validator.claims.findRangeClaims(writtenKeys, this::addBlocker);
     }
-  }
-
-  private void findKeyBlockers(KeySteps steps) {
-    Access access = steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess();
-    addIncompatibleUses(steps.key, access);
-    List<RangeUse> rangeUses = validator.claims.getRangeUses();
-    for (int index = 0; access != Access.CHECK && index < rangeUses.size(); index++) {
-      if (rangeUses.get(index).range().isPrefixOf(steps.key.key)) {
-        addBlocker(rangeUses.get(index).claim());
+    if (rangeIndex != null) {
+      for (KeyState key : validator.keys.findClaimedKeys(rangeIndex::containsKey)) {
+        addIncompatibleUses(key, Access.CHECK);
       }
     }
   }
@@ -364,15 +394,15 @@ public final class Validation implements Waiter {
 
   /** Below the tombstone horizon, a deletion that refutes "no write since" may be gone. */
   private boolean failOnExpiredSnapshot() {
+    if (foreignSnapshot != 0) {
+      return failOnSnapshot(foreignSnapshot);
+    }
     long oldest = Long.MAX_VALUE;
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);
       oldest = Math.min(oldest, steps.getOldestSnapshot());
     }
     for (RangeCheck check : rangeChecks) {
-      if (leadership.isForeignSnapshot(check.snapshot)) {
-        return failOnSnapshot(check.snapshot);
-      }
       oldest = Math.min(oldest, check.snapshot);
     }
     if (oldest >= leadership.state.getTombstoneHorizon()) {
@@ -405,8 +435,8 @@ public final class Validation implements Waiter {
     }
     finished = true;
     releaseClaim();
-    for (RangeCheck check : rangeChecks) {
-      validator.claims.getRangeChecks().remove(check);
+    if (rangeIndex != null) {
+      validator.claims.getRangeChecks().remove(rangeIndex);
     }
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.read;
 
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -15,6 +16,7 @@ import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.KeyListReader;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,9 @@ final class KeyRead extends SnapshotRead {
     ResultWriter result = reader.resultWriter;
     result.beginResult(getSnapshot());
     for (KeyListReader keys = listKeys(); keys.next(); ) {
-      if (!writeActiveCounter(keys.getKey(), result) && !writeCachedRow(keys.getKey(), result)) {
+      if (result.getLength() > MAX_CACHED_RESULT_BYTES
+          || (!writeActiveCounter(keys.getKey(), result)
+              && !writeCachedRow(keys.getKey(), result))) {
         readFromStore();
         return;
       }
@@ -108,15 +112,18 @@ final class KeyRead extends SnapshotRead {
     var counters = new ResultWriter();
     counters.beginResult(getSnapshot());
     List<Integer> counterIndexes = new ArrayList<>();
+    long counterBytes = 0;
     for (KeyListReader keys = listKeys(); keys.next(); ) {
       if (writeActiveCounter(keys.getKey(), counters)) {
         counterIndexes.add(counterIndexes.size() + storeRead.getKeysCount());
+        counterBytes += keys.getKey().getLength() - EncodedKey.OVERHEAD_BYTES;
       } else {
         storeRead.addKeys(keys.getKey().decodeKey());
       }
     }
     leadership.store.readRecords(
         storeRead.build(),
+        counterBytes,
         leadership.guardCallback(response -> sendStoredResult(response, counters, counterIndexes)));
   }
 
@@ -131,10 +138,15 @@ final class KeyRead extends SnapshotRead {
       ReadResult parsed =
           ProtoBuffers.parseMessage(
               ReadResult.parser(), counters.getBuffer(), 0, counters.getLength());
-      ReadResult.Builder merged = result.toBuilder();
+      ReadResult.Builder merged = result.toBuilder().clearRecords();
+      Iterator<KeyRecord> stored = result.getRecordsList().iterator();
       for (int position = 0; position < counterIndexes.size(); position++) {
-        merged.addRecords(counterIndexes.get(position), parsed.getRecords(position));
+        while (merged.getRecordsCount() < counterIndexes.get(position)) {
+          merged.addRecords(stored.next());
+        }
+        merged.addRecords(parsed.getRecords(position));
       }
+      stored.forEachRemaining(merged::addRecords);
       result = merged.build();
     }
     sendResult(new UnsafeBuffer(result.toByteArray()), result.getSerializedSize());

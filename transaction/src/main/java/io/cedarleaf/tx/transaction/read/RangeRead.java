@@ -37,7 +37,7 @@ final class RangeRead extends SnapshotRead {
   @Override
   void findBlockers() {
     EncodedKey range = EncodedKey.encodeKey(Steps.key(scan.getPartition(), scan.getPrefix()));
-    reader.validator.keys.findKeysInRange(range).forEach(this::waitIfBlocked);
+    reader.validator.keys.findClaimedKeys(range::isPrefixOf).forEach(this::waitIfBlocked);
   }
 
   @Override

@@ -83,28 +83,31 @@ public final class EncodedRead {
     call.putKeys(keys, 0, keys.length).putCursor(cursor.toByteArray(), 0, cursor.size());
   }
 
-  /** Returns a read at partSnapshot of the keys whose element of keyShards equals shard. */
-  public EncodedRead selectKeys(int[] keyShards, int shard, long partSnapshot) {
-    byte[] selected = new byte[copyKeys(keyShards, shard, null)];
-    copyKeys(keyShards, shard, selected);
-    return new EncodedRead(partSnapshot, entryLimit, cursor, allowStale, selected);
+  /** Returns the offset of each key, and last the end of the list. */
+  public int[] findKeyOffsets(int keyCount) {
+    int[] offsets = new int[keyCount + 1];
+    for (int index = 0; index < keyCount; index++) {
+      int offset = offsets[index];
+      offsets[index + 1] = offset + Short.BYTES + Shorts.fromBytes(keys[offset], keys[offset + 1]);
+    }
+    return offsets;
   }
 
-  /** Copies the keys of shard to output, unless that is null, and returns their length. */
-  private int copyKeys(int[] keyShards, int shard, byte @Nullable [] output) {
-    int offset = 0;
-    int outputLength = 0;
-    for (int keyShard : keyShards) {
-      int length = Short.BYTES + Shorts.fromBytes(keys[offset], keys[offset + 1]);
-      if (keyShard == shard) {
-        if (output != null) {
-          System.arraycopy(keys, offset, output, outputLength, length);
-        }
-        outputLength += length;
-      }
-      offset += length;
+  /** Returns a read of the key at firstIndex and of its successors. A negative index ends them. */
+  public EncodedRead selectKeys(
+      int[] keyOffsets, int firstIndex, int[] nextIndexes, long partSnapshot) {
+    int length = 0;
+    for (int index = firstIndex; index >= 0; index = nextIndexes[index]) {
+      length += keyOffsets[index + 1] - keyOffsets[index];
     }
-    return outputLength;
+    byte[] selected = new byte[length];
+    int offset = 0;
+    for (int index = firstIndex; index >= 0; index = nextIndexes[index]) {
+      int keyLength = keyOffsets[index + 1] - keyOffsets[index];
+      System.arraycopy(keys, keyOffsets[index], selected, offset, keyLength);
+      offset += keyLength;
+    }
+    return new EncodedRead(partSnapshot, entryLimit, cursor, allowStale, selected);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.cedarleaf.tx.transaction.state;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -13,10 +15,10 @@ import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
-import java.util.List;
-import java.util.UUID;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * What the parts of one shard leader share during one term. Nothing here outlives the term: pending
@@ -105,22 +107,33 @@ public final class Leadership {
   }
 
   /**
-   * Calls back with the transaction's staged steps on this shard, at once if all are in memory.
-   * They are in no order, and a step may appear twice.
+   * Calls back with those of the given staged steps that this shard has, at once if they are in
+   * memory. It loads no other intent: those of failed requests can exceed a transaction's limits.
    */
-  public void loadStagedSteps(TransactionId id, Consumer<List<StagedStep>> callback) {
-    UUID uuid = Messages.toUuid(id);
-    StagedTransaction staged = state.stagedIntents.get(id);
-    List<StagedStep> buffered = state.stagedSteps.findSteps(uuid);
-    if (staged == null || buffered.size() == staged.getSteps().size()) {
-      callback.accept(buffered);
-    } else {
-      store.loadStagedSteps(
-          id,
-          guardCallback(
-              stored ->
-                  callback.accept(Stream.concat(stored.stream(), buffered.stream()).toList())));
+  public void loadStagedSteps(
+      TransactionId id,
+      Map<Integer, ByteString> digestsByIndex,
+      Consumer<Map<Integer, Step>> callback) {
+    BiPredicate<Integer, ByteString> filter =
+        (index, digest) -> digest.equals(digestsByIndex.get(index));
+    Map<Integer, Step> stepsByIndex = new HashMap<>();
+    for (StagedStep step : state.stagedSteps.findSteps(Messages.toUuid(id))) {
+      if (filter.test(step.getStepIndex(), step.getDigest())) {
+        stepsByIndex.put(step.getStepIndex(), step.getStep());
+      }
     }
+    if (stepsByIndex.size() == digestsByIndex.size() || state.stagedIntents.get(id) == null) {
+      callback.accept(stepsByIndex);
+      return;
+    }
+    store.loadStagedSteps(
+        id,
+        filter,
+        guardCallback(
+            stored -> {
+              stored.forEach(step -> stepsByIndex.put(step.getStepIndex(), step.getStep()));
+              callback.accept(stepsByIndex);
+            }));
   }
 
   public Outcome createExpiryAbort(long snapshot) {

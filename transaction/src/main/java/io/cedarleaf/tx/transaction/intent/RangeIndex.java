@@ -1,0 +1,54 @@
+package io.cedarleaf.tx.transaction.intent;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import io.cedarleaf.tx.storage.EncodedKey;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.function.BiConsumer;
+
+/** Maps the keys of one transaction's ranges to values, as disjoint intervals. */
+public final class RangeIndex<V> {
+  private final RangeMap<EncodedKey, V> intervals = TreeRangeMap.create();
+
+  /** Replaces the value of every key that range is a prefix of. range must own its memory. */
+  public void putRange(EncodedKey range, V value) {
+    intervals.put(Range.closedOpen(range, range.createPrefixEnd()), value);
+  }
+
+  public boolean containsKey(EncodedKey key) {
+    return intervals.get(key) != null;
+  }
+
+  /** Returns the values that later ranges have not replaced everywhere, each once. */
+  public List<V> listValues() {
+    return List.copyOf(new LinkedHashSet<>(intervals.asMapOfRanges().values()));
+  }
+
+  /**
+   * Visits at least one of keys in each interval that has any. It makes one search for each key or
+   * for each interval, whichever are fewer.
+   */
+  public void visitMatches(NavigableSet<EncodedKey> keys, BiConsumer<EncodedKey, V> visitor) {
+    Map<Range<EncodedKey>, V> valuesByInterval = intervals.asMapOfRanges();
+    if (keys.size() <= valuesByInterval.size()) {
+      for (EncodedKey key : keys) {
+        V value = intervals.get(key);
+        if (value != null) {
+          visitor.accept(key, value);
+        }
+      }
+      return;
+    }
+    valuesByInterval.forEach(
+        (interval, value) -> {
+          EncodedKey key = keys.ceiling(interval.lowerEndpoint());
+          if (key != null && interval.contains(key)) {
+            visitor.accept(key, value);
+          }
+        });
+  }
+}

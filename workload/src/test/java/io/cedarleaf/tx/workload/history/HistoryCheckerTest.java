@@ -35,6 +35,7 @@ import static io.cedarleaf.tx.workload.history.HistoryBuilder.createValue;
 import static io.cedarleaf.tx.workload.history.HistoryBuilder.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Key;
@@ -268,6 +269,38 @@ class HistoryCheckerTest {
     recordCall(createStage(1, 0, add(X, 1)), createDigest("d"));
     recordCall(createInspect(1), createOutcome(TransactionStatus.NOT_FOUND));
     assertAnomalies(Anomaly.MISSING_WRITE);
+  }
+
+  @Test
+  void findsStagingRequestThatAppliedInPart() {
+    var stage = Steps.createStageRequest(0, List.of(add(X, 1), add(Y, 1))).setId(createId(1));
+    recordCall(
+        Request.newBuilder().setStage(stage).build(), createRefusal(RefusalCode.UNAVAILABLE));
+    recordInspection(add(X, 1), add(Y, 1));
+    assertAnomalies();
+    recordInspection(add(X, 1));
+    assertAnomalies(Anomaly.MISSING_WRITE);
+  }
+
+  @Test
+  void findsStepOfRefusedStagingRequest() {
+    recordCall(createStage(1, 0, add(X, 1)), createRefusal(RefusalCode.ID_REUSED));
+    recordInspection(add(X, 1));
+    assertAnomalies(Anomaly.MISSING_WRITE);
+  }
+
+  private void recordInspection(Step... steps) {
+    var request = createInspect(1).toBuilder();
+    request.getInspectBuilder().setIncludeSteps(true);
+    var response = createOutcome(TransactionStatus.OPEN).toBuilder();
+    for (int index = 0; index < steps.length; index++) {
+      response
+          .getOutcomeBuilder()
+          .addStagedStepsBuilder()
+          .setStepIndex(index)
+          .setStep(steps[index]);
+    }
+    recordCall(request.build(), response.build());
   }
 
   @Test

@@ -144,11 +144,12 @@ class Benchmark:
             phases.append(measure_phase("one_down", survivors, start_time, end_time))
         result = json.loads(generator.communicate()[0])
         report_options += [f"--window={p.name}={p.start_time}-{p.end_time}" for p in phases]
-        report = self.run_command("report", self.timeline_file, *report_options)
+        report = self.run_command("report", self.timeline_file, "--seconds", *report_options)
+        windows, seconds = report["windows"][: len(phases)], report["windows"][len(phases) :]
         lines = {
             f"{phase.name} {name}": fields
-            for phase, window in zip(phases, report["windows"], strict=True)
-            for name, fields in summarize_phase(phase, window).items()
+            for phase, window in zip(phases, windows, strict=True)
+            for name, fields in summarize_phase(phase, window, seconds).items()
         }
         for fault in report["faults"]:
             lines["from_kill"] = {"failed_saves": fault["window"]["failed_saves"]} | {

@@ -82,7 +82,8 @@ final class ClientServer implements AutoCloseable {
           return RequestStream.serveCall(
               context,
               request,
-              (batch, receiver) -> dispatcher.executeBatch(batch, grant, receiver));
+              (batch, receiver) -> dispatcher.executeBatch(batch, grant, receiver),
+              dispatcher.getStageMetrics());
         };
     // A stream has no limit on its bytes or duration; each of its messages and requests has one.
     grpc.routes()

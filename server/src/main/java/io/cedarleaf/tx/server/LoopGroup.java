@@ -8,6 +8,7 @@ import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.storage.kv.RocksResources;
@@ -29,6 +30,7 @@ final class LoopGroup implements Closeable {
   private final DataDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerSecurity security;
+  private final StageMetrics stageMetrics;
   private final RocksResources resources;
   private final LoopOptions options;
   private final long incarnation = new SecureRandom().nextLong();
@@ -41,11 +43,13 @@ final class LoopGroup implements Closeable {
       NodeConfig config,
       LoopOptions baseOptions,
       PeerSecurity security,
+      StageMetrics stageMetrics,
       Consumer<Throwable> fatalErrorHandler) {
     this.metadata = metadata;
     this.maps = maps;
     this.directory = directory;
     this.security = security;
+    this.stageMetrics = stageMetrics;
     this.fatalErrorHandler = fatalErrorHandler;
     resources =
         new RocksResources(
@@ -118,7 +122,8 @@ final class LoopGroup implements Closeable {
   private LoopThread createThread(int loopIndex) {
     var identity =
         new LoopIdentity(metadata.getNodeId(), loopIndex, metadata.getLoopCount(), incarnation);
-    return new LoopThread(identity, options, maps, threads::get, security, fatalErrorHandler);
+    return new LoopThread(
+        identity, options, maps, threads::get, security, stageMetrics, fatalErrorHandler);
   }
 
   private CompletableFuture<Void> startThread(int loopIndex) throws IOException {

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.transport.FrameChannel;
 import io.cedarleaf.tx.server.transport.LinkTimeouts;
@@ -23,6 +24,7 @@ import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
@@ -56,6 +58,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final MapStore maps;
   private final IntFunction<LoopThread> siblings;
   private final PeerSecurity security;
+  private final StageMetrics stageMetrics;
   private final Consumer<Throwable> fatalErrorHandler;
   private final TurnEventLoop eventLoop;
   private final ExecutorService diskThreads;
@@ -79,12 +82,14 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       MapStore maps,
       IntFunction<LoopThread> siblings,
       PeerSecurity security,
+      StageMetrics stageMetrics,
       Consumer<Throwable> fatalErrorHandler) {
     this.identity = identity;
     this.options = options;
     this.maps = maps;
     this.siblings = siblings;
     this.security = security;
+    this.stageMetrics = stageMetrics;
     this.fatalErrorHandler = fatalErrorHandler;
     eventLoop =
         Sockets.createTurnEventLoop("loop-" + identity.loopIndex(), () -> turnIntervalNanos);
@@ -201,6 +206,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public boolean poisonsMemory() {
     return false;
+  }
+
+  @Override
+  public void recordStage(CommitStage stage, long durationNanos) {
+    stageMetrics.recordStage(stage, durationNanos);
   }
 
   @Override

@@ -148,7 +148,14 @@ public final class Node implements Closeable {
     var loopGroup =
         resources.register(
             new LoopGroup(
-                metadata, maps, directory, config, loopOptions, peerSecurity, fatalErrorHandler));
+                metadata,
+                maps,
+                directory,
+                config,
+                loopOptions,
+                peerSecurity,
+                metrics.getStageMetrics(),
+                fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;
     // Resources close in reverse order. No connection may move to a loop that has stopped.

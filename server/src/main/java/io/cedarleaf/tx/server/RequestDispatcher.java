@@ -11,9 +11,11 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
+import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.cedarleaf.tx.transaction.gateway.ResponseSink;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -63,6 +65,10 @@ final class RequestDispatcher implements RequestExecutor {
                 .map(t -> new LoopQueue(t, new AtomicLong(), new RequestView()))
                 .toList(),
             shardCount);
+  }
+
+  StageMetrics getStageMetrics() {
+    return metrics.getStageMetrics();
   }
 
   long getUnansweredCount() {
@@ -178,6 +184,7 @@ final class RequestDispatcher implements RequestExecutor {
     private final IntArrayList ranges = new IntArrayList();
 
     private long chargedBytes;
+    private long enqueueNanos;
 
     LoopBatch(Dispatch dispatch, LoopQueue queue) {
       this.dispatch = dispatch;
@@ -192,6 +199,7 @@ final class RequestDispatcher implements RequestExecutor {
 
     void enqueueRequests() {
       dispatch.buffer.retain();
+      enqueueNanos = System.nanoTime();
       unansweredCount.add(ranges.size() / 2);
       queue.queuedBytes().addAndGet(chargedBytes);
       queue.thread().runOnLoop(this::submitRequests);
@@ -199,11 +207,16 @@ final class RequestDispatcher implements RequestExecutor {
 
     private void submitRequests(NodeLoop loop) {
       queue.queuedBytes().addAndGet(-chargedBytes);
+      long queueNanos = System.nanoTime() - enqueueNanos;
       byte[] array = dispatch.buffer.array();
       for (int index = 0; index < ranges.size(); index += 2) {
         RequestView request =
             queue.view().wrap(array, ranges.getInt(index), ranges.getInt(index + 1));
         metrics.sampleKeys(request);
+        if (request.getBodyCase() == Request.BodyCase.COMMIT) {
+          queue.thread().recordStage(CommitStage.PORT, enqueueNanos - dispatch.startNanos);
+          queue.thread().recordStage(CommitStage.QUEUE, queueNanos);
+        }
         loop.submit(request, this);
       }
       queue.view().releaseBytes();

@@ -21,7 +21,9 @@ import com.linecorp.armeria.common.stream.SubscriptionOption;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.server.RequestDispatcher.ResponseReceiver;
+import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -59,6 +61,7 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
   }
 
   private final BatchExecutor executor;
+  private final StageMetrics stageMetrics;
   private final EventLoop callThread;
   private final ByteBufAllocator allocator;
   private final ResponseBacklog backlog;
@@ -70,7 +73,9 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
   private boolean inputEnded;
   private boolean outputBlocked;
 
-  private RequestStream(ServiceRequestContext context, BatchExecutor executor) {
+  private RequestStream(
+      ServiceRequestContext context, BatchExecutor executor, StageMetrics stageMetrics) {
+    this.stageMetrics = stageMetrics;
     this.executor = executor;
     callThread = context.eventLoop().withoutContext();
     allocator = context.alloc();
@@ -78,8 +83,11 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
   }
 
   static HttpResponse serveCall(
-      ServiceRequestContext context, HttpRequest request, BatchExecutor executor) {
-    var stream = new RequestStream(context, executor);
+      ServiceRequestContext context,
+      HttpRequest request,
+      BatchExecutor executor,
+      StageMetrics stageMetrics) {
+    var stream = new RequestStream(context, executor, stageMetrics);
     stream.output.write(HEADERS);
     var _ =
         stream
@@ -138,7 +146,8 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
   public void acceptResponse(ClientResponse response, Executor afterTurn) {
     backlog.addResponse(response);
     if (!sendScheduled.get() && sendScheduled.compareAndSet(false, true)) {
-      afterTurn.execute(() -> callThread.execute(this::sendResponses));
+      long startNanos = System.nanoTime();
+      afterTurn.execute(() -> callThread.execute(() -> sendResponses(startNanos)));
     }
   }
 
@@ -150,9 +159,10 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
         : allocator.heapBuffer(content.readableBytes()).writeBytes(content);
   }
 
-  private void sendResponses() {
+  private void sendResponses(long firstResponseNanos) {
     sendScheduled.set(false);
     writeMessages();
+    stageMetrics.recordStage(CommitStage.REPLY, System.nanoTime() - firstResponseNanos);
   }
 
   private void writeMessages() {

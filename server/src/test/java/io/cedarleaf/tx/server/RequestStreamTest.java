@@ -144,7 +144,10 @@ class RequestStreamTest {
             .maxRequestLength(0)
             .requestTimeoutMillis(0)
             .serviceUnder(
-                "/", (context, request) -> RequestStream.serveCall(context, request, executor))
+                "/",
+                (context, request) ->
+                    RequestStream.serveCall(
+                        context, request, executor, dispatcher.getStageMetrics()))
             .build();
     server.start().join();
     var call = new TestCall();

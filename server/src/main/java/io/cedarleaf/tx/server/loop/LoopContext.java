@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -111,6 +112,10 @@ final class LoopContext implements StorageEnvironment {
 
   void countEvent(LoopEvent event) {
     getCounter(event)[0]++;
+  }
+
+  void recordStage(CommitStage stage, long durationNanos) {
+    environment.recordStage(stage, durationNanos);
   }
 
   void addEventCounts(Map<String, Long> counts) {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
@@ -16,6 +17,9 @@ public interface LoopEnvironment {
   long getEpochMicros();
 
   RandomGenerator getRandom();
+
+  /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
+  default void recordStage(CommitStage stage, long durationNanos) {}
 
   /** Runs task after the tasks and network input that are ready now. At most one is pending. */
   void scheduleTurnEnd(Runnable task);

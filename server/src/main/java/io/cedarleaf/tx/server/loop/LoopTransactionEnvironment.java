@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.server.transport.RecordKind;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import org.agrona.MutableDirectBuffer;
 
@@ -61,6 +62,11 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public long getNowNanos() {
     return context.getTaskStartNanos();
+  }
+
+  @Override
+  public void recordStage(CommitStage stage, long durationNanos) {
+    environment.recordStage(stage, durationNanos);
   }
 
   @Override

@@ -27,6 +27,7 @@ public final class RequestMetrics {
     0.1, 0.15, 0.25, 0.5, 1, 1.5, 2.5, 5, 10
   };
 
+  private final StageMetrics stageMetrics = new StageMetrics();
   private final HotKeySampler hotKeys = new HotKeySampler(Ticker.systemTicker());
   private final Map<Request.BodyCase, DistributionDataPoint> latenciesByType =
       new EnumMap<>(Request.BodyCase.class);
@@ -86,6 +87,10 @@ public final class RequestMetrics {
     }
   }
 
+  public StageMetrics getStageMetrics() {
+    return stageMetrics;
+  }
+
   public void sampleKeys(RequestView request) {
     if (shouldSample()) {
       hotKeys.addRequest(request);
@@ -98,6 +103,7 @@ public final class RequestMetrics {
 
   void registerMetrics(PrometheusRegistry registry) {
     registry.register(latencies);
+    stageMetrics.registerMetrics(registry);
     registry.register(refusals);
     registry.register(unknownOutcomes);
   }

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.PendingCall;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -115,7 +116,9 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
       isContended = validated.flags().isContended();
       minCommitTimestamp = Math.max(minCommitTimestamp, validated.minCommitTimestamp());
       resolver.recordWatermark(getShard(), validated.watermark());
-      pendingReplyCount--;
+      if (--pendingReplyCount == 0) {
+        finishStage(CommitStage.VALIDATION);
+      }
       advanceAttempt();
     }
   }
@@ -142,6 +145,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
 
   private int attemptCount;
   private long attemptStartNanos;
+  private long stageStartNanos;
   private long attemptSequence;
   private int pendingReplyCount;
   private long minCommitTimestamp;
@@ -235,6 +239,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     state = State.WAITING;
     attemptCount++;
     attemptStartNanos = leadership.context.getNowNanos();
+    stageStartNanos = attemptStartNanos;
     attemptSequence = shared.allocateAttemptSequence();
     minCommitTimestamp = 0;
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
@@ -242,6 +247,12 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
       pendingReplyCount++;
       leadership.router.startCall(call.getShard(), call);
     }
+  }
+
+  private void finishStage(CommitStage stage) {
+    long nowNanos = leadership.context.getNowNanos();
+    leadership.context.environment.recordStage(stage, nowNanos - stageStartNanos);
+    stageStartNanos = nowNanos;
   }
 
   private void receiveFailure(Reply reply) {
@@ -297,6 +308,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   }
 
   private void proposeCommitRecord(EffectList effects, long commitTimestamp) {
+    finishStage(CommitStage.HOME);
     state = State.PROPOSED;
     records.markProposed(status);
     homeIntent =
@@ -323,6 +335,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
 
   @Override
   public void onApplied(long index) {
+    finishStage(CommitStage.REPLICATION);
     leadership.context.countEvent(Event.COMMITTED);
     long commitTimestamp = requireNonNull(homeIntent).minCommitTimestamp;
     claims.commitIntent(homeIntent, commitTimestamp);

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
@@ -135,6 +136,10 @@ final class Admission {
 
   private void startRequest(ClientRequest client) {
     client.startNanos = context.getNowNanos();
+    if (client.type == Request.BodyCase.COMMIT) {
+      context.environment.recordStage(
+          CommitStage.ADMISSION, client.startNanos - client.arrivalNanos);
+    }
     limit.acquire(client.cost);
     for (int shard : client.shards) {
       if (requestCounts[shard]++ == 0) {

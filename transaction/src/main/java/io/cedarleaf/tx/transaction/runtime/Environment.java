@@ -27,6 +27,9 @@ public interface Environment {
   /** Returns monotonic time. Called often; a value cached at the start of the task suffices. */
   long getNowNanos();
 
+  /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
+  default void recordStage(CommitStage stage, long durationNanos) {}
+
   /** Returns wall time, which may jump. */
   long getEpochMicros();
 

@@ -17,6 +17,7 @@ import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.transaction.ReachableBytes;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Format1;
 import io.cedarleaf.tx.transaction.proto.Format1.Attempt;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +105,18 @@ class ShardStateTest {
                   }),
           new BufferPool(/* poisonsMemory= */ true));
   private final EntryWriter entry = new EntryWriter();
+
+  @Test
+  void keepsNoViewOfAnAppliedEntry() throws IllegalAccessException {
+    entry.writeWatermark(0, 1);
+    DirectBuffer bytes = entry.takeEntry();
+    var memory = new UnsafeBuffer(new byte[1 << 20]);
+    memory.putBytes(0, bytes, 0, bytes.capacity());
+
+    state.applyEntry(1, memory, 0, bytes.capacity(), 0, () -> Proposer.NONE);
+
+    assertThat(ReachableBytes.measureGraph(state, List.of(ShardStore.class))).isLessThan(64 << 10);
+  }
 
   @Test
   void commitsIntentOfFormat1Entry() {

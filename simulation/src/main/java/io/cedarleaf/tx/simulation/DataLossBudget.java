@@ -15,12 +15,14 @@ import java.util.stream.IntStream;
  */
 final class DataLossBudget {
   /** A loss lasts until a process of nodeId that started after startCount others has recovered. */
-  private record Loss(int nodeId, int group, int startCount) {}
+  private record Loss(int nodeId, int group, int startCount, boolean isCopy) {}
 
   private final SimulatedCluster cluster;
   private final boolean unbounded;
   private final List<Loss> losses = new ArrayList<>();
   private final Set<Integer> exceededGroups = new TreeSet<>();
+  private boolean hadLongFault;
+  private boolean awaitsRecoveryFromTrust;
 
   /** If unbounded, every loss that a replica can detect is admitted, and no other. */
   DataLossBudget(SimulatedCluster cluster, boolean unbounded) {
@@ -37,13 +39,40 @@ final class DataLossBudget {
     return exceededGroups;
   }
 
-  /** Admits an old copy of node's disk, a second process, or its destruction. */
-  boolean admitUndetectableLoss(SimulatedNode node) {
+  /** Reports that voters can be demoted even with the default delay. */
+  void reportLongFault() {
+    hadLongFault = true;
+  }
+
+  /** Admits an old copy of node's disk, or a second process. */
+  boolean admitCopy(SimulatedNode node) {
+    awaitsRecoveryFromTrust =
+        awaitsRecoveryFromTrust && !cluster.getGroups().allMatch(this::hasRecovered);
+    return !unbounded && !awaitsRecoveryFromTrust && admitLoss(node, _ -> true, /* isCopy= */ true);
+  }
+
+  boolean admitDestruction(SimulatedNode node) {
     return !unbounded && admitDetectableLoss(node, _ -> true);
+  }
+
+  /**
+   * Returns whether trust-disk promises to lose nothing on node: its disk is current, and no node
+   * runs from a copy. If so, no copy is admitted until every replica has recovered.
+   */
+  boolean admitTrust(SimulatedNode node) {
+    losses.removeIf(this::isRepaired);
+    boolean admitted =
+        losses.stream().noneMatch(loss -> loss.isCopy || loss.nodeId == node.getId());
+    awaitsRecoveryFromTrust |= admitted;
+    return admitted;
   }
 
   /** Returns whether node may lose the log of the groups in filter, and if so records the loss. */
   boolean admitDetectableLoss(SimulatedNode node, IntPredicate filter) {
+    return admitLoss(node, filter, /* isCopy= */ false);
+  }
+
+  private boolean admitLoss(SimulatedNode node, IntPredicate filter, boolean isCopy) {
     // A move can give node any group before the loss ends.
     List<Integer> groups =
         cluster
@@ -57,7 +86,8 @@ final class DataLossBudget {
     if (!admitDamage(node, groups)) {
       return false;
     }
-    groups.forEach(group -> losses.add(new Loss(node.getId(), group, cluster.getStartCount())));
+    groups.forEach(
+        group -> losses.add(new Loss(node.getId(), group, cluster.getStartCount(), isCopy)));
     return true;
   }
 
@@ -83,7 +113,9 @@ final class DataLossBudget {
   void extendLosses(int nodeId) {
     losses.replaceAll(
         loss ->
-            loss.nodeId == nodeId ? new Loss(nodeId, loss.group, cluster.getStartCount()) : loss);
+            loss.nodeId == nodeId
+                ? new Loss(nodeId, loss.group, cluster.getStartCount(), loss.isCopy)
+                : loss);
   }
 
   boolean hasLosses() {
@@ -114,6 +146,19 @@ final class DataLossBudget {
         .mapToInt(SimulatedNode::getId);
   }
 
+  /** A replica that is cut off may not know that it was demoted, so all must agree. */
+  private boolean hasRecovered(int group) {
+    List<ReplicaStatus> replicas = cluster.getReplicaStatuses(group);
+    int replicaCount = cluster.getReplicaNodes(group).size();
+    return replicas.size() == replicaCount
+        && replicas.stream()
+            .allMatch(
+                replica ->
+                    !replica.getRecovering()
+                        && replica.getLeaderId() >= 0
+                        && replica.getVoterIdsCount() == replicaCount);
+  }
+
   private boolean isRepaired(Loss loss) {
     SimulatedNode node = cluster.getNode(loss.nodeId);
     if (cluster.hasTwin(loss.nodeId)) {
@@ -137,6 +182,7 @@ final class DataLossBudget {
             .mapToInt(map -> Sharding.getPlacement(map, group).getNodeIdsCount())
             .min()
             .orElseThrow();
-    return Math.min(voterCount / 2, cluster.getConfig().changesVoters() ? 1 : Integer.MAX_VALUE);
+    boolean changesVoters = hadLongFault || cluster.getConfig().changesVoters();
+    return Math.min(voterCount / 2, changesVoters ? 1 : Integer.MAX_VALUE);
   }
 }

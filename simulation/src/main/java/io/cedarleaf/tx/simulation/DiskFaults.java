@@ -49,7 +49,7 @@ final class DiskFaults {
 
   boolean rollBackDisk(SimulatedNode node) {
     NodeDisk image = oldDisksByNodeId.get(node.getId());
-    if (image == null || !budget.admitUndetectableLoss(node)) {
+    if (image == null || !budget.admitCopy(node)) {
       return false;
     }
     repairs.restartLater(node, SimulatedNode::kill);

@@ -62,10 +62,14 @@ final class FaultInjector {
       enabledFaults.addAll(
           Collections.nCopies(enabledFaults.size(), chooseValue(random, DETECTABLE_LOSSES)));
     }
-    cluster.getNodes().forEach(repairs::restartAfterExit);
   }
 
   void start() {
+    cluster.getNodes().forEach(repairs::restartAfterExit);
+    scheduleFault();
+  }
+
+  private void scheduleFault() {
     cluster
         .getEvents()
         .schedule(
@@ -73,7 +77,7 @@ final class FaultInjector {
             () -> {
               if (!stopped) {
                 injectFault(chooseValue(random, enabledFaults), chooseNode());
-                start();
+                scheduleFault();
               }
             });
   }

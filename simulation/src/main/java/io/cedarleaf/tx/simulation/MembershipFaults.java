@@ -93,9 +93,7 @@ final class MembershipFaults {
           leavingNodeIds.forEach(
               id -> sendCommand("recommission", id, command.setRecommissionNodeId(id)));
       default -> {
-        if (canLeave(nodeId)
-            && hasGrown()
-            && budget.admitUndetectableLoss(cluster.getNode(nodeId))) {
+        if (canLeave(nodeId) && hasGrown() && budget.admitDestruction(cluster.getNode(nodeId))) {
           leavingNodeIds.add(nodeId);
           cluster.countEvent("fault_destroy");
           cluster.getNode(nodeId).destroy();

@@ -51,19 +51,12 @@ final class NetworkFaults {
   /** Returns what unblocks the links in filter. Half the time, clients still reach every node. */
   Runnable blockLinks(BiPredicate<Integer, Integer> filter) {
     int hostCount = random.nextBoolean() ? cluster.getHostCount() : cluster.getNodes().size();
-    List<Runnable> unblockActions = new ArrayList<>();
-    for (int sourceId = 0; sourceId < hostCount; sourceId++) {
-      for (int targetId = 0; targetId < hostCount; targetId++) {
-        if (filter.test(sourceId, targetId)) {
-          unblockActions.add(blockLink(sourceId, targetId));
-        }
-      }
-    }
-    return () -> unblockActions.forEach(Runnable::run);
+    return network.blockLinks(hostCount, filter);
   }
 
   void blockRandomLink(int sourceId) {
-    repairs.repairLater(blockLink(sourceId, random.nextInt(cluster.getHostCount())));
+    repairs.repairLater(
+        network.blockLinkTemporarily(sourceId, random.nextInt(cluster.getHostCount())));
   }
 
   void delayMessages() {
@@ -141,10 +134,5 @@ final class NetworkFaults {
                 .schedule(random.nextLong(spreadNanos), () -> network.deliverSoon(envelope));
           }
         });
-  }
-
-  private Runnable blockLink(int sourceId, int targetId) {
-    network.blockLink(sourceId, targetId);
-    return () -> network.unblockLink(sourceId, targetId);
   }
 }

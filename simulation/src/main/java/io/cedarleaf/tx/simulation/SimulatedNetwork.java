@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -97,6 +98,35 @@ public final class SimulatedNetwork {
         blockLink(rightId, leftId);
       }
     }
+  }
+
+  /** Blocks the links in filter among the first hostCount hosts. Returns what unblocks them. */
+  Runnable blockLinks(int hostCount, BiPredicate<Integer, Integer> filter) {
+    List<Runnable> unblockActions = new ArrayList<>();
+    for (int sourceId = 0; sourceId < hostCount; sourceId++) {
+      for (int targetId = 0; targetId < hostCount; targetId++) {
+        if (filter.test(sourceId, targetId)) {
+          unblockActions.add(blockLinkTemporarily(sourceId, targetId));
+        }
+      }
+    }
+    return () -> unblockActions.forEach(Runnable::run);
+  }
+
+  /** Blocks the link between two hosts in both directions. Returns what unblocks it. */
+  Runnable cutLink(int firstId, int secondId) {
+    Runnable unblockForward = blockLinkTemporarily(firstId, secondId);
+    Runnable unblockBackward = blockLinkTemporarily(secondId, firstId);
+    return () -> {
+      unblockForward.run();
+      unblockBackward.run();
+    };
+  }
+
+  /** Returns what unblocks the link. */
+  Runnable blockLinkTemporarily(int sourceId, int targetId) {
+    blockLink(sourceId, targetId);
+    return () -> unblockLink(sourceId, targetId);
   }
 
   public void unblockAllLinks() {

@@ -41,7 +41,10 @@ public final class Simulation {
   /** In a run whose seed is a multiple of this, groups lose more data than they tolerate. */
   private static final int SEEDS_PER_UNBOUNDED_LOSS_RUN = 7;
 
-  /** With the default demotion timeout, the restart comes 30 s into the outage. */
+  /** In a run whose seed is a multiple of this, a {@link LongFaultPhase} comes first. */
+  private static final int SEEDS_PER_LONG_FAULT_RUN = 5;
+
+  /** With the default demotion timeout, the second fault comes 30 s after the first. */
   private static final Duration DEMOTION_MARGIN = Duration.ofSeconds(5);
 
   /** Replaces the default of ten minutes, so that abandoned transactions expire within a run. */
@@ -52,6 +55,7 @@ public final class Simulation {
   private final Scheduler scheduler;
   private final DataLossBudget budget;
   private final BackupWorkload backupWorkload;
+  private final boolean hasLongFault;
 
   /** Holds cluster, and then the target of the restore. */
   private final List<SimulatedCluster> clusters = new ArrayList<>();
@@ -69,6 +73,7 @@ public final class Simulation {
     clusters.add(cluster);
     scheduler = cluster.getEvents()::schedule;
     budget = new DataLossBudget(cluster, seed % SEEDS_PER_UNBOUNDED_LOSS_RUN == 0);
+    hasLongFault = seed % SEEDS_PER_LONG_FAULT_RUN == 0;
     backupWorkload = new BackupWorkload(cluster, random.split());
   }
 
@@ -131,8 +136,13 @@ public final class Simulation {
     // A later snapshot could replace a replica that differs.
     var replicaChecker = new ReplicaChecker(cluster);
     replicaChecker.compareReplicas();
-    if (random.nextInt(4) == 0 && !budget.hasLosses()) {
-      restartDuringOutage();
+    int checkIndex = random.nextInt(4);
+    if (checkIndex < 2 && !budget.hasLosses() && hasThreeReplicasPerGroup()) {
+      if (checkIndex == 0) {
+        restartDuringOutage();
+      } else {
+        stopNodeDuringCutLink();
+      }
     }
     cluster.waitUntilReady();
     CedartxClient client = cluster.createClient();
@@ -145,23 +155,48 @@ public final class Simulation {
 
   /** Requires commits with no operator while one voter is down and another has restarted. */
   private void restartDuringOutage() {
-    if (cluster.getGroups().anyMatch(group -> cluster.getReplicaNodes(group).size() < 3)) {
-      return;
-    }
     cluster.waitUntilReady();
-    var nodes =
-        new ArrayList<>(
-            cluster.getReplicaNodes(random.nextInt(cluster.getConfig().shardCount() + 1)));
-    Collections.shuffle(nodes, random);
+    List<SimulatedNode> nodes = shuffleNodesOfRandomGroup();
     nodes.getFirst().cutPower();
-    long demotionTicks = cluster.getConfig().options().raft().demotionTicks();
-    cluster.runFor(DEMOTION_MARGIN.plusMillis(demotionTicks * RaftOptions.TICK_MILLIS));
+    runBeyondDemotionDelay();
     nodes.getLast().cutPower();
     nodes.getLast().start();
     cluster.getGroups().forEach(cluster::waitForLeader);
     commitOnEveryShard(cluster.createClient());
     cluster.countEvent("restart_during_outage_checked");
     nodes.getFirst().start();
+  }
+
+  /** Requires commits with no operator after one end of a link that was cut for long has failed. */
+  private void stopNodeDuringCutLink() {
+    cluster.waitUntilReady();
+    List<SimulatedNode> nodes = shuffleNodesOfRandomGroup();
+    Runnable unblock =
+        cluster.getNetwork().cutLink(nodes.getFirst().getId(), nodes.getLast().getId());
+    runBeyondDemotionDelay();
+    nodes.getFirst().cutPower();
+    cluster.getGroups().forEach(cluster::waitForLeader);
+    commitOnEveryShard(cluster.createClient());
+    cluster.countEvent("stop_during_cut_link_checked");
+    unblock.run();
+    nodes.getFirst().start();
+  }
+
+  private boolean hasThreeReplicasPerGroup() {
+    return cluster.getGroups().allMatch(group -> cluster.getReplicaNodes(group).size() >= 3);
+  }
+
+  private List<SimulatedNode> shuffleNodesOfRandomGroup() {
+    var nodes =
+        new ArrayList<>(
+            cluster.getReplicaNodes(random.nextInt(cluster.getConfig().shardCount() + 1)));
+    Collections.shuffle(nodes, random);
+    return nodes;
+  }
+
+  private void runBeyondDemotionDelay() {
+    long demotionTicks = cluster.getConfig().options().raft().demotionTicks();
+    cluster.runFor(DEMOTION_MARGIN.plusMillis(demotionTicks * RaftOptions.TICK_MILLIS));
   }
 
   /** Returns the end of the sessions, which are finishing their last operations. */
@@ -190,15 +225,23 @@ public final class Simulation {
                 maxThinkTime,
                 Duration.ofSeconds(2)));
     var faults = new FaultInjector(cluster, random.split(), faultGap, budget);
-    if (random.nextInt(8) != 0) {
+    boolean startsReady = random.nextInt(8) != 0;
+    if (startsReady) {
       cluster.waitUntilReady();
     }
-    faults.start();
     var membershipFaults = new MembershipFaults(cluster, budget, random.split());
-    if (withMoves) {
-      membershipFaults.start();
+    Runnable startMoves = withMoves ? membershipFaults::start : () -> {};
+    CompletableFuture<Void> earlierSessions = CompletableFuture.completedFuture(null);
+    if (hasLongFault && startsReady) {
+      earlierSessions =
+          new LongFaultPhase(cluster, budget, random.split())
+              .runPhase(clients.getFirst(), startMoves);
+      faults.start();
+    } else {
+      faults.start();
+      startMoves.run();
     }
-    CompletableFuture<Void> sessions = workload.start();
+    CompletableFuture<Void> sessions = CompletableFuture.allOf(earlierSessions, workload.start());
     // A pinned snapshot stops garbage collection, so half of the runs have no backup.
     boolean takesBackups = random.nextBoolean();
     if (takesBackups) {

@@ -32,7 +32,7 @@ final class TwinFaults {
 
   /** Returns false if node has a twin already, or its groups tolerate no further loss. */
   boolean startTwin(SimulatedNode node, boolean clonesDisk) {
-    if (!node.isRunning() || cluster.hasTwin(node.getId()) || !budget.admitUndetectableLoss(node)) {
+    if (!node.isRunning() || cluster.hasTwin(node.getId()) || !budget.admitCopy(node)) {
       return false;
     }
     SimulatedNode twin = cluster.addTwin(node.getId());

@@ -28,17 +28,20 @@ class SimulationTest {
       List.of(
           "backup_checked",
           "backup_page_read",
+          "demoted_disk_trusted",
           "fault_decommission",
           "fault_destroy",
           "fault_join",
           "fault_recommission",
           "final_digests_compared",
           "grown_from_one_node",
+          "long_fault_phase",
           "node_stopped_by_disk_error",
           "restart_during_outage_checked",
           "restore_checked",
           "service_refused_after_data_loss",
           "several_nodes_damaged",
+          "stop_during_cut_link_checked",
           "twins_partitioned");
 
   /** Prints the digests of the repeated seeds, for the comparison between two JVMs. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.storage.blob.BlobStore;
+import io.cedarleaf.tx.storage.blob.CollectionScheduler;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -34,11 +35,6 @@ final class AsyncStore {
   private static final int WRITE_BATCH_BYTES = 256 << 10;
   private static final int MAX_REUSED_BATCH_COUNT = 4;
   private static final int MAX_REUSED_BATCH_BYTES = 1 << 20;
-  private static final long MIN_COLLECTION_DELAY_NANOS = 5_000_000;
-  private static final long MAX_COLLECTION_DELAY_NANOS = 20_000_000;
-
-  /** The delay after a step of blob collection, relative to the step's duration. */
-  private static final int COLLECTION_DELAY_FACTOR = 3;
 
   /** Also the most loads that wait behind one cold read. */
   private static final int LOADS_PER_TASK = 32;
@@ -80,6 +76,7 @@ final class AsyncStore {
   private final WorkerGroup pointWorkers;
   private final WorkerGroup rangeWorkers;
   private final WorkerGroup flushWorker;
+  private final CollectionScheduler collection;
   private final GarbageLocations garbageLocations;
   private final AtomicLong submittedBytes = new AtomicLong();
   private final Queue<WriteBatch> freeWriteBatches =
@@ -88,12 +85,10 @@ final class AsyncStore {
   /** The head is being written. Guarded by itself. */
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
 
-  private final List<Runnable> collectionCallbacks = new ArrayList<>();
   private Batch openBatch = new Batch(new WriteBatch());
   private List<Runnable> readyCallbacks = new ArrayList<>();
   private boolean submitRequested;
   private boolean timerStarted;
-  private boolean collectingBlobs;
   private int pendingPointLoadCount;
   private boolean pointLoadFinished;
 
@@ -105,8 +100,9 @@ final class AsyncStore {
     pointWorkers = new WorkerGroup(backgroundTasks, POINT_WORKER_COUNT);
     rangeWorkers = new WorkerGroup(backgroundTasks, RANGE_WORKER_COUNT);
     flushWorker = new WorkerGroup(backgroundTasks, 1);
-    // The blobs of an unlinked file are lost at a restart, so their copies must not wait.
-    store.setRelocationListener(() -> flush(() -> collectionCallbacks.add(() -> flush(() -> {}))));
+    collection =
+        new CollectionScheduler(store.getCollector(), environment, backgroundTasks, this::flush);
+    store.setRelocationListener(collection::startSteps);
   }
 
   /** Returns the batch to which the caller adds writes at once, and schedules its submission. */
@@ -193,7 +189,7 @@ final class AsyncStore {
                   store.flush();
                   environment.execute(
                       () -> {
-                        startBlobCollection();
+                        collection.startSteps();
                         callback.run();
                       });
                 }));
@@ -202,14 +198,8 @@ final class AsyncStore {
 
   void reclaimSpace(Consumer<Boolean> callback) {
     long retirementCount = store.getRetirementCount();
-    store.setReclaiming(true);
-    flush(
-        () ->
-            collectionCallbacks.add(
-                () -> {
-                  store.setReclaiming(false);
-                  flush(() -> callback.accept(store.getRetirementCount() > retirementCount));
-                }));
+    Runnable report = () -> callback.accept(store.getRetirementCount() > retirementCount);
+    flush(() -> collection.reclaimSpace(() -> flush(report)));
   }
 
   void expireBlobFiles(long nowEpochSeconds, Duration period) {
@@ -250,40 +240,6 @@ final class AsyncStore {
   private void finishPointLoad() {
     pendingPointLoadCount--;
     pointLoadFinished = true;
-  }
-
-  private void startBlobCollection() {
-    if (!collectingBlobs) {
-      collectingBlobs = true;
-      submitCollectionStep();
-    }
-  }
-
-  private void submitCollectionStep() {
-    long startNanos = environment.getNowNanos();
-    backgroundTasks.submitTask(
-        () -> {
-          boolean unfinished = store.collectBlobs();
-          environment.execute(
-              () -> {
-                collectingBlobs = unfinished;
-                if (unfinished) {
-                  scheduleCollectionStep(environment.getNowNanos() - startNanos);
-                } else {
-                  collectionCallbacks.forEach(Runnable::run);
-                  collectionCallbacks.clear();
-                }
-              });
-        });
-  }
-
-  private void scheduleCollectionStep(long lastStepNanos) {
-    long delayNanos =
-        Math.clamp(
-            COLLECTION_DELAY_FACTOR * lastStepNanos,
-            MIN_COLLECTION_DELAY_NANOS,
-            MAX_COLLECTION_DELAY_NANOS);
-    environment.schedule(delayNanos, this::submitCollectionStep);
   }
 
   private void requestSubmit() {

@@ -35,6 +35,15 @@ public final class LoopStore implements AutoCloseable {
     store.getBlobs().attachLog(log);
   }
 
+  /** Limits the garbage of this store to its share of a disk that storeCount stores use. */
+  public void setStoreCount(int storeCount) {
+    store.getBlobs().getCollector().setStoreCount(storeCount);
+  }
+
+  public void addEventCounts(Map<String, Long> counts) {
+    store.getBlobs().getCollector().addEventCounts(counts);
+  }
+
   /** Returns the store of group. Use one instance per group at a time. */
   public ReplicaStore openReplica(int group) {
     var replica = new VersionedStore(group, store, environment, indexBudget);

@@ -4,21 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.blob.CorruptBlobException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
-import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
-import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
-import io.cedarleaf.tx.storage.wal.MemoryDirectory;
-import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -28,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Random;
 import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -36,24 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A row's key is a number, from which its value is derived. */
-class BlobStoreTest {
-  private static final byte[] END_KEY = {1};
-
-  private final Random random = new Random(1);
-  private final MemoryStore disk = new MemoryStore();
-  private final MemoryDirectory directory = (MemoryDirectory) disk.getBlobOptions().directory();
-  private final List<Long> liveRows = new ArrayList<>();
-  private TestEnvironment environment = new TestEnvironment(random);
-  private BlobStore store = new BlobStore(disk, new BackgroundTasks(environment));
-  private final MemoryDirectory logDirectory = new MemoryDirectory();
-  private long lastRow;
-
-  /** If set, values are written to it first, and most rows refer to them there. */
-  private WriteAheadLog log;
-
-  private TestEnvironment logEnvironment;
-
+class BlobStoreTest extends BlobFixture {
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void keepsEveryDurableRowReadableAcrossCrashesAndCollections(int seed) throws IOException {
@@ -71,7 +47,7 @@ class BlobStoreTest {
           requiredRows.remove(replaceRandomRow(200));
           environment.runTasks(random.nextInt(2));
           if (random.nextInt(4) == 0 && environment.getFatalErrors().isEmpty()) {
-            store.collectBlobs();
+            runCollectionStep();
           }
           if (!environment.getFatalErrors().isEmpty()) {
             throw new UncheckedIOException(new IOException("a background sync failed"));
@@ -196,14 +172,13 @@ class BlobStoreTest {
             interceptViewClose(() -> actions.forEach(Runnable::run)),
             new BackgroundTasks(environment));
     store.flush();
-    store.collectBlobs(); // Estimates the file.
-    store.collectBlobs(); // Selects it.
+    runCollectionStep(); // Samples the file, and selects it.
     actions.add(
         () -> {
           actions.set(0, () -> {});
           store.write(delete);
         });
-    store.collectBlobs();
+    runCollectionStep();
     assertThat(readRows()).isEmpty();
   }
 
@@ -360,73 +335,12 @@ class BlobStoreTest {
     byte[] otherKey = createKey(2);
     store.write(
         new WriteBatch().addDataDelete(otherKey, 0, otherKey.length, reference.getBlobLocation(0)));
-    store.setReclaiming(true);
+    store.flush();
+    store.getCollector().requestReclaim();
     collectUntilIdle();
 
     assertThat(store.getRetirementCount()).isPositive();
     assertThatCode(this::readRows).doesNotThrowAnyException();
-  }
-
-  private void attachLog(LogDirectory target) throws IOException {
-    logEnvironment = new TestEnvironment(random);
-    log = WriteAheadLog.open(target, new WriteAheadLog.Options(16 << 10, 0), logEnvironment);
-    log.resetGroup(0, lastRow, 1);
-    store.attachLog(log);
-  }
-
-  /** Appends the value of lastRow, releases all earlier entries, and returns its log position. */
-  private long appendToLog(boolean syncs) {
-    var value = new UnsafeBuffer(createValue(lastRow).toByteArray());
-    log.appendEntry(0, lastRow, 1, value, 0, value.capacity());
-    log.releaseEntries(0, lastRow - 1);
-    if (syncs) {
-      log.sync(() -> {});
-      logEnvironment.runUntilIdle();
-    }
-    return log.findDataPosition(0, lastRow, 1);
-  }
-
-  private void retireSegments() {
-    log.releaseEntries(0, lastRow);
-    logEnvironment.runUntilIdle();
-  }
-
-  private WriteBatch createReference() {
-    var batch = new WriteBatch();
-    liveRows.add(++lastRow);
-    assertThat(tryAddReference(batch, appendToLog(/* syncs= */ true))).isTrue();
-    return batch;
-  }
-
-  private boolean tryAddReference(WriteBatch batch, long logPosition) {
-    byte[] key = createKey(lastRow);
-    byte[] value = createValue(lastRow).toByteArray();
-    int checksum = Hashing.crc32c().hashBytes(value).asInt();
-    long location = store.referToLog(key, key.length, logPosition, value.length, checksum);
-    if (location != 0) {
-      batch.addReference(key, key.length, location, value.length, checksum);
-    }
-    return location != 0;
-  }
-
-  private void damageIndex(String name) throws IOException {
-    directory.openFile(name).write(directory.openFile(name).getSize() - 4, ByteBuffer.allocate(4));
-  }
-
-  /** Adds a row. If that makes more than rowCount, deletes another and returns it. */
-  private long replaceRandomRow(int rowCount) {
-    var batch = new WriteBatch();
-    long deletedRow = 0;
-    if (liveRows.size() >= rowCount) {
-      deletedRow = liveRows.remove(random.nextInt(liveRows.size()));
-      batch.addDelete(Table.DATA, createKey(deletedRow));
-    }
-    liveRows.add(++lastRow);
-    if (log == null || !tryAddReference(batch, appendToLog(random.nextInt(10) > 0))) {
-      batch.addPut(Table.DATA, createKey(lastRow), createValue(lastRow));
-    }
-    store.write(batch);
-    return deletedRow;
   }
 
   @ParameterizedTest(name = "clockDirection={0}")
@@ -474,40 +388,8 @@ class BlobStoreTest {
     assertThat(readRows()).isEqualTo(liveRows);
   }
 
-  private void fillRows(int rowCount) {
-    while (liveRows.size() < rowCount) {
-      replaceRandomRow(rowCount);
-    }
-    store.flush();
-  }
-
-  private void deleteAllRows() {
-    store.write(new WriteBatch().addRangeDeletion(Table.DATA, createKey(0), END_KEY));
-    liveRows.clear();
-  }
-
-  private void restartStore() throws IOException {
-    disk.crash(random);
-    environment = new TestEnvironment(random);
-    store = new BlobStore(disk, new BackgroundTasks(environment));
-    if (log != null) {
-      assertThat(logEnvironment.getFatalErrors()).isEmpty();
-      logDirectory.crash(random);
-      attachLog(logDirectory);
-    }
-  }
-
-  private void collectUntilIdle() throws IOException {
-    do {
-      flushAndCollect();
-    } while (store.isCollectionPending());
-  }
-
-  private void flushAndCollect() throws IOException {
-    store.flush();
-    while (store.collectBlobs()) {
-      environment.runUntilIdle();
-    }
+  private void damageIndex(String name) throws IOException {
+    directory.openFile(name).write(directory.openFile(name).getSize() - 4, ByteBuffer.allocate(4));
   }
 
   private KeyValueStore interceptViewClose(Runnable action) {
@@ -531,54 +413,5 @@ class BlobStoreTest {
                     return viewMethod.invoke(view, viewArguments);
                   });
             });
-  }
-
-  private List<Long> readRows() {
-    try (View snapshot = store.openSnapshot(END_KEY);
-        View prefixView = store.openPrefixView()) {
-      List<Long> rows = readRows(snapshot);
-      for (long row : rows) {
-        assertThat(prefixView.getValue(Table.DATA, createKey(row)))
-            .isEqualTo(createValue(row).toByteArray());
-      }
-      return rows;
-    }
-  }
-
-  private static List<Long> readRows(View view) {
-    var rows = new ArrayList<Long>();
-    Cursor cursor = view.getCursor(Table.DATA);
-    for (byte[] key = cursor.seek(createKey(0)); key != null; key = cursor.next()) {
-      rows.add(Longs.fromByteArray(key));
-      assertThat(cursor.getValue()).isEqualTo(createValue(rows.getLast()).toByteArray());
-    }
-    return rows;
-  }
-
-  private List<String> listBlobFiles() {
-    return directory.listFiles().stream().filter(name -> name.contains(".values")).toList();
-  }
-
-  private long getFileBytes() {
-    return directory.getCapacityBytes() - directory.getAvailableBytes();
-  }
-
-  private long getLiveBytes() {
-    return liveRows.stream().mapToLong(row -> createValue(row).size()).sum();
-  }
-
-  private static byte[] createKey(long row) {
-    return Longs.toByteArray(row);
-  }
-
-  /** Some values are inline, some exceed a chunk, and some look like a reference. */
-  private static ByteString createValue(long row) {
-    int[] sizes = {17, 400, 5, 700, 90, 300, 0};
-    byte[] value = new byte[sizes[(int) (row % sizes.length)]];
-    new Random(row).nextBytes(value);
-    if (value.length > 0) {
-      value[0] = (byte) 0xFB;
-    }
-    return ByteString.copyFrom(value);
   }
 }

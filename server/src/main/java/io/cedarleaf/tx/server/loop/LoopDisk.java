@@ -73,6 +73,7 @@ final class LoopDisk implements AutoCloseable {
     log.getRecoveryProblem().ifPresent(this::reportLogDamage);
     store = new LoopStore(keyValueStore, context);
     store.attachLog(log);
+    store.setStoreCount(context.getIdentity().loopCount());
     installSpace = new InstallSpace(store, keyValueStore);
     storeAvailableNanos = context.getNowNanos();
     healthyFromNanos = storeAvailableNanos;

@@ -84,6 +84,19 @@ final class BlobCatalog {
     return files.tailMap(number, false).values().stream().takeWhile(BlobFile::isSealed).toList();
   }
 
+  /** Returns the files that the collector has not emptied, the oldest first. */
+  List<BlobFile> listUnretiredFiles() {
+    return files.values().stream().filter(file -> !file.isRetired()).toList();
+  }
+
+  /** Returns the first of those above number, or null. */
+  @Nullable BlobFile findFileAfter(int number) {
+    return files.tailMap(number, false).values().stream()
+        .filter(file -> !file.isRetired())
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Durably forgets obsoleteFiles, which the caller may then delete. */
   void removeFiles(List<BlobFile> obsoleteFiles) throws IOException {
     if (!obsoleteFiles.isEmpty()) {

@@ -23,6 +23,7 @@ final class BlobFile {
   static final String INDEX_SUFFIX = ".index";
 
   final int number;
+  final FileUsage usage = new FileUsage();
 
   /** The sequence number, among all references to the log, of the last one to this file. */
   long lastReferenceNumber;
@@ -35,6 +36,7 @@ final class BlobFile {
 
   private volatile @Nullable LogFile file;
   private volatile boolean sealed;
+  private volatile boolean retired;
   private volatile long sizeBytes;
   private boolean hasIndexFile;
   private boolean deleted;
@@ -55,6 +57,7 @@ final class BlobFile {
     blobFile.file = directory.openFile(blobFile.name);
     blobFile.hasIndexFile = hasIndexFile;
     blobFile.sizeBytes = blobFile.getFile().getSize();
+    blobFile.usage.setBytes(blobFile.sizeBytes, blobFile.sizeBytes);
     blobFile.sealed = true;
     return blobFile;
   }
@@ -95,6 +98,19 @@ final class BlobFile {
   /** Returns whether some of its blobs may still be in memory only. */
   boolean hasChunks() {
     return segment == null && !sealed;
+  }
+
+  /** Returns whether the collector has emptied the file. */
+  boolean isRetired() {
+    return retired;
+  }
+
+  void markRetired() {
+    retired = true;
+  }
+
+  boolean isRetainedByLog() {
+    return segment != null && segment.hasOtherOwner();
   }
 
   boolean isSegment() {

@@ -74,6 +74,7 @@ final class BlobFiles {
       reference =
           new BlobReference(chunk.file().number, chunk.offset() + start, value.size(), checksum);
       openIndex.addBlob(key, key.length, reference.offset(), value.size(), checksum);
+      chunk.file().usage.addBlob(reference.offset(), value.size());
       chunkFilled = pendingChunks.size() > pendingCount;
       backlogFull = pendingChunks.size() > MAX_PENDING_CHUNK_COUNT;
     }

@@ -23,9 +23,11 @@ final class BlobIndexReader {
   private final IntArrayList lengths = new IntArrayList();
   private final IntArrayList checksums = new IntArrayList();
   private byte[] bytes = {};
+  private int fileNumber;
 
   /** Replaces the previous index by that of file, with which source ends. */
   void readIndex(BlobFile file, LogFile source) throws IOException {
+    fileNumber = file.number;
     long indexEnd = Math.max(0, source.getSize() - TRAILER_BYTES);
     ByteBuffer trailer = file.readBytes(source, indexEnd, ByteBuffer.allocate(TRAILER_BYTES));
     int length = trailer.getInt();
@@ -68,6 +70,11 @@ final class BlobIndexReader {
 
   ByteString copyKey(int blobIndex) {
     return ByteString.copyFrom(bytes, keyStarts.getInt(blobIndex), keyLengths.getInt(blobIndex));
+  }
+
+  IndexedBlob copyBlob(int blobIndex) {
+    return new IndexedBlob(
+        copyKey(blobIndex), fileNumber, getOffset(blobIndex), getLength(blobIndex));
   }
 
   long computeGarbageMark(int blobIndex) {

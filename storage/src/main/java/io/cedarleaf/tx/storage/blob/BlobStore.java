@@ -25,14 +25,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +46,6 @@ import org.jspecify.annotations.Nullable;
 public final class BlobStore implements KeyValueStore {
   private static final int MAX_CACHED_READ_BYTES = 64 << 10;
 
-  /** A file to which no row refers since retirement number sequence. */
-  private record RetiredFile(BlobFile file, long sequence) {}
-
   private final BlobOptions options;
   private final BlobCatalog catalog;
   private final BlobFiles files;
@@ -61,10 +54,8 @@ public final class BlobStore implements KeyValueStore {
   private final GarbageMarks garbageMarks = new GarbageMarks();
   private final BlobCollector collector;
   private final BlobExpiry expiry;
-  private final Set<FilePin> pins = ConcurrentHashMap.newKeySet();
-  private final Queue<RetiredFile> retiredFiles = new ConcurrentLinkedQueue<>();
+  private final RetiredFiles retiredFiles;
   private final NavigableMap<Integer, String> damageByGroup = new ConcurrentSkipListMap<>();
-  private volatile long retirementCount;
   private volatile Consumer<WriteBatch> referenceListener = _ -> {};
 
   private volatile Runnable relocationListener = () -> {};
@@ -79,6 +70,9 @@ public final class BlobStore implements KeyValueStore {
   private final WriteBatch relocatedPuts = new WriteBatch();
   private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[BlobReference.ENCODED_BYTES]);
   private WriteBatch appendedReferences = new WriteBatch();
+
+  /** The size of the appended blobs that are not relocations. */
+  private long appendedBytes;
 
   /** How many results of referToLog have their rows. */
   private long writtenReferenceCount;
@@ -102,7 +96,8 @@ public final class BlobStore implements KeyValueStore {
             base,
             drain -> backgroundTasks.submitTask(drain::run),
             () -> runUnchecked(this::sealFiles));
-    collector = new BlobCollector(this, catalog, garbageMarks, expiry);
+    retiredFiles = new RetiredFiles(catalog, expiry, garbageMarks);
+    collector = new BlobCollector(this, catalog, retiredFiles, garbageMarks, expiry);
   }
 
   /** Blocks. Lets referToLog use the segments of log, which must stay open while this is used. */
@@ -139,18 +134,14 @@ public final class BlobStore implements KeyValueStore {
   /** Also deletes the retired files that no view needs. One call at a time. */
   @Override
   public void flush() {
-    List<RetiredFile> flushedFiles = List.copyOf(retiredFiles);
+    long flushedCount = retiredFiles.getRetirementCount();
     rows.flush();
-    runUnchecked(() -> deleteUnpinnedFiles(flushedFiles));
-    collector.requestPass();
+    runUnchecked(() -> retiredFiles.deleteFiles(flushedCount));
+    collector.markFlushFinished();
   }
 
-  /**
-   * Does a bounded part of the collection that a flush has requested, and returns whether more
-   * remains. One call at a time.
-   */
-  public boolean collectBlobs() throws IOException {
-    return collector.runStep();
+  public BlobCollector getCollector() {
+    return collector;
   }
 
   /**
@@ -196,7 +187,7 @@ public final class BlobStore implements KeyValueStore {
 
   /** Returns whether further flushes may free space, even without further writes. */
   public boolean isCollectionPending() {
-    return !retiredFiles.isEmpty() || collector.hasStaleEstimates() || expiry.hasExpiredFiles();
+    return !retiredFiles.isEmpty() || collector.isSweepPending() || expiry.hasExpiredFiles();
   }
 
   /** Once per period, has the collector rewrite all existing files. One call at a time. */
@@ -204,14 +195,9 @@ public final class BlobStore implements KeyValueStore {
     expiry.expireFiles(nowEpochSeconds, period);
   }
 
-  /** While reclaiming is true, the collector selects every file that holds garbage. */
-  public void setReclaiming(boolean reclaiming) {
-    collector.setReclaiming(reclaiming);
-  }
-
   /** Returns how many files the collector has emptied. */
   public long getRetirementCount() {
-    return retirementCount;
+    return retiredFiles.getRetirementCount();
   }
 
   /** Keeps damage for pollDamage. Thread-safe. */
@@ -234,15 +220,9 @@ public final class BlobStore implements KeyValueStore {
   @Override
   public List<FileCheck> listFileChecks(Runnable requestRepairFiles) {
     var checks = new ArrayList<>(rows.listFileChecks(requestRepairFiles));
-    try (var _ = new FilePin()) {
-      Set<BlobFile> retired =
-          retiredFiles.stream().map(RetiredFile::file).collect(Collectors.toSet());
-      for (BlobFile file : catalog.listSealedFiles(0)) {
-        if (!retired.contains(file)) {
-          checks.add(createFileCheck(file));
-        }
-      }
-    }
+    catalog.listUnretiredFiles().stream()
+        .filter(BlobFile::isSealed)
+        .forEach(file -> checks.add(createFileCheck(file)));
     return checks;
   }
 
@@ -330,15 +310,17 @@ public final class BlobStore implements KeyValueStore {
         }
       }
       unchangedKeys.clear();
+      long previousBytes = appendedBytes;
       write(relocatedPuts);
+      appendedBytes = previousBytes;
     }
   }
 
-  /** No row may refer to file any more. Called by the collector alone. */
-  void retireFile(BlobFile file) {
-    long sequence = retirementCount + 1;
-    retiredFiles.add(new RetiredFile(file, sequence));
-    retirementCount = sequence;
+  /** Returns by how much writes other than relocations have grown the files. */
+  long getWrittenBytes() {
+    synchronized (writeLock) {
+      return segmentBlobs.getSharedBytes() + appendedBytes;
+    }
   }
 
   private void sealFiles() throws IOException {
@@ -347,30 +329,16 @@ public final class BlobStore implements KeyValueStore {
     catalog.writeManifest();
   }
 
-  private void deleteUnpinnedFiles(List<RetiredFile> flushedFiles) throws IOException {
-    List<RetiredFile> unpinnedFiles =
-        flushedFiles.stream()
-            .filter(retired -> pins.stream().noneMatch(pin -> pin.keepsFile(retired)))
-            .toList();
-    catalog.removeFiles(unpinnedFiles.stream().map(RetiredFile::file).toList());
-    for (RetiredFile retired : unpinnedFiles) {
-      BlobFile file = retired.file();
-      file.deleteFile(/* isReusable= */ !expiry.isExpired(file));
-      garbageMarks.removeMarks(file.number);
-      retiredFiles.remove(retired);
-    }
-  }
-
   private FileCheck createFileCheck(BlobFile file) {
     return new FileCheck(
         options.directory() + "/" + BlobFile.formatName(file.number),
         file.getSizeBytes(),
         new BlobVerifier(this, file),
         () -> {
-          if (!catalog.hasFile(file.number)) {
+          if (file.isRetired()) {
             return false;
           }
-          collector.requestRelocation(file);
+          collector.reportDamagedFile(file);
           relocationListener.run();
           return true;
         });
@@ -414,6 +382,7 @@ public final class BlobStore implements KeyValueStore {
   private void appendBlob(WriteBatch batch, int position, ByteString value) throws IOException {
     byte[] key = batch.copyKey(position);
     BlobReference blob = files.appendBlob(key, value);
+    appendedBytes += value.size();
     addReferenceRow(batch, position, blob.getLocation(), blob.length(), blob.checksum());
     blob.addReference(appendedReferences, key);
   }
@@ -461,27 +430,8 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  /** Keeps the files that a reader may find references to from now on. */
-  private final class FilePin implements AutoCloseable {
-    private final long startRetirementCount = retirementCount;
-    volatile int newestFileNumber = Integer.MAX_VALUE;
-
-    FilePin() {
-      pins.add(this);
-    }
-
-    boolean keepsFile(RetiredFile retired) {
-      return startRetirementCount < retired.sequence() && retired.file().number <= newestFileNumber;
-    }
-
-    @Override
-    public void close() {
-      pins.remove(this);
-    }
-  }
-
   private final class BlobView implements View {
-    private final FilePin pin = new FilePin();
+    private final RetiredFiles.FilePin pin = retiredFiles.openPin();
     private final View rowView;
     private @Nullable Cursor dataCursor;
 
@@ -489,8 +439,7 @@ public final class BlobStore implements KeyValueStore {
     BlobView(byte @Nullable [] endKey) {
       rowView = endKey == null ? rows.openPrefixView() : rows.openSnapshot(endKey);
       if (endKey != null) {
-        // A long export must not keep the garbage of the files that follow it.
-        pin.newestFileNumber = catalog.getNewestNumber();
+        pin.excludeLaterFiles();
       }
     }
 

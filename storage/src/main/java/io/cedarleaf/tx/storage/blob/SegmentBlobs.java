@@ -29,6 +29,7 @@ final class SegmentBlobs {
   private final Deque<BlobIndexWriter> freeIndexes = new ArrayDeque<>();
   private @Nullable WriteAheadLog log;
   private long referenceCount;
+  private long sharedBytes;
 
   /** The collector would then empty every segment, which costs more than to copy values at once. */
   private volatile boolean hasLowSpace;
@@ -61,8 +62,14 @@ final class SegmentBlobs {
     }
     target.index().addBlob(key, keyLength, offset, length, checksum);
     target.file().setSizeBytes(Math.max(target.file().getSizeBytes(), (long) offset + length));
+    sharedBytes += target.file().usage.addBlob(offset, length);
     target.file().lastReferenceNumber = ++referenceCount;
     return BlobReference.encodeLocation(target.file().number, offset);
+  }
+
+  /** Returns the size of all segments so far, each up to its last blob. */
+  synchronized long getSharedBytes() {
+    return sharedBytes;
   }
 
   /** Makes the files of all earlier references durable. One call at a time. */

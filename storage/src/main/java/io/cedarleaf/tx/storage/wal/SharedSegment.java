@@ -31,6 +31,11 @@ public final class SharedSegment {
     return segment.findDurableOffset(logPosition, length);
   }
 
+  /** Returns whether the log still retains the segment. */
+  public boolean hasOtherOwner() {
+    return segment.ownerCount.get() > 1;
+  }
+
   /** Has the log write its next frame to a new segment. */
   public void closeSegment() {
     segment.closed = true;

@@ -1,0 +1,121 @@
+package io.cedarleaf.tx.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.storage.blob.BlobStore;
+import io.cedarleaf.tx.storage.kv.BlobOptions;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** The space and the work of the collector under steady overwrites. */
+class BlobCollectorTest extends BlobFixture {
+  private static final int ROW_COUNT = 2_000;
+  private static final long WRITE_INTERVAL_NANOS = 1_000_000;
+
+  @Test
+  void copiesGraduallyMoreAsTheDiskShrinksToTwiceTheLiveBytes() throws IOException {
+    attachLog(logDirectory);
+    fillRows(ROW_COUNT);
+    overwriteRows(3 * ROW_COUNT);
+    long previousBytes = 0;
+    for (double capacityRatio : new double[] {8, 4, 3.2, 2.6, 2.25, 2}) {
+      directory.setCapacityBytes((long) (capacityRatio * getLiveBytes()));
+      collectUntilIdle();
+      overwriteRows(ROW_COUNT);
+      long startBytes = getEventCount("byte_relocated");
+      overwriteRows(2 * ROW_COUNT);
+      long copiedBytes = getEventCount("byte_relocated") - startBytes;
+      assertThat(copiedBytes)
+          .as("capacityRatio=%s", capacityRatio)
+          .isLessThan(previousBytes == 0 ? 2 * getLiveBytes() : previousBytes * 3 / 2);
+      previousBytes = copiedBytes;
+    }
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);
+  }
+
+  @Test
+  void spreadsTheCopiesOfALargeDeletionOverSmallSteps() throws IOException {
+    var options = new BlobOptions(directory, /* minBlobBytes= */ 12, /* fileBytes= */ 4 << 20);
+    KeyValueStore base =
+        Reflection.newProxy(
+            KeyValueStore.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getBlobOptions" -> options;
+                  case "getWriteBufferBytes" -> 1L << 20;
+                  default -> method.invoke(disk, arguments);
+                });
+    store = new BlobStore(base, new BackgroundTasks(environment));
+    ByteString value = ByteString.copyFrom(new byte[16 << 10]);
+    for (long row = 0; row < 1_024; row++) {
+      store.write(new WriteBatch().addPut(Table.DATA, createKey(row), value));
+      if (row % 4 != 0) {
+        store.write(new WriteBatch().addDelete(Table.DATA, createKey(row)));
+      }
+    }
+    store.flush();
+
+    var copiedBytesByWindow = new HashMap<Long, Long>();
+    for (boolean hasWork = true; hasWork; ) {
+      long window = nowNanos / Duration.ofMillis(50).toNanos();
+      long startBytes = getEventCount("byte_relocated");
+      hasWork = runCollectionStep();
+      copiedBytesByWindow.merge(window, getEventCount("byte_relocated") - startBytes, Long::sum);
+    }
+
+    assertThat(getEventCount("byte_relocated")).isGreaterThanOrEqualTo(3 << 20);
+    assertThat(Collections.max(copiedBytesByWindow.values())).isLessThanOrEqualTo(768 << 10);
+  }
+
+  @Test
+  void copiesNothingOutOfSegmentsThatTheLogRetains() throws IOException {
+    attachLog(logDirectory);
+    log.appendEntry(1, 1, 1, new UnsafeBuffer(new byte[1]), 0, 1);
+    for (int count = 0; count < 300; count++) {
+      store.write(createReference());
+      if (count % 3 != 0) {
+        store.write(new WriteBatch().addDelete(Table.DATA, createKey(liveRows.removeLast())));
+      }
+    }
+    collectUntilIdle();
+    assertThat(getEventCount("byte_relocated")).isZero();
+
+    log.releaseEntries(1, 1);
+    retireSegments();
+    collectUntilIdle();
+
+    assertThat(getEventCount("byte_relocated")).isPositive();
+  }
+
+  /** Runs the collector's steps when they are due, and fails if the disk overflows. */
+  private void overwriteRows(int writeCount) throws IOException {
+    long stepNanos = nowNanos;
+    for (int count = 1; count <= writeCount; count++) {
+      replaceRandomRow(ROW_COUNT);
+      environment.runUntilIdle();
+      nowNanos += WRITE_INTERVAL_NANOS;
+      if (nowNanos >= stepNanos) {
+        stepNanos = nowNanos + store.getCollector().runStep(nowNanos).orElse(0);
+      }
+      if (store.getCollector().pollFlushRequest() || count % 200 == 0) {
+        store.flush();
+      }
+      assertThat(directory.getAvailableBytes()).isPositive();
+    }
+  }
+
+  private long getEventCount(String name) {
+    var counts = new HashMap<String, Long>();
+    store.getCollector().addEventCounts(counts);
+    return counts.get(name);
+  }
+}

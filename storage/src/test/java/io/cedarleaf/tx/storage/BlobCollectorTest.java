@@ -27,16 +27,17 @@ class BlobCollectorTest extends BlobFixture {
     fillRows(ROW_COUNT);
     overwriteRows(3 * ROW_COUNT);
     long previousBytes = 0;
-    for (double capacityRatio : new double[] {8, 4, 3.2, 2.6, 2.25, 2}) {
+    for (double capacityRatio : new double[] {8, 4, 3.2, 2.9, 2.6, 2.4, 2.2, 2}) {
       directory.setCapacityBytes((long) (capacityRatio * getLiveBytes()));
       collectUntilIdle();
       overwriteRows(ROW_COUNT);
       long startBytes = getEventCount("byte_relocated");
       overwriteRows(2 * ROW_COUNT);
       long copiedBytes = getEventCount("byte_relocated") - startBytes;
+      long writtenBytes = 2 * getLiveBytes();
       assertThat(copiedBytes)
           .as("capacityRatio=%s", capacityRatio)
-          .isLessThan(previousBytes == 0 ? 2 * getLiveBytes() : previousBytes * 3 / 2);
+          .isLessThan(previousBytes == 0 ? writtenBytes / 2 : previousBytes + writtenBytes / 4);
       previousBytes = copiedBytes;
     }
     assertThat(readRows()).containsExactlyInAnyOrderElementsOf(liveRows);

@@ -302,14 +302,14 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
-  void refusesToReferToTheLogWhileSpaceIsLow() throws IOException {
+  void refersToTheLogWhileSpaceIsLow() throws IOException {
     attachLog(logDirectory);
     fillRows(100);
     directory.setCapacityBytes(getFileBytes() * 10 / 8);
     fillRows(101);
 
     lastRow++;
-    assertThat(tryAddReference(new WriteBatch(), appendToLog(/* syncs= */ true))).isFalse();
+    assertThat(tryAddReference(new WriteBatch(), appendToLog(/* syncs= */ true))).isTrue();
   }
 
   @Test

@@ -31,9 +31,6 @@ final class SegmentBlobs {
   private long referenceCount;
   private long sharedBytes;
 
-  /** The collector would then empty every segment, which costs more than to copy values at once. */
-  private volatile boolean hasLowSpace;
-
   SegmentBlobs(BlobOptions options, BlobCatalog catalog) {
     this.options = options;
     this.catalog = catalog;
@@ -74,7 +71,6 @@ final class SegmentBlobs {
 
   /** Makes the files of all earlier references durable. One call at a time. */
   void sealFiles() throws IOException {
-    hasLowSpace = options.directory().hasLowSpace();
     List<OpenFile> closedFiles;
     synchronized (this) {
       closedFiles = List.copyOf(openFiles);
@@ -98,8 +94,7 @@ final class SegmentBlobs {
         return openFiles.get(index);
       }
     }
-    SharedSegment segment =
-        log == null || hasLowSpace ? null : log.shareSegment(logPosition, length);
+    SharedSegment segment = log == null ? null : log.shareSegment(logPosition, length);
     if (segment == null) {
       return null;
     }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage;
 
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.index.MemoryBudget;
+import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
@@ -38,6 +39,10 @@ public final class LoopStore implements AutoCloseable {
   /** Limits the garbage of this store to its share of a disk that storeCount stores use. */
   public void setStoreCount(int storeCount) {
     store.getBlobs().getCollector().setStoreCount(storeCount);
+  }
+
+  public IoBudget getIoBudget() {
+    return store.getBlobs().getIoBudget();
   }
 
   public void addEventCounts(Map<String, Long> counts) {

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.proto.BlobIndex;
@@ -96,6 +97,7 @@ class FileScrubberTest {
     scrubber =
         new FileScrubber(
             OPTIONS,
+            IoBudget.UNPACED,
             environment,
             new Random(1),
             List.of(log::listFileChecks, store::listFileChecks));
@@ -176,7 +178,8 @@ class FileScrubberTest {
     rewriteTablesWithoutChecksums();
     store = openStore();
     scrubber =
-        new FileScrubber(OPTIONS, environment, new Random(1), List.of(store::listFileChecks));
+        new FileScrubber(
+            OPTIONS, IoBudget.UNPACED, environment, new Random(1), List.of(store::listFileChecks));
     scrubber.start();
     assertThat(finishPass()).containsEntry("scrub_damage_found", 0L);
 

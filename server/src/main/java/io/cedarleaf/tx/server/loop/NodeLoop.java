@@ -105,6 +105,7 @@ public final class NodeLoop implements AutoCloseable {
     scrubber =
         new FileScrubber(
             options.scrub(),
+            disk.getStore().getIoBudget(),
             context,
             environment.getRandom(),
             List.of(
@@ -214,6 +215,7 @@ public final class NodeLoop implements AutoCloseable {
     context.addEventCounts(counts);
     transactions.addEventCounts(counts);
     scrubber.addEventCounts(counts);
+    disk.getStore().addEventCounts(counts);
   }
 
   public FileScrubber.Progress getScrubProgress() {

@@ -98,6 +98,8 @@ final class ReportMetrics {
             createCounter("commits", "Transactions that this node committed"),
             "byte_scrubbed",
             createCounter("scrubbed_bytes", "Bytes of files that the scrubber verified"),
+            "byte_relocated",
+            createCounter("relocated_bytes", "Bytes of values that the blob collector copied"),
             "frame_sent",
             createCounter("sent_frames", "Frames sent to other nodes"),
             "byte_sent",

@@ -24,6 +24,7 @@ final class BlobIndexReader {
   private final IntArrayList checksums = new IntArrayList();
   private byte[] bytes = {};
   private int fileNumber;
+  private long readBytes;
 
   /** Replaces the previous index by that of file, with which source ends. */
   void readIndex(BlobFile file, LogFile source) throws IOException {
@@ -34,6 +35,7 @@ final class BlobIndexReader {
     if (length <= 0 || length > indexEnd) {
       throw new CorruptBlobException(file.number, "has an invalid index length=" + length);
     }
+    readBytes += length;
     bytes = bytes.length < length ? new byte[length + length / 4] : bytes;
     ByteBuffer index = file.readBytes(source, indexEnd - length, ByteBuffer.wrap(bytes, 0, length));
     if (BlobReference.computeChecksum(index) != trailer.getInt()) {
@@ -49,6 +51,13 @@ final class BlobIndexReader {
     for (int offset = 0; offsets.size() < getBlobCount(); offset += getLength(offsets.size() - 1)) {
       offsets.addInt(offset);
     }
+  }
+
+  /** Returns the size of the indexes that it has read since the previous call. */
+  long pollReadBytes() {
+    long sizeBytes = readBytes;
+    readBytes = 0;
+    return sizeBytes;
   }
 
   int getBlobCount() {

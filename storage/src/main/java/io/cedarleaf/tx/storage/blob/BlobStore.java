@@ -9,6 +9,7 @@ import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.BufferedStore;
 import io.cedarleaf.tx.storage.kv.DamageException;
+import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
@@ -244,6 +245,11 @@ public final class BlobStore implements KeyValueStore {
   @Override
   public long getRecordIndexBytes() {
     return rows.getRecordIndexBytes();
+  }
+
+  @Override
+  public IoBudget getIoBudget() {
+    return rows.getIoBudget();
   }
 
   @Override

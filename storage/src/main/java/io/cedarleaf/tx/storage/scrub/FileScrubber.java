@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.scrub;
 
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.StorageEnvironment;
+import io.cedarleaf.tx.storage.kv.IoBudget;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class FileScrubber implements AutoCloseable {
   public record Progress(double fraction, long ageNanos) {}
 
   private final ScrubOptions options;
+  private final IoBudget ioBudget;
   private final StorageEnvironment environment;
   private final RandomGenerator random;
   private final List<FileSource> sources;
@@ -42,10 +44,12 @@ public final class FileScrubber implements AutoCloseable {
 
   public FileScrubber(
       ScrubOptions options,
+      IoBudget ioBudget,
       StorageEnvironment environment,
       RandomGenerator random,
       List<FileSource> sources) {
     this.options = options;
+    this.ioBudget = ioBudget;
     this.environment = environment;
     this.random = random;
     this.sources = sources;
@@ -135,8 +139,8 @@ public final class FileScrubber implements AutoCloseable {
     if (isAtEnd) {
       remainingChecks.removeLast();
     }
-    environment.schedule(
-        options.getDelayNanos(readBytes), () -> startStep(isAtEnd ? 0 : nextOffset));
+    long delayNanos = Math.max(options.getDelayNanos(readBytes), ioBudget.chargeBytes(readBytes));
+    environment.schedule(delayNanos, () -> startStep(isAtEnd ? 0 : nextOffset));
   }
 
   private long sumRemainingBytes() {

@@ -290,26 +290,29 @@ final class WriteBuffer {
     byte @Nullable [] seek(byte[] seekKey) {
       long prefix = Longs.fromByteArray(Arrays.copyOf(seekKey, Table.PREFIX_BYTES));
       long sectionId = getSectionId(table, prefix);
+      if (crossesPrefixes) {
+        listSection(sectionId);
+        long bound = PrefixTable.createEntry((int) prefix, /* head= */ Integer.MAX_VALUE);
+        nextHeadIndex = -Arrays.binarySearch(listedHeads, bound) - 1;
+      }
       synchronized (WriteBuffer.this) {
-        if (crossesPrefixes) {
-          listSection(sectionId);
-          long bound = PrefixTable.createEntry((int) prefix, /* head= */ Integer.MAX_VALUE);
-          nextHeadIndex = -Arrays.binarySearch(listedHeads, bound) - 1;
-        }
         Section section = findSection(sectionId);
-        int previous = section == null ? 0 : section.heads.findHead((int) prefix);
-        for (int level = MAX_HEIGHT - 1; previous != 0 && level >= 0; level--) {
-          previous = findLastBelow(previous, level, seekKey, 0, seekKey.length);
+        node = section == null ? 0 : section.heads.findHead((int) prefix);
+        for (int level = MAX_HEIGHT - 1; node != 0 && level >= 0; level--) {
+          node = findLastBelow(node, level, seekKey, 0, seekKey.length);
         }
         key = null;
-        return moveAfter(previous);
       }
+      return next();
     }
 
     byte @Nullable [] next() {
-      synchronized (WriteBuffer.this) {
-        return moveAfter(node);
+      while (!tryMoveInSection()) {
+        if (!crossesPrefixes || !tryListNextSection()) {
+          return null;
+        }
       }
+      return key;
     }
 
     boolean isDelete() {
@@ -323,29 +326,34 @@ final class WriteBuffer {
       }
     }
 
-    private byte @Nullable [] moveAfter(int previous) {
-      // nodes[0] is 0, so a missing list is empty.
-      node = nodes[previous];
-      while (node == 0
-          || node >= limit
-          || (key != null && compareKey(node, key, 0, key.length) == 0)) {
-        if (node != 0) {
-          node = nodes[node];
-        } else if (nextHeadIndex < listedHeads.length) {
-          node = nodes[PrefixTable.getHead(listedHeads[nextHeadIndex++])];
-        } else if (!crossesPrefixes || !tryListNextSection()) {
-          return null;
+    private boolean tryMoveInSection() {
+      synchronized (WriteBuffer.this) {
+        // nodes[0] is 0, so a missing list is empty.
+        node = nodes[node];
+        while (node == 0
+            || node >= limit
+            || (key != null && compareKey(node, key, 0, key.length) == 0)) {
+          if (node != 0) {
+            node = nodes[node];
+          } else if (nextHeadIndex < listedHeads.length) {
+            node = nodes[PrefixTable.getHead(listedHeads[nextHeadIndex++])];
+          } else {
+            return false;
+          }
         }
+        WriteBatch chunk = writes.getChunk(getAddress(node));
+        int position = WriteArena.getPosition(getAddress(node));
+        key = chunk.copyKey(position);
+        deleted = chunk.getOperation(position) == Operation.DELETE;
+        return true;
       }
-      WriteBatch chunk = writes.getChunk(getAddress(node));
-      int position = WriteArena.getPosition(getAddress(node));
-      key = chunk.copyKey(position);
-      deleted = chunk.getOperation(position) == Operation.DELETE;
-      return key;
     }
 
     private boolean tryListNextSection() {
-      Long sectionId = orderedSections.higherKey(listedSectionId);
+      Long sectionId;
+      synchronized (WriteBuffer.this) {
+        sectionId = orderedSections.higherKey(listedSectionId);
+      }
       if (sectionId == null || sectionId > getSectionId(table, -1)) {
         return false;
       }
@@ -354,13 +362,16 @@ final class WriteBuffer {
       return true;
     }
 
+    /** Sorts without the lock, for which all writes and the loads behind them would wait. */
     private void listSection(long sectionId) {
       if (sectionId != listedSectionId) {
         listedSectionId = sectionId;
-        Section section = findSection(sectionId);
-        PrefixTable heads = section == null ? new PrefixTable() : section.heads;
-        listedHeads = new long[heads.getEntryCount()];
-        heads.copyEntries(listedHeads);
+        synchronized (WriteBuffer.this) {
+          Section section = findSection(sectionId);
+          PrefixTable heads = section == null ? new PrefixTable() : section.heads;
+          listedHeads = new long[heads.getEntryCount()];
+          heads.copyEntries(listedHeads);
+        }
         Arrays.sort(listedHeads);
       }
     }

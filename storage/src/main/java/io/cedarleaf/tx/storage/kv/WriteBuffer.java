@@ -53,6 +53,9 @@ final class WriteBuffer {
   /** Reused by addWrites. */
   private IntArrayList batchHeads = new IntArrayList();
 
+  /** Keeps the compiler from removing the reads of prefetchFirstKeys. */
+  int prefetchResult;
+
   /** Open cursors and views, which prevent reuse. Guarded by the {@link BufferedStore}. */
   int readerCount;
 
@@ -63,6 +66,7 @@ final class WriteBuffer {
     for (int next = 0; next < batch.getSizeBytes(); next = batch.getNextPosition(next)) {
       batchHeads.addInt(getSection(batch, next).heads.findHead((int) batch.getKeyPrefix(next)));
     }
+    prefetchFirstKeys();
     int position = 0;
     for (int index = 0; index < batchHeads.size(); index++) {
       Section section = getSection(batch, position);
@@ -182,6 +186,16 @@ final class WriteBuffer {
       orderedSections.put(id, section);
     }
     return section;
+  }
+
+  /** Reads the first key of each list in batchHeads, in a pass whose cache misses overlap. */
+  private void prefetchFirstKeys() {
+    int sum = 0;
+    for (int index = 0; index < batchHeads.size(); index++) {
+      int address = getAddress(Math.max(1, nodes[batchHeads.getInt(index)]));
+      sum += writes.getChunk(address).getKeyLength(WriteArena.getPosition(address));
+    }
+    prefetchResult = sum;
   }
 
   private int getOrCreateHead(Section section, int prefix) {

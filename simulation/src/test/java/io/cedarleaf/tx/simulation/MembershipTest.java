@@ -138,6 +138,29 @@ class MembershipTest {
     assertThat(waitForFirstReplica(node).getLost()).isTrue();
   }
 
+  /** Node 0 deletes its replica, so an election that needs it as a learner would never end. */
+  @Test
+  void recoversAWipedVoterAfterAMoveBetweenPairsOfNodes() {
+    ClusterConfig config = ClusterConfig.create(3, SHARD_COUNT);
+    ClusterMap.Builder map = config.createMap().toBuilder();
+    map.getShardsBuilder(0)
+        .clearNodeIds()
+        .addAllNodeIds(List.of(0, 1))
+        .getMoveBuilder()
+        .setEpoch(1)
+        .addAllTargetNodeIds(List.of(1, 2))
+        .addAddedNodeIds(2);
+    cluster = new SimulatedCluster(config, map.build(), 1);
+    client = cluster.createClient();
+    new SimulatedOperator(cluster).waitUntilSettled();
+    writeValues(2);
+
+    cluster.getNode(1).kill();
+    cluster.getNode(1).wipeDisk();
+    cluster.getNode(1).start();
+    cluster.waitUntilReady();
+  }
+
   @Test
   void rebuildsAndDecommissionsADemotedNode() {
     startCluster(3, 1);

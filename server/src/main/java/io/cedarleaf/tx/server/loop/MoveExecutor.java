@@ -65,8 +65,9 @@ final class MoveExecutor {
       promoteLearner(replica, move, missingIds);
     } else if (!surplusIds.isEmpty()) {
       removeVoter(replica, move, surplusIds);
-    } else if (!move.getTargetNodeIdsList().containsAll(membership.getDemotedIdsList())) {
-      removeDemotedVoters(replica, move);
+    } else if (membership.getLearnerIdsCount() > 0
+        || !move.getTargetNodeIdsList().containsAll(membership.getDemotedIdsList())) {
+      removeFormerVoters(replica, move);
     } else if (raft.getAppliedMetadata().getMembership().equals(membership)) {
       sendResult(replica, move);
     }
@@ -126,15 +127,20 @@ final class MoveExecutor {
     }
   }
 
-  /** This step is the last, so that a replaced voter that returns earlier is still readmitted. */
-  private void removeDemotedVoters(ReplicaDriver replica, Move move) {
+  /**
+   * Removes the demoted voters that are no targets, and the learner that a removed third voter has
+   * become. This step is the last, so that a replaced voter that returns earlier is still
+   * readmitted.
+   */
+  private void removeFormerVoters(ReplicaDriver replica, Move move) {
     Membership membership = replica.getRaft().getMembership();
     List<Integer> demotedIds =
         membership.getDemotedIdsList().stream()
             .filter(move.getTargetNodeIdsList()::contains)
             .toList();
     proposeMembership(
-        replica, membership.toBuilder().clearDemotedIds().addAllDemotedIds(demotedIds));
+        replica,
+        membership.toBuilder().clearLearnerIds().clearDemotedIds().addAllDemotedIds(demotedIds));
   }
 
   private void proposeMembership(ReplicaDriver replica, Membership.Builder membership) {

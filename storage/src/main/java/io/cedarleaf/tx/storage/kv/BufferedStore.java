@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * after it. Replay from the checkpoints completes them.
  */
 public final class BufferedStore implements KeyValueStore {
+  private static final double MIN_UNPACED_FILL = 0.125;
+  private static final double MAX_PACED_FILL = 0.75;
+
   /** The writes of buffer below limit. */
   private record Layer(WriteBuffer buffer, int limit) {}
 
@@ -40,6 +44,7 @@ public final class BufferedStore implements KeyValueStore {
   private WriteBuffer active = new WriteBuffer();
   private @Nullable WriteBuffer frozen;
   private @Nullable WriteBuffer drained;
+  private DoubleSupplier drainProgress = () -> 0;
   private volatile long activeBytes;
 
   /** Takes ownership of base. beforeDrain runs after a buffer's last write and before its drain. */
@@ -142,7 +147,12 @@ public final class BufferedStore implements KeyValueStore {
     active.addWrites(batch);
     active.trimCapacity(getWriteBufferBytes());
     activeBytes = active.getSizeBytes();
-    drainSuspension.setBehind(frozen != null && activeBytes >= getWriteBufferBytes() / 4 * 3);
+    // Once the active buffer fills faster than the paced drain proceeds, writes would have to wait.
+    if (frozen != null
+        && (double) activeBytes / getWriteBufferBytes()
+            >= Math.min(MAX_PACED_FILL, MIN_UNPACED_FILL + drainProgress.getAsDouble())) {
+      drainSuspension.setBehind(true);
+    }
     return activeBytes;
   }
 
@@ -190,6 +200,7 @@ public final class BufferedStore implements KeyValueStore {
     }
     if (!active.isEmpty()) {
       frozen = active;
+      drainProgress = getIoBudget().estimateProgress(activeBytes);
       active = drained != null && drained.readerCount == 0 ? drained : new WriteBuffer();
       active.clear();
       activeBytes = 0;

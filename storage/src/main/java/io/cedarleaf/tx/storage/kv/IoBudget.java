@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
+import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -75,6 +76,14 @@ public final class IoBudget {
   /** Returns how long RocksDB would now take to write sizeBytes; 0 while pacing is suspended. */
   synchronized long getDatabaseNanos(long sizeBytes) {
     return suspensionCount > 0 ? 0 : computeNanos(sizeBytes, databaseRate);
+  }
+
+  /** Returns the share of a drain of sizeBytes, starting now, that the present rate completes. */
+  synchronized DoubleSupplier estimateProgress(long sizeBytes) {
+    long startNanos = nanoClock.getAsLong();
+    // The memtable and then the flush each take about as long as the rate allows.
+    double durationNanos = 1 + 2.0 * computeNanos(sizeBytes, databaseRate);
+    return () -> (nanoClock.getAsLong() - startNanos) / durationNanos;
   }
 
   /** Call it several times a second, with the total that RocksDB has written. */

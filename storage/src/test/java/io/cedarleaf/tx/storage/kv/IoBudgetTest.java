@@ -55,6 +55,14 @@ class IoBudgetTest {
   }
 
   @Test
+  void estimatesTheProgressOfADrainFromTheRate() {
+    var progress = budget.estimateProgress(4 * MIN_BYTES_PER_SECOND);
+    nowNanos += 2 * SECOND_NANOS;
+
+    assertThat(progress.getAsDouble()).isCloseTo(0.25, withinPercentage(1));
+  }
+
+  @Test
   void hasNoLimitUntilTheLastSuspensionEnds() {
     try (var _ = budget.suspendPacing()) {
       budget.suspendPacing().close();
@@ -65,18 +73,17 @@ class IoBudgetTest {
   }
 
   @Test
-  void pacesADrainUntilTheOtherBufferIsThreeQuartersFull(@TempDir Path directory)
-      throws IOException {
+  void pacesADrainUntilTheOtherBufferFills(@TempDir Path directory) throws IOException {
     var drains = new ArrayDeque<Runnable>();
     try (var resources = new RocksResources(16 << 20);
         var store =
             new BufferedStore(RocksStore.open(directory, resources), drains::add, () -> {})) {
       int bufferBytes = (int) store.getWriteBufferBytes();
       store.write(createPut(1, bufferBytes));
-      store.write(createPut(2, bufferBytes / 2));
+      store.write(createPut(2, bufferBytes / 16));
       assertThat(resources.rateLimiter.getBytesPerSecond()).isEqualTo(MIN_BYTES_PER_SECOND);
 
-      store.write(createPut(3, bufferBytes / 4));
+      store.write(createPut(3, bufferBytes / 4 * 3));
       assertThat(resources.rateLimiter.getBytesPerSecond()).isEqualTo(UNPACED_BYTES_PER_SECOND);
 
       drains.remove().run();

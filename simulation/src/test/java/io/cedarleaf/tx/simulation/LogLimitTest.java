@@ -83,7 +83,7 @@ class LogLimitTest extends ScriptedTest {
     overwriteValues(1, _ -> 0);
     cluster.runFor(Duration.ofMillis(100));
     String name =
-        getLogFiles().listFiles().stream().filter(LogLimitTest::isSegment).toList().getLast();
+        getLogFiles().listFiles().stream().filter(LogLimitTest::isSegment).toList().getFirst();
     byte[] content = new byte[(int) getLogFiles().openFile(name).getSize()];
     getLogFiles().openFile(name).read(0, ByteBuffer.wrap(content));
     int valuePosition = Bytes.indexOf(content, VALUE.toByteArray());

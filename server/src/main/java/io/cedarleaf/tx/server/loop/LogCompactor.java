@@ -46,7 +46,7 @@ final class LogCompactor {
       }
     }
     if (tickNumber % MAINTENANCE_INTERVAL_TICKS == 0) {
-      disk.getLog().maintainFiles();
+      disk.getLog().maintainFiles(/* maxSpareBytes= */ computeMaxLogBytes() / 2);
     }
     if (tickNumber % TRUNCATION_INTERVAL_TICKS == 0) {
       if (!flushing
@@ -73,13 +73,16 @@ final class LogCompactor {
 
   private boolean isFlushDue() {
     // Unflushed entries cannot be truncated, so they must stay well below the limit.
-    long maxLogBytes = disk.getLogLimits().computeMaxBytes(disk.getLog().getAvailableBytes());
-    long flushBytes = Math.min(options.flushBytes(), maxLogBytes / 2);
+    long flushBytes = Math.min(options.flushBytes(), computeMaxLogBytes() / 2);
     return (context.getNowNanos() - lastFlushNanos >= options.flushInterval().toNanos()
             || disk.getAppendedBytes() - lastFlushAppendedBytes >= flushBytes
             || disk.getStore().isWriteBufferAlmostFull())
         && (disk.getStore().isCollectionPending()
             || replicas.stream().anyMatch(LogCompactor::hasUnflushedEntries));
+  }
+
+  private long computeMaxLogBytes() {
+    return disk.getLogLimits().computeMaxBytes(disk.getLog().getAvailableBytes());
   }
 
   private static boolean hasUnflushedEntries(ReplicaDriver replica) {

@@ -37,7 +37,8 @@ public final class DiskDirectory implements LogDirectory {
   @Override
   public LogFile openFile(String name) throws IOException {
     Path file = path.resolve(name);
-    return new DiskFile(FileChannel.open(file, CREATE, READ, WRITE), new PageCacheReader(file));
+    return new DiskFile(
+        file, FileChannel.open(file, CREATE, READ, WRITE), new PageCacheReader(file));
   }
 
   @Override
@@ -97,7 +98,8 @@ public final class DiskDirectory implements LogDirectory {
     return buffer.slice(buffer.position(), Math.min(buffer.remaining(), maxBytes));
   }
 
-  private record DiskFile(FileChannel channel, PageCacheReader cacheReader) implements LogFile {
+  private record DiskFile(Path path, FileChannel channel, PageCacheReader cacheReader)
+      implements LogFile {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -127,6 +129,11 @@ public final class DiskDirectory implements LogDirectory {
         source.position(source.position() + byteCount);
         position += byteCount;
       }
+    }
+
+    @Override
+    public void allocateBytes(long sizeBytes) {
+      SpaceAllocator.allocateBytes(path, sizeBytes);
     }
 
     @Override

@@ -12,7 +12,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +22,16 @@ final class EntryReader {
   private final LogIndex index;
   private final StorageEnvironment environment;
   private final WorkerGroup workers;
-  private final Executor afterSync;
+  private final LogWriter writer;
 
-  /** afterSync runs a task once all earlier changes of the log are durable. */
   EntryReader(
       LogIndex index,
       StorageEnvironment environment,
       BackgroundTasks backgroundTasks,
-      Executor afterSync) {
+      LogWriter writer) {
     this.index = index;
     this.environment = environment;
-    this.afterSync = afterSync;
+    this.writer = writer;
     workers = new WorkerGroup(backgroundTasks, WORKER_COUNT);
   }
 
@@ -52,7 +50,7 @@ final class EntryReader {
               });
         };
     // The range may include entries that are still buffered.
-    afterSync.execute(() -> workers.submitTask(read));
+    writer.sync(() -> workers.submitTask(read));
   }
 
   private List<Location> selectLocations(

@@ -1,13 +1,12 @@
 package io.cedarleaf.tx.storage.wal;
 
+import static io.cedarleaf.tx.storage.wal.LogFormat.createRecord;
+
 import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /**
  * Copies all entries of a group to the newest segment, so that older segments can be retired. It
@@ -22,21 +21,15 @@ final class EntryRewriter {
 
   private final LogIndex index;
   private final EntryReader reader;
-  private final Consumer<LogRecord.Builder> recordWriter;
-  private final Executor afterSync;
+  private final LogWriter writer;
 
   /** The first is being copied. */
   private final Queue<Range> ranges = new ArrayDeque<>();
 
-  EntryRewriter(
-      LogIndex index,
-      EntryReader reader,
-      Consumer<LogRecord.Builder> recordWriter,
-      Executor afterSync) {
+  EntryRewriter(LogIndex index, EntryReader reader, LogWriter writer) {
     this.index = index;
     this.reader = reader;
-    this.recordWriter = recordWriter;
-    this.afterSync = afterSync;
+    this.writer = writer;
   }
 
   /**
@@ -80,23 +73,23 @@ final class EntryRewriter {
       finishRange();
       return;
     }
-    entries.forEach(entry -> recordWriter.accept(createRecord(range).setCopiedEntry(entry)));
+    entries.forEach(entry -> writer.addRecord(createRecord(range.group()).setCopiedEntry(entry)));
     if (entries.isEmpty()) {
       Location damaged =
           index.getLocations(range.group()).get((int) (firstIndex - range.first().index()));
-      recordWriter.accept(createRecord(range).setDamagedEntry(damaged.createOutline()));
+      writer.addRecord(createRecord(range.group()).setDamagedEntry(damaged.createOutline()));
     }
     long nextIndex = firstIndex + Math.max(1, entries.size());
     if (nextIndex <= range.last().index()) {
       readStep(range, nextIndex);
     } else {
-      recordWriter.accept(createRecord(range).setCopiesComplete(true));
+      writer.addRecord(createRecord(range.group()).setCopiesComplete(true));
       finishRange();
     }
   }
 
   private void finishRange() {
-    afterSync.execute(
+    writer.sync(
         () -> {
           ranges.remove();
           startNextRange();
@@ -108,9 +101,5 @@ final class EntryRewriter {
     return locations.isEmpty()
         || !locations.getFirst().equals(range.first())
         || !locations.getLast().equals(range.last());
-  }
-
-  private static LogRecord.Builder createRecord(Range range) {
-    return LogRecord.newBuilder().setGroup(range.group());
   }
 }

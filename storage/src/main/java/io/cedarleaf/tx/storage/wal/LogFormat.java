@@ -55,6 +55,14 @@ final class LogFormat {
     return new Segment(header.getLong(), header.getLong(), header.getLong());
   }
 
+  static LogRecord.Builder createRecord(int group) {
+    return LogRecord.newBuilder().setGroup(group);
+  }
+
+  static LogRecord.Builder createRelease(int group, long lastIndex, long lastTerm) {
+    return createRecord(group).setReleasedIndex(lastIndex).setReleasedTerm(lastTerm);
+  }
+
   static int getRecordBytes(LogRecord record) {
     return RECORD_HEADER_BYTES + record.getSerializedSize();
   }

@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.storage.wal;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.cedarleaf.tx.storage.wal.LogFormat.createRecord;
+import static io.cedarleaf.tx.storage.wal.LogFormat.createRelease;
 
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
@@ -8,6 +10,7 @@ import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The hard state and entry locations of each group. Writing and recovery build it the same way. */
@@ -138,6 +141,20 @@ final class LogIndex {
   LogPosition getReleasedPosition(int group) {
     GroupLog log = groups.get(group);
     return log == null ? LogPosition.getDefaultInstance() : log.releasedPosition;
+  }
+
+  /** Passes the records that restore everything but the entries. */
+  void forEachStateRecord(Consumer<LogRecord> action) {
+    for (int group : getGroups()) {
+      action.accept(createRecord(group).setHardState(getHardState(group)).build());
+      LogPosition released = getReleasedPosition(group);
+      if (released.getIndex() > 0) {
+        action.accept(createRelease(group, released.getIndex(), released.getTerm()).build());
+      }
+      if (isIncomplete(group)) {
+        action.accept(createRecord(group).setIncomplete(true).build());
+      }
+    }
   }
 
   List<Integer> getGroups() {

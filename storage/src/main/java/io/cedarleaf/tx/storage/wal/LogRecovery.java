@@ -26,11 +26,13 @@ final class LogRecovery {
 
   private final LogDirectory directory;
   private final SegmentFiles files;
+  private final NewestSegmentMark mark;
   private final LogIndex index;
   private long oldestRequiredSequence;
   private @Nullable String firstProblem;
 
-  LogRecovery(LogDirectory directory, SegmentFiles files, LogIndex index) {
+  LogRecovery(LogDirectory directory, SegmentFiles files, NewestSegmentMark mark, LogIndex index) {
+    this.mark = mark;
     this.directory = directory;
     this.files = files;
     this.index = index;
@@ -43,7 +45,7 @@ final class LogRecovery {
       if (name.endsWith(Segment.SPARE_SUFFIX)) {
         directory.deleteFile(name);
       } else if (name.endsWith(Segment.SUFFIX)) {
-        segments.add(openSegment(name));
+        openSegment(name).ifPresent(segments::add);
       }
     }
     for (int position = 0; position < segments.size() - 1; position++) {
@@ -51,6 +53,12 @@ final class LogRecovery {
     }
     if (!segments.isEmpty()) {
       replayFrames(segments.getLast(), UNKNOWN_SIZE);
+      if (isAtFirstFrame(segments.getLast()) && mark.precedesSegment(segments.getLast().sequence)) {
+        Segment torn = segments.removeLast();
+        deleteFile(torn.getFile(), torn.getName());
+      }
+    }
+    if (!segments.isEmpty()) {
       // After a crash of the process alone, the last frame may be in the page cache only.
       segments.getLast().getFile().sync();
       if (segments.getFirst().sequence > oldestRequiredSequence) {
@@ -58,8 +66,8 @@ final class LogRecovery {
         index.markMissingStart();
       }
     }
-    if (files.getMarkedSequence() > (segments.isEmpty() ? 0 : segments.getLast().sequence)) {
-      recordProblem(files.getMarkedSequence(), "is missing");
+    if (mark.getSequence() > (segments.isEmpty() ? 0 : segments.getLast().sequence)) {
+      recordProblem(mark.getSequence(), "is missing");
       index.markGap();
     }
     index.discardCopies();
@@ -72,8 +80,11 @@ final class LogRecovery {
     return Optional.ofNullable(firstProblem);
   }
 
-  /** Without the header's salt no frame is valid, so the whole segment becomes a gap. */
-  private Segment openSegment(String name) throws IOException {
+  /**
+   * Deletes a file that was never started. In any other, no frame is valid without the header's
+   * salt, so the whole segment becomes a gap.
+   */
+  private Optional<Segment> openSegment(String name) throws IOException {
     LogFile file = files.openFile(name);
     long sequence = Segment.parseSequence(name);
     Segment segment = null;
@@ -82,12 +93,21 @@ final class LogRecovery {
       segment = decodeHeader(sequence, 0, header, LogFormat::decodeSegmentHeader);
     }
     if (segment == null || segment.sequence != sequence) {
+      if (mark.precedesSegment(sequence)) {
+        deleteFile(file, name);
+        return Optional.empty();
+      }
       recordProblem(sequence, "has a damaged header");
       segment = new Segment(sequence, 0, UNKNOWN_SIZE);
     }
     segment.setFile(file);
     segment.recovered = true;
-    return segment;
+    return Optional.of(segment);
+  }
+
+  private void deleteFile(LogFile file, String name) throws IOException {
+    files.closeFile(file);
+    directory.deleteFile(name);
   }
 
   private <T> @Nullable T decodeHeader(
@@ -124,7 +144,7 @@ final class LogRecovery {
         segment.sizeBytes = nextPosition;
       }
     }
-    if (isAtFirstFrame(segment)
+    if (isAtDurableFirstFrame(segment)
         || (expectedBytes != UNKNOWN_SIZE && segment.sizeBytes != expectedBytes)) {
       markGap(segment);
     }
@@ -147,7 +167,7 @@ final class LogRecovery {
     boolean isIntact = LogFormat.computeChecksum(payload) == header.payloadChecksum();
     if (!isIntact
         && mayBeTorn
-        && !isAtFirstFrame(segment)
+        && !isAtDurableFirstFrame(segment)
         && findNextFrame(segment, end) < 0
         && !DamageLocator.hasSingleByteError(
             payload, position + FRAME_HEADER_BYTES, header.payloadChecksum())) {
@@ -220,7 +240,11 @@ final class LogRecovery {
     index.markGap();
   }
 
-  /** The first frame was durable before the file got its name, so it cannot be torn. */
+  /** The first frame was durable before the mark named its segment, so it cannot be torn. */
+  private boolean isAtDurableFirstFrame(Segment segment) {
+    return isAtFirstFrame(segment) && !mark.precedesSegment(segment.sequence);
+  }
+
   private static boolean isAtFirstFrame(Segment segment) {
     return segment.sizeBytes == LogFormat.SEGMENT_HEADER_BYTES;
   }

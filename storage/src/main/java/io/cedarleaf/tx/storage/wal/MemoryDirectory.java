@@ -192,6 +192,10 @@ public final class MemoryDirectory implements LogDirectory {
       size = Math.max(size, end);
     }
 
+    /** Does nothing, so that corruptBlock rarely chooses unused space. */
+    @Override
+    public void allocateBytes(long sizeBytes) {}
+
     @Override
     public void truncate(long sizeBytes) {
       int end = (int) Math.min(size, sizeBytes);

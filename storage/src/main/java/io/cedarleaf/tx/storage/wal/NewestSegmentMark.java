@@ -3,21 +3,22 @@ package io.cedarleaf.tx.storage.wal;
 import java.io.IOException;
 
 /**
- * An empty file whose name holds the sequence of the newest segment. No other segment would reveal
- * the loss of that one. Used by one thread at a time.
+ * An empty file whose name holds the sequence of the newest segment whose first frame is durable.
+ * No other segment would reveal the loss of that one. Used by one thread at a time.
  */
 final class NewestSegmentMark {
   private static final String SUFFIX = ".newest";
+  private static final long NO_MARK = -1;
 
   private final LogDirectory directory;
-  private long sequence;
+  private long sequence = NO_MARK;
 
   NewestSegmentMark(LogDirectory directory) throws IOException {
     this.directory = directory;
     for (String name : directory.listFiles().stream().sorted().toList()) {
       if (name.endsWith(SUFFIX)) {
         // A crash during a rename may leave both names.
-        if (sequence > 0) {
+        if (sequence != NO_MARK) {
           directory.deleteFile(Segment.formatName(sequence, SUFFIX));
         }
         sequence = Segment.parseSequence(name);
@@ -27,13 +28,21 @@ final class NewestSegmentMark {
 
   /** Returns 0 if there is no mark. */
   long getSequence() {
-    return sequence;
+    return Math.max(0, sequence);
+  }
+
+  /** Returns whether the file of that segment may have been created, but never written. */
+  boolean precedesSegment(long segmentSequence) {
+    return sequence != NO_MARK && sequence < segmentSequence;
   }
 
   /** Blocks until the mark is durable. The name of that segment must be durable already. */
   void storeSequence(long newSequence) throws IOException {
+    if (newSequence <= sequence) {
+      return;
+    }
     String name = Segment.formatName(newSequence, SUFFIX);
-    if (sequence == 0) {
+    if (sequence == NO_MARK) {
       directory.openFile(name).close();
     } else {
       directory.renameFile(Segment.formatName(sequence, SUFFIX), name);

@@ -29,6 +29,9 @@ final class Segment {
   /** The end of the last frame that this process has synced. Used on the loop. */
   long durableBytes;
 
+  /** The size of the file before its first write. Set with the file. */
+  volatile long allocatedBytes;
+
   /** False once it has had a {@link SharedSegment}. Used on the loop. */
   boolean shareable = true;
 

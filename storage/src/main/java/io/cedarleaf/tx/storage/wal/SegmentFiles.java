@@ -2,42 +2,29 @@ package io.cedarleaf.tx.storage.wal;
 
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import java.io.IOException;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Creates, writes and releases segment files. One thread at a time writes frames, and never waits
- * for the others, since freeing a file's blocks and pages takes many milliseconds.
+ * Opens, shares and releases segment files. Thread-safe.
  *
  * <p>Released files are reused, because a sync that allocates no blocks costs less than half as
  * much; see journal/write-ahead-log.md. A file holds the bytes of at most one earlier segment.
  */
 final class SegmentFiles {
-  private static final int MAX_SPARE_COUNT = 16;
+  private static final int INITIAL_MAX_SPARE_COUNT = 4;
 
   private final LogDirectory directory;
-  private final NewestSegmentMark newestMark;
   private final Queue<LogFile> openFiles = new ConcurrentLinkedQueue<>();
   private final Queue<String> spareNames = new ConcurrentLinkedQueue<>();
 
-  /** The size that the newest segment's file had before its first write. */
-  private long recycledBytes;
-
-  /** The spares at the last deleteUnusedSpares. */
-  private List<String> oldSpareNames = List.of();
-
+  private volatile long maxSpareCount = INITIAL_MAX_SPARE_COUNT;
   private volatile long availableBytes;
 
-  SegmentFiles(LogDirectory directory) throws IOException {
+  SegmentFiles(LogDirectory directory) {
     this.directory = directory;
     measureAvailableBytes();
-    newestMark = new NewestSegmentMark(directory);
-  }
-
-  /** Returns the sequence of the {@link NewestSegmentMark}, or 0. */
-  long getMarkedSequence() {
-    return newestMark.getSequence();
   }
 
   /** Returns the result of the last measureAvailableBytes. Does not block. */
@@ -56,22 +43,14 @@ final class SegmentFiles {
     return file;
   }
 
-  /** Writes frame durably. The first frame of a segment creates its file. */
-  void writeFrame(Frame frame) throws IOException {
-    Segment segment = frame.getSegment();
-    if (frame.getPosition() > LogFormat.SEGMENT_HEADER_BYTES) {
-      writeAndSync(frame);
-      return;
-    }
-    String spareName = spareNames.poll();
-    String name = spareName == null ? segment.getSpareName() : spareName;
-    segment.setFile(openFile(name));
-    recycledBytes = segment.getFile().getSize();
-    segment.getFile().write(0, LogFormat.encodeSegmentHeader(segment));
-    writeAndSync(frame);
-    directory.renameFile(name, segment.getName());
-    directory.sync();
-    newestMark.storeSequence(segment.sequence);
+  void closeFile(LogFile file) throws IOException {
+    openFiles.remove(file);
+    file.close();
+  }
+
+  /** Takes the oldest spare file. Returns null if there is none, or none is to be kept. */
+  @Nullable String pollSpareName() {
+    return maxSpareCount == 0 ? null : spareNames.poll();
   }
 
   void linkFile(Segment segment, LogDirectory target, String name) throws IOException {
@@ -91,8 +70,7 @@ final class SegmentFiles {
       throws IOException {
     boolean isLastOwner = segment.ownerCount.decrementAndGet() == 0;
     if (isLastOwner) {
-      openFiles.remove(segment.getFile());
-      segment.getFile().close();
+      closeFile(segment.getFile());
     }
     boolean isReused = isLastOwner && isReusable && !segment.recovered && hasSpaceForSpare();
     if (isReused) {
@@ -106,14 +84,13 @@ final class SegmentFiles {
     }
   }
 
-  /** Deletes the spares that already existed at the previous call. */
-  synchronized void deleteUnusedSpares() throws IOException {
-    for (String name : oldSpareNames) {
-      if (spareNames.remove(name)) {
-        directory.deleteFile(name);
-      }
+  /** Deletes one spare above maxCount per call, since freeing its blocks can delay syncs. */
+  void limitSpares(long maxCount) throws IOException {
+    maxSpareCount = maxCount;
+    String name = spareNames.size() > maxCount ? spareNames.poll() : null;
+    if (name != null) {
+      directory.deleteFile(name);
     }
-    oldSpareNames = List.copyOf(spareNames);
   }
 
   void closeFiles() throws IOException {
@@ -123,12 +100,6 @@ final class SegmentFiles {
   }
 
   private boolean hasSpaceForSpare() {
-    return spareNames.size() < MAX_SPARE_COUNT && !directory.hasLowSpace();
-  }
-
-  private void writeAndSync(Frame frame) throws IOException {
-    LogFile file = frame.getSegment().getFile();
-    file.write(frame.getPosition(), frame.encodeFrame(recycledBytes));
-    file.sync();
+    return spareNames.size() < maxSpareCount && !directory.hasLowSpace();
   }
 }

@@ -62,6 +62,9 @@ class WriteAheadLogTest {
         if (seed % 2 == 1 && position % 5 == 0) {
           log.rewriteOldestEntries();
         }
+        if (seed % 3 == 0) {
+          log.maintainFiles(random.nextInt(20_000));
+        }
         int changePosition = position;
         log.sync(() -> syncedPosition[0] = changePosition);
         environment.runTasks(random.nextInt(4));
@@ -336,7 +339,10 @@ class WriteAheadLogTest {
 
     log.expireSegments();
     log.expireSegments();
-    environment.runUntilIdle();
+    for (int second = 0; second < 60; second++) {
+      log.maintainFiles(Long.MAX_VALUE);
+      environment.runUntilIdle();
+    }
 
     assertThat(findFilesContaining(secret.getData())).isEmpty();
   }
@@ -372,8 +378,15 @@ class WriteAheadLogTest {
     log.appendEntry(group, entry.getIndex(), entry.getTerm(), data, 0, data.capacity());
   }
 
-  private static List<String> listSegments(LogDirectory source) throws IOException {
-    return source.listFiles().stream().filter(name -> name.endsWith(Segment.SUFFIX)).toList();
+  /** Omits the empty file of the next segment. */
+  private static List<String> listSegments(MemoryDirectory source) throws IOException {
+    var names = new ArrayList<String>();
+    for (String name : source.listFiles()) {
+      if (name.endsWith(Segment.SUFFIX) && source.openFile(name).getSize() > 0) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   private void syncLog() {

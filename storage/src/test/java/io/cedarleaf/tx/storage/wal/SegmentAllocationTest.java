@@ -1,0 +1,124 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.TestEnvironment;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The files of a log on the real file system. */
+class SegmentAllocationTest {
+  private static final int SEGMENT_BYTES = 256 << 10;
+  private static final int ENTRY_BYTES = 33_000;
+  private static final int ENTRIES_PER_SEGMENT = Math.ceilDiv(SEGMENT_BYTES, ENTRY_BYTES);
+
+  @TempDir Path path;
+  private TestEnvironment environment;
+  private WriteAheadLog log;
+  private long lastIndex;
+
+  @BeforeEach
+  void openLog() throws IOException {
+    environment = new TestEnvironment(new Random(1));
+    var options = new WriteAheadLog.Options(SEGMENT_BYTES, 0);
+    log = WriteAheadLog.open(new DiskDirectory(path), options, environment);
+    log.saveHardState(0, HardState.newBuilder().setTerm(1).build());
+  }
+
+  @AfterEach
+  void closeLog() throws IOException {
+    log.close();
+  }
+
+  @Test
+  void startsASegmentInAFileThatAlreadyHasItsNameAndSize() {
+    appendEntries(ENTRIES_PER_SEGMENT);
+    List<File> files = listFiles(".wal");
+    assertThat(files).hasSize(2).last().returns((long) SEGMENT_BYTES, File::length);
+    List<File> marks = listFiles(".newest");
+
+    appendEntry();
+    // The callback runs before the tasks that follow the sync.
+    environment.<Boolean>awaitResult(
+        callback ->
+            log.sync(
+                () -> {
+                  assertThat(listFiles(".wal")).isEqualTo(files);
+                  assertThat(listFiles(".newest")).isEqualTo(marks);
+                  callback.accept(true);
+                }));
+
+    assertThat(log.findDataPosition(0, lastIndex, 1) >>> Integer.SIZE).isEqualTo(2);
+  }
+
+  @Test
+  void recoversBesideAFileThatWasNeverStarted() throws IOException {
+    appendEntries(ENTRIES_PER_SEGMENT + 1);
+    assertThat(listFiles(".wal")).hasSize(3);
+    log.close();
+    openLog();
+
+    assertThat(log.getRecoveryProblem()).isEmpty();
+    assertThat(log.recoverGroup(0, SnapshotMetadata.getDefaultInstance()).entries())
+        .hasSize(ENTRIES_PER_SEGMENT + 1);
+  }
+
+  @Test
+  void reportsAStartedSegmentWhoseHeaderIsErased() throws IOException {
+    appendEntries(ENTRIES_PER_SEGMENT + 1);
+    log.close();
+    try (var file = new DiskDirectory(path).openFile(listFiles(".wal").get(1).getName())) {
+      file.write(0, ByteBuffer.allocate(512));
+    }
+    openLog();
+
+    assertThat(log.hasLostData(0, SnapshotMetadata.getDefaultInstance())).isTrue();
+  }
+
+  @Test
+  void boundsItsSparesAndFreesAllUnusedSpaceWhenIdle() {
+    appendEntries(10 * ENTRIES_PER_SEGMENT + 1);
+    log.maintainFiles(/* maxSpareBytes= */ 6L * SEGMENT_BYTES);
+    environment.runUntilIdle();
+    log.releaseEntries(0, lastIndex);
+    environment.runUntilIdle();
+    assertThat(listFiles(".spare")).hasSize(6);
+
+    for (int second = 0; second < 50; second++) {
+      log.maintainFiles(6L * SEGMENT_BYTES);
+      environment.runUntilIdle();
+    }
+
+    assertThat(listFiles("").stream().mapToLong(File::length).sum()).isLessThan(10_000);
+  }
+
+  private void appendEntries(int count) {
+    for (int index = 0; index < count; index++) {
+      appendEntry();
+      log.sync(() -> {});
+      environment.runUntilIdle();
+    }
+  }
+
+  private void appendEntry() {
+    log.appendEntry(0, ++lastIndex, 1, new UnsafeBuffer(new byte[ENTRY_BYTES]), 0, ENTRY_BYTES);
+  }
+
+  private List<File> listFiles(String suffix) {
+    return Arrays.stream(path.toFile().listFiles((_, name) -> name.endsWith(suffix)))
+        .sorted()
+        .toList();
+  }
+}

@@ -35,6 +35,7 @@ to 106.4 µs, and the total from 202.7 to 194.7. The rows below include that and
 **Table files gain no CPU.** They spare the memtable, but cost a JNI call per row, and ingestion reads each file again
 for its checksum. They stay because allocation fell from 6.3 to 4.7 KB, and because a drain of 256 MiB needs no
 memtable of that size. The second read is useful: `SstFileWriter` drops its file from the page cache.
+They were [later removed](background-io.md), because that read stalled the log.
 
 **The third row gained most,** probably through its base level. Its three changes were not measured separately.
 

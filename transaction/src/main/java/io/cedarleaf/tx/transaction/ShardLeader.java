@@ -151,7 +151,10 @@ final class ShardLeader {
     }
     switch (message.getType()) {
       case COMMIT ->
-          coordinator.commit(message.getCommit(), message.getCommitTimeoutMillis(), responder);
+          coordinator.commit(
+              message.retainCommit(leadership.context.environment.getBufferPool()),
+              message.getCommitTimeoutMillis(),
+              responder);
       case VALIDATE -> participant.validate(message, responder);
       case SETTLE -> settleHandler.handleRequest(message, responder);
       case RESOLVE -> validator.settler.receiveResolution(message);

@@ -178,7 +178,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     this.steps = steps;
     this.priority =
         request.isRerun()
-            ? request.commit.priority()
+            ? request.commit.priority
             : shared.computePriority(leadership.ticks.getNewestTick());
     this.deadlineNanos = leadership.context.getDeadlineNanos(request.timeoutMillis);
     for (int start = 0; start < steps.getStepCount(); start = steps.findGroupEnd(start)) {

@@ -23,11 +23,11 @@ abstract class CommitRequestState extends RecordRequest {
     this.commit = commit;
     this.timeoutMillis = timeoutMillis;
     this.responder = responder;
-    this.clientTimestamp = commit.priority();
+    this.clientTimestamp = commit.priority;
   }
 
   /** Returns whether the client reruns the transaction after a conflict. */
   boolean isRerun() {
-    return commit.priority() != 0;
+    return commit.priority != 0;
   }
 }

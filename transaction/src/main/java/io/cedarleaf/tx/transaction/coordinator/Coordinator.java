@@ -24,7 +24,6 @@ import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.StagedTransaction;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's handling of the transactions whose home is its shard. */
@@ -43,7 +42,7 @@ public final class Coordinator {
   private final ClaimTable claims;
   private final ParticipantResolver resolver;
   private final CommitContext commitContext;
-  private final UnsafeBuffer stepBuffer = new UnsafeBuffer();
+
   private final StepReader stepReader = new StepReader();
 
   public Coordinator(
@@ -63,6 +62,7 @@ public final class Coordinator {
     this.commitContext = new CommitContext(leadership.state.maintenance.getState().getBeginCount());
   }
 
+  /** Takes over one reference to commit. */
   public void commit(EncodedCommit commit, int timeoutMillis, Responder responder) {
     // Outlasts the commit, so that the abort at its deadline is still reported.
     long deadlineNanos = context.getDeadlineNanos(2L * timeoutMillis + 1_000);
@@ -82,17 +82,16 @@ public final class Coordinator {
       }
     }
     request.fingerprint = context.digester.computeFingerprint(readSteps(commit));
-    records.loadRecord(commit.idHigh(), commit.idLow(), request);
+    records.loadRecord(commit.idHigh, commit.idLow, request);
   }
 
   public void releaseScratchMemory() {
-    BufferViews.clearView(stepBuffer);
+    stepReader.clear();
     BufferViews.clearView(commitContext.homeSteps);
   }
 
   private StepReader readSteps(EncodedCommit commit) {
-    stepBuffer.wrap(commit.steps());
-    return stepReader.wrap(stepBuffer, 0, commit.steps().length);
+    return stepReader.wrap(commit.getSteps(), 0, commit.getSteps().capacity());
   }
 
   private int getShard(StepReader step) {
@@ -105,6 +104,8 @@ public final class Coordinator {
    */
   private void advanceCommitRequest(StatusRecord status, CommitRequestState request) {
     if (status.isFinal()) {
+      // No attempt reads the steps once the record is final.
+      request.commit.release();
       sendOutcome(status, request);
     } else if (records.isExpired(status)) {
       request.responder.sendResponse(Messages.EXPIRED);
@@ -164,7 +165,7 @@ public final class Coordinator {
   /** Checks the request's steps against the staged ones, and returns them by shard. */
   private StepGroups groupSteps(CommitRequestState request, @Nullable StagedTransaction open) {
     List<StagedStep> stagedSteps = open == null ? List.of() : checkStagedSteps(request, open);
-    var groups = new StepGroups(request.commit.steps(), request.stepCount);
+    var groups = new StepGroups(request.commit.getSteps(), request.stepCount);
     long sizeBytes = open == null ? 0 : open.getSizeBytes();
     int stagedCount = 0;
     for (StepReader step = readSteps(request.commit); step.next(); ) {

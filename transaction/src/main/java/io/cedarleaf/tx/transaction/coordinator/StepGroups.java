@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.Limits;
 import java.util.Arrays;
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
@@ -9,7 +10,7 @@ import org.agrona.MutableDirectBuffer;
  * one shard are a range of positions in that order.
  */
 final class StepGroups {
-  private final byte[] steps;
+  private final DirectBuffer steps;
 
   /** By step index, the offset of the step; and last, the end of the list. */
   private final int[] offsets;
@@ -17,11 +18,11 @@ final class StepGroups {
   /** By position, shard * MAX_STEP_COUNT + step index. */
   private final int[] sortKeys;
 
-  StepGroups(byte[] steps, int stepCount) {
+  StepGroups(DirectBuffer steps, int stepCount) {
     this.steps = steps;
     this.offsets = new int[stepCount + 1];
     this.sortKeys = new int[stepCount];
-    offsets[stepCount] = steps.length;
+    offsets[stepCount] = steps.capacity();
   }
 
   /** Must be called for each step, before {@link #sortSteps}. */

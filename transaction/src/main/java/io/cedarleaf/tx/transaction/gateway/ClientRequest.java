@@ -60,7 +60,8 @@ final class ClientRequest {
     this.type = request.getBodyCase();
     this.body =
         switch (type) {
-          case COMMIT -> EncodedCommit.encode(request.getCommit());
+          case COMMIT ->
+              EncodedCommit.encode(request.getCommit(), context.environment.getBufferPool());
           case READ -> EncodedRead.encodeRead(request.getRead());
           default -> request.decodeRequest();
         };
@@ -112,6 +113,13 @@ final class ClientRequest {
     return (Request) body;
   }
 
+  /** Called once, when the request has been answered. */
+  void releaseBody() {
+    if (body instanceof EncodedCommit commit) {
+      commit.release();
+    }
+  }
+
   boolean isActive() {
     return activeIndex != NOT_ACTIVE;
   }
@@ -145,6 +153,7 @@ final class ClientRequest {
 
   /** Answers a request that was not started. */
   void refuse(Response refusal) {
+    releaseBody();
     gateway.sendResponse(sink, gateway.prepareResponse(this).setMessage(refusal));
   }
 }

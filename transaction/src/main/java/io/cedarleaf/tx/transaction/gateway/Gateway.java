@@ -124,6 +124,7 @@ public final class Gateway {
     last.activeIndex = client.activeIndex;
     requests.removeLast();
     client.activeIndex = ClientRequest.NOT_ACTIVE;
+    client.releaseBody();
     int leaderId = router.getLeaderId(client.shards[0]);
     if (!context.hasPassed(client.deadlineNanos) && leaderId != context.environment.getNodeId()) {
       response.setLeaderHint(client.shards[0], leaderId);

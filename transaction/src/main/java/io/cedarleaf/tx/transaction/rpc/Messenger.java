@@ -10,6 +10,7 @@ import io.cedarleaf.tx.transaction.sbe.CommitCallEncoder;
 import io.cedarleaf.tx.transaction.sbe.CommittedReplyEncoder;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -60,18 +61,21 @@ public final class Messenger {
 
   void sendCommit(int nodeId, int group, long callId, EncodedCommit commit, int timeoutMillis) {
     if (isLocalCall(nodeId, group)) {
+      commit.retain();
       context.deferTask(
           () -> {
             writeCallHeader(localHeader, group, callId, MessageType.COMMIT);
             writeCommitCall(localHeader, commit, timeoutMillis);
             localReceiver.accept(localMessage.wrapLocal(localHeader, commit));
+            commit.release();
           });
     } else {
-      int bodyLength = CommitCallEncoder.BLOCK_LENGTH + commit.steps().length;
+      DirectBuffer steps = commit.getSteps();
+      int bodyLength = CommitCallEncoder.BLOCK_LENGTH + steps.capacity();
       MutableDirectBuffer buffer =
           reserveCall(nodeId, group, callId, MessageType.COMMIT, bodyLength, /* isLazy= */ false);
       writeCommitCall(buffer, commit, timeoutMillis);
-      buffer.putBytes(commitCall.limit(), commit.steps());
+      buffer.putBytes(commitCall.limit(), steps, 0, steps.capacity());
     }
   }
 
@@ -79,9 +83,9 @@ public final class Messenger {
       MutableDirectBuffer buffer, EncodedCommit commit, int timeoutMillis) {
     commitCall
         .wrap(buffer, TransactionMessage.BODY_OFFSET)
-        .idHigh(commit.idHigh())
-        .idLow(commit.idLow())
-        .priority(commit.priority())
+        .idHigh(commit.idHigh)
+        .idLow(commit.idLow)
+        .priority(commit.priority)
         .timeoutMillis(timeoutMillis);
   }
 

@@ -56,7 +56,7 @@ public abstract class PendingCall {
   }
 
   protected final void sendCommit(EncodedCommit commit, int timeoutMillis) {
-    sentBytes = commit.steps().length;
+    sentBytes = commit.getSteps().capacity();
     requireNonNull(route)
         .messenger
         .sendCommit(targetNodeId, route.shard, callId, commit, timeoutMillis);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.rpc;
 
 import com.google.protobuf.Parser;
 import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -105,15 +106,12 @@ public final class TransactionMessage {
         : Reply.getDefaultInstance();
   }
 
-  /** Returns the body of a COMMIT message. The result outlives this view. */
-  public EncodedCommit getCommit() {
-    if (body == null) {
-      CommitCallDecoder call = wrapCommitCall();
-      byte[] steps = new byte[bodyLength - CommitCallDecoder.BLOCK_LENGTH];
-      buffer.getBytes(call.limit(), steps);
-      body = new EncodedCommit(call.idHigh(), call.idLow(), call.priority(), steps);
-    }
-    return (EncodedCommit) body;
+  /** Returns the body of a COMMIT message, which the caller must release. */
+  public EncodedCommit retainCommit(BufferPool pool) {
+    return body instanceof EncodedCommit local
+        ? local.retain()
+        : EncodedCommit.decodeCall(
+            wrapCommitCall(), bodyLength - CommitCallDecoder.BLOCK_LENGTH, pool);
   }
 
   /** Requires the type COMMIT. */

@@ -11,8 +11,8 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.wire.RequestView;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Digests and fingerprints are stored, so the expected values must never change. */
@@ -43,7 +43,9 @@ final class StepDigesterTest {
                 Step.newBuilder().setOperation(Operation.CHECK_RANGE).setKey(KEY).setSnapshot(9))
             .build();
     var view = new RequestView().wrap(Request.newBuilder().setCommit(request).build());
-    var steps = new UnsafeBuffer(EncodedCommit.encode(view.getCommit()).steps());
+    var steps =
+        EncodedCommit.encode(view.getCommit(), new BufferPool(/* poisonsMemory= */ true))
+            .getSteps();
 
     assertThat(digester.computeFingerprint(new StepReader().wrap(steps, 0, steps.capacity())))
         .isEqualTo(-2991958961331641259L);

@@ -29,7 +29,7 @@ final class RetainedMemoryTest extends Scenario {
   private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[2 << 20]);
 
   /** For a loop with one replica. The buffer pool has a bound of its own. */
-  private long maxRetainedBytes = 512 << 10;
+  private static final long MAX_RETAINED_BYTES = 512 << 10;
 
   @AfterEach
   void checkRetainedMemory() throws IllegalAccessException {
@@ -39,7 +39,7 @@ final class RetainedMemoryTest extends Scenario {
           ReachableBytes.measureGraph(
               node.service,
               List.of(Environment.class, ReplicatedLog.class, ShardStore.class, BufferPool.class));
-      assertThat(retainedBytes).as("nodeId=%d", node.getNodeId()).isLessThan(maxRetainedBytes);
+      assertThat(retainedBytes).as("nodeId=%d", node.getNodeId()).isLessThan(MAX_RETAINED_BYTES);
     }
   }
 
@@ -79,7 +79,7 @@ final class RetainedMemoryTest extends Scenario {
   }
 
   @Test
-  void boundsThePoolOfMergers() {
+  void releasesTheResultsOfConcurrentReads() {
     commit(HOME, put(HOME_KEY, LARGE_VALUE.substring(0, 20 << 10), Versions.ANY));
     TestNode gateway = home.getLeader().node;
     TestNetwork.Filter replies =
@@ -90,7 +90,6 @@ final class RetainedMemoryTest extends Scenario {
     replies.release();
 
     reads.forEach(PendingResponse::awaitRead);
-    maxRetainedBytes += 4 << 20;
   }
 
   @Test

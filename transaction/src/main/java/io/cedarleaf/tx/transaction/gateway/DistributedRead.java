@@ -81,8 +81,7 @@ final class DistributedRead implements TickWaiter {
 
   private void mergeResult(TransactionMessage reply, int firstIndex) {
     if (merger == null) {
-      merger = sender.acquireMerger();
-      merger.reset(requireNonNull(nextIndexes));
+      merger = sender.createMerger(requireNonNull(nextIndexes));
     }
     merger.addResult(reply, firstIndex);
     if (merger.exceedsResultLimit()) {
@@ -93,7 +92,6 @@ final class DistributedRead implements TickWaiter {
                   .formatted(Limits.MAX_RESULT_BYTES)));
     } else if (merger.isComplete()) {
       merger.sendResult(snapshot, client);
-      sender.releaseMerger(merger);
     }
   }
 }

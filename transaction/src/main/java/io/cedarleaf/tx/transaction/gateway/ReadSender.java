@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * after all of its readers have arrived.
  */
 final class ReadSender {
-  private static final int MAX_POOLED_MERGER_COUNT = 256;
 
   /** One client's read on one shard. The first of several equal ones makes the call for all. */
   private final class ShardRead extends PendingCall {
@@ -77,7 +76,7 @@ final class ReadSender {
   private final ReadCallEncoder encoder = new ReadCallEncoder();
   private final ArrayDeque<ShardRead> unsentReads = new ArrayDeque<>();
   private final Map<EncodedRead, ShardRead> unsentReadsByContent = new Object2ObjectHashMap<>();
-  private final ArrayDeque<ResultMerger> freeMergers = new ArrayDeque<>();
+
   private int[] firstIndexByShard = {};
 
   ReadSender(LoopContext context, Router router, TickClient ticks) {
@@ -132,14 +131,7 @@ final class ReadSender {
     }
   }
 
-  ResultMerger acquireMerger() {
-    return freeMergers.isEmpty() ? new ResultMerger() : freeMergers.removeLast();
-  }
-
-  /** A read that fails need not release its merger. */
-  void releaseMerger(ResultMerger merger) {
-    if (freeMergers.size() < MAX_POOLED_MERGER_COUNT && merger.trimCapacity()) {
-      freeMergers.add(merger);
-    }
+  ResultMerger createMerger(int[] nextIndexes) {
+    return new ResultMerger(context.environment.getBufferPool(), nextIndexes);
   }
 }

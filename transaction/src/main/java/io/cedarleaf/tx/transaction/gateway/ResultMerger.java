@@ -1,58 +1,59 @@
 package io.cedarleaf.tx.transaction.gateway;
 
-import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.raft.ProtoBuffers;
-import io.cedarleaf.tx.raft.memory.ScratchBuffer;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.WireWriter;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** Puts the serialized records of several shards into the order of the request. Reusable. */
+/**
+ * Puts the serialized records of several shards into the order of the request. Its bytes are in
+ * pooled buffers, which a read that fails leaves to the garbage collector.
+ */
 final class ResultMerger {
-  private static final int MAX_RETAINED_BYTES = 16 << 10;
-  private static final int MAX_RETAINED_KEY_COUNT = 128;
 
   /** A bound on the tags, versions and cursors of a result. */
   private static final int MAX_ENCODING_BYTES = 256 * Limits.MAX_READ_KEY_COUNT;
 
-  /** The records in the order of their arrival, and then the merged result. */
-  private final ScratchBuffer buffer = new ScratchBuffer(MAX_RETAINED_BYTES);
+  private final BufferPool pool;
+  private final int[] nextIndexes;
 
-  private final WireWriter writer = new WireWriter();
-  private int[] nextIndexes = new int[0];
-  private int[] recordOffsets = new int[0];
-  private int[] recordLengths = new int[0];
+  // For each record: the copy of its shard's result, and its range there.
+  private final UnsafeBuffer[] recordBuffers;
+  private final int[] recordOffsets;
+  private final int[] recordLengths;
+
   private int recordCount;
   private int recordBytes;
 
   /** The next byte of the result that is being added. */
   private int inputOffset;
 
-  /**
-   * Starts a result. For each record, links has the index of the next one from its shard, or -1.
-   */
-  void reset(int[] links) {
-    nextIndexes = links;
-    recordOffsets = Ints.ensureCapacity(recordOffsets, links.length, 0);
-    recordLengths = Ints.ensureCapacity(recordLengths, links.length, 0);
-    recordCount = 0;
-    recordBytes = 0;
+  /** For each record, nextIndexes has the index of the next one from its shard, or -1. */
+  ResultMerger(BufferPool pool, int[] nextIndexes) {
+    this.pool = pool;
+    this.nextIndexes = nextIndexes;
+    recordBuffers = new UnsafeBuffer[nextIndexes.length];
+    recordOffsets = new int[nextIndexes.length];
+    recordLengths = new int[nextIndexes.length];
   }
 
   /** Copies the records of a READ_RESULT message, of which the first belongs at firstIndex. */
   void addResult(TransactionMessage reply, int firstIndex) {
-    DirectBuffer input = reply.getBuffer();
-    inputOffset = reply.getBodyOffset();
+    UnsafeBuffer input = pool.acquireBuffer(reply.getBodyLength());
+    input.putBytes(0, reply.getBuffer(), reply.getBodyOffset(), reply.getBodyLength());
+    inputOffset = 0;
     long unusedSnapshot = readFieldHeader(input);
     for (int index = firstIndex; index >= 0; index = nextIndexes[index]) {
       int length = (int) readFieldHeader(input);
-      buffer.putBytes(recordBytes, input, inputOffset, length);
-      recordOffsets[index] = recordBytes;
+      recordBuffers[index] = input;
+      recordOffsets[index] = inputOffset;
       recordLengths[index] = length;
       recordCount++;
       recordBytes += length;
@@ -87,7 +88,7 @@ final class ResultMerger {
     for (int index = 0; index < recordCount; index++) {
       KeyRecord record =
           ProtoBuffers.parseMessage(
-              KeyRecord.parser(), buffer, recordOffsets[index], recordLengths[index]);
+              KeyRecord.parser(), recordBuffers[index], recordOffsets[index], recordLengths[index]);
       sizeBytes += Steps.getSizeBytes(record.getKey()) + record.getValue().size();
       for (LogEntry entry : record.getEntriesList()) {
         sizeBytes += entry.getValue().size() + Limits.LOG_ENTRY_OVERHEAD_BYTES;
@@ -100,21 +101,27 @@ final class ResultMerger {
     return recordCount == nextIndexes.length;
   }
 
-  /**
-   * Discards the result. Returns whether this object then holds little enough memory to be kept.
-   */
-  boolean trimCapacity() {
-    buffer.trimCapacity();
-    return recordOffsets.length <= MAX_RETAINED_KEY_COUNT;
-  }
-
+  /** Must be the last call. */
   void sendResult(long snapshot, ClientRequest client) {
-    writer.wrap(buffer, recordBytes);
+    int length = WireWriter.computeVarintSize(ReadResult.SNAPSHOT_FIELD_NUMBER, snapshot);
+    for (int recordLength : recordLengths) {
+      length += WireWriter.computeDelimitedSize(ReadResult.RECORDS_FIELD_NUMBER, recordLength);
+    }
+    UnsafeBuffer result = pool.acquireBuffer(length);
+    var writer = new WireWriter();
+    writer.wrap(result, 0);
     writer.writeVarint(ReadResult.SNAPSHOT_FIELD_NUMBER, snapshot);
     for (int index = 0; index < recordCount; index++) {
       writer.writeBytes(
-          ReadResult.RECORDS_FIELD_NUMBER, buffer, recordOffsets[index], recordLengths[index]);
+          ReadResult.RECORDS_FIELD_NUMBER,
+          recordBuffers[index],
+          recordOffsets[index],
+          recordLengths[index]);
+      if (nextIndexes[index] < 0) {
+        pool.releaseBuffer(recordBuffers[index]);
+      }
     }
-    client.finishRead(buffer, recordBytes, writer.getOffset() - recordBytes);
+    client.finishRead(result, 0, length);
+    pool.releaseBuffer(result);
   }
 }

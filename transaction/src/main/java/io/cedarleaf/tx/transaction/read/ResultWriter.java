@@ -25,7 +25,7 @@ final class ResultWriter {
   private static final int ID_BYTES =
       2 * CodedOutputStream.computeFixed64Size(TransactionId.HIGH_FIELD_NUMBER, 0);
 
-  private static final int MAX_RETAINED_BYTES = 16 << 10;
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
 
   private final ScratchBuffer buffer = new ScratchBuffer(MAX_RETAINED_BYTES);
   private final WireWriter writer = new WireWriter();

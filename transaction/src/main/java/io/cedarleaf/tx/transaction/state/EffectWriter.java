@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
 
 /** Builds an {@link EffectList}. */
 public final class EffectWriter extends AppendBuffer {
-  private static final int MAX_RETAINED_BYTES = 16 << 10;
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
 
   private final EffectRecordEncoder encoder = new EffectRecordEncoder();
   private final EffectList effects = new EffectList();

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -37,8 +36,17 @@ public final class Sharding {
   }
 
   private static int getSlot(long idHigh, long idLow) {
-    byte[] bytes = ByteBuffer.allocate(16).putLong(idHigh).putLong(idLow >>> 16).array();
-    return (computeChecksum(bytes) + (int) idLow) & (SLOT_COUNT - 1);
+    var checksum = new CRC32C();
+    updateChecksum(checksum, idHigh);
+    updateChecksum(checksum, idLow >>> 16);
+    return (int) (checksum.getValue() + idLow) & (SLOT_COUNT - 1);
+  }
+
+  /** Adds the big-endian bytes of value. Unlike an array, this allocates nothing. */
+  private static void updateChecksum(CRC32C checksum, long value) {
+    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      checksum.update((int) (value >>> shift));
+    }
   }
 
   public static int getShard(String partition, int shardCount) {

@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.raft;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -14,7 +16,19 @@ public final class ProtoBuffers {
   private ProtoBuffers() {}
 
   public static void writeMessage(MessageLite message, MutableDirectBuffer buffer, int offset) {
-    buffer.putBytes(offset, message.toByteArray());
+    int length = message.getSerializedSize();
+    buffer.checkLimit(offset + length); // Grows an expandable buffer.
+    byte[] array = buffer.byteArray();
+    if (array == null) {
+      buffer.putBytes(offset, message.toByteArray());
+      return;
+    }
+    try {
+      message.writeTo(
+          CodedOutputStream.newInstance(array, buffer.wrapAdjustment() + offset, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException("a message exceeds its length=" + length, e);
+    }
   }
 
   public static <T> T parseMessage(Parser<T> parser, DirectBuffer buffer) {

@@ -53,7 +53,12 @@ public abstract class MessageView {
 
   /** Merges the length-delimited message that follows in input. */
   final void mergeMessage(CodedInputStream input, ByteRange source) throws IOException {
-    int outerLimit = input.pushLimit(input.readRawVarint32());
+    mergeMessage(input, source, input.readRawVarint32());
+  }
+
+  /** Merges the message in the next length bytes of input. */
+  final void mergeMessage(CodedInputStream input, ByteRange source, int length) throws IOException {
+    int outerLimit = input.pushLimit(length);
     mergeFields(input, source);
     input.popLimit(outerLimit);
   }

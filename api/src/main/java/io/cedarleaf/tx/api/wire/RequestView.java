@@ -24,6 +24,11 @@ public final class RequestView extends MessageView {
   private boolean hasSeveralBodies;
   private @Nullable MessageView body;
 
+  /** Reads decoderBytes, which end with their array. The requests of a batch share it. */
+  private @Nullable CodedInputStream decoder;
+
+  private final ByteRange decoderBytes = new ByteRange();
+
   // Created on first use, because a client makes a view for each request.
   private @Nullable CommitView commit;
   private @Nullable StageView stage;
@@ -45,13 +50,15 @@ public final class RequestView extends MessageView {
   public RequestView wrap(byte[] array, int offset, int length) {
     bytes.wrap(array, offset, length);
     try {
-      decodeFields(bytes);
+      clear();
+      mergeMessage(seekDecoder(array, offset), decoderBytes, length);
       if (hasSeveralBodies) {
         // No encoder writes this. The generated parser decides, so that decodeRequest agrees.
         decodeFields(ByteRange.serializeMessage(Request.parser().parseFrom(array, offset, length)));
       }
     } catch (IOException exception) {
       formatError = exception;
+      decoder = null;
     }
     return this;
   }
@@ -66,6 +73,8 @@ public final class RequestView extends MessageView {
   /** Drops every reference to the wrapped bytes, and the views that a large request needed. */
   public void releaseBytes() {
     bytes.clear();
+    decoderBytes.clear();
+    decoder = null;
     clear();
   }
 
@@ -174,6 +183,20 @@ public final class RequestView extends MessageView {
     formatError = null;
     bodyCase = BodyCase.BODY_NOT_SET;
     clearBody();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private CodedInputStream seekDecoder(byte[] array, int offset) throws IOException {
+    if (decoder != null && decoderBytes.getArray() == array) {
+      int gapBytes = offset - decoderBytes.getOffset() - decoder.getTotalBytesRead();
+      if (gapBytes >= 0) {
+        decoder.skipRawBytes(gapBytes);
+        return decoder;
+      }
+    }
+    decoderBytes.wrap(array, offset, array.length - offset);
+    decoder = CodedInputStream.newInstance(array, offset, array.length - offset);
+    return decoder;
   }
 
   private void readBody(BodyCase newBodyCase, CodedInputStream input, ByteRange source)

@@ -6,21 +6,23 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 
 /** Computes step digests and commit fingerprints. Both are stored, so the encoding is fixed. */
 public final class StepDigester {
   private static final int SHA256_BYTES = 32;
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 5 * Integer.BYTES + 4 * Long.BYTES;
 
   private final MessageDigest stepHash = createSha256();
   private final MessageDigest listHash = createSha256();
   private final ByteBuffer prefix = ByteBuffer.allocate(HEADER_BYTES + Limits.MAX_KEY_BYTES);
+  private final ScratchBuffer encodedStep = new ScratchBuffer(MAX_RETAINED_BYTES);
   private final byte[] hash = new byte[SHA256_BYTES];
 
   private static MessageDigest createSha256() {
@@ -32,11 +34,13 @@ public final class StepDigester {
   }
 
   public ByteString computeDigest(Step step) {
-    var buffer = new ExpandableArrayBuffer();
-    int length = new StepWriter().writeStep(step, 0, buffer, 0);
-    StepReader reader = new StepReader().wrap(buffer, 0, length);
+
+    int length = new StepWriter().writeStep(step, 0, encodedStep, 0);
+    StepReader reader = new StepReader().wrap(encodedStep, 0, length);
     reader.next();
-    return computeDigest(reader);
+    ByteString digest = computeDigest(reader);
+    encodedStep.trimCapacity();
+    return digest;
   }
 
   /** Returns the digest of the current step, which must be in a byte array. */

@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.transaction.state;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -113,9 +116,12 @@ public final class EntryWriter extends AppendBuffer {
   }
 
   void writeCommand(Command command) {
-    byte[] bytes = command.toByteArray();
-    protobuf.wrap(buffer, beginCommand(CommandType.PROTOBUF));
-    length = protobuf.putCommand(bytes, 0, bytes.length).limit();
+    // The generated putCommand would need a copy of the message.
+    int headerOffset = protobuf.wrap(buffer, beginCommand(CommandType.PROTOBUF)).limit();
+    int messageOffset = headerOffset + ProtobufCommandEncoder.commandHeaderLength();
+    buffer.putInt(headerOffset, command.getSerializedSize(), LITTLE_ENDIAN);
+    ProtoBuffers.writeMessage(command, buffer, messageOffset);
+    length = messageOffset + command.getSerializedSize();
   }
 
   /** Returns the offset of the command's message. */

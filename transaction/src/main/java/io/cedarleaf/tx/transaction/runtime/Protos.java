@@ -21,15 +21,24 @@ public final class Protos {
     return copyBytes(buffer, 0, buffer.capacity());
   }
 
+  /** The result shares no memory with array, and each of its values has an array of its own. */
+  public static <T> T parseCopy(Parser<T> parser, byte[] array, int offset, int length) {
+    return parse(parser, CodedInputStream.newInstance(array, offset, length), length);
+  }
+
   /** Values in the result share the memory of data. */
   public static <T> T parse(Parser<T> parser, ByteString data) {
+    CodedInputStream input = data.newCodedInput();
+    input.enableAliasing(true);
+    return parse(parser, input, data.size());
+  }
+
+  private static <T> T parse(Parser<T> parser, CodedInputStream input, int length) {
     try {
-      CodedInputStream input = data.newCodedInput();
-      input.enableAliasing(true);
       return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException(
-          "cannot parse a stored message of %d bytes".formatted(data.size()), exception);
+          "cannot parse a stored message of %d bytes".formatted(length), exception);
     }
   }
 }

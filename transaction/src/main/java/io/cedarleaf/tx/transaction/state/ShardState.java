@@ -58,7 +58,7 @@ public final class ShardState {
     this.validatedIntents = new IntentTable(store, pool);
     this.maintenance = new MaintenanceTable(store);
     this.abortDetails = new AbortDetailTable(store, maintenance);
-    this.stagedSteps = new StagedStepBuffer(store);
+    this.stagedSteps = new StagedStepBuffer(store, pool);
   }
 
   /** Returns the timestamp below which versions may have been removed. */
@@ -240,13 +240,12 @@ public final class ShardState {
     long snapshot = stage.getConditionSnapshot();
     // If expired snapshots registered, a chain of transactions could retain tombstones forever.
     boolean expired = snapshot != 0 && snapshot < horizon;
-    // The digest shares the memory of the value, and may be kept for hours.
-    ByteString digest = ByteString.copyFrom(step.getDigest().asReadOnlyByteBuffer());
+
     OpenRecord addition =
         OpenRecord.newBuilder()
             .setId(stage.getId())
             .setDeadline(stage.getDeadline())
-            .addSteps(step.toBuilder().clearStep().setDigest(digest))
+            .addSteps(step.toBuilder().clearStep())
             .setConditionSnapshot(expired ? Steps.NO_SNAPSHOT : snapshot)
             .build();
     if (stagedIntents.addSteps(addition)) {

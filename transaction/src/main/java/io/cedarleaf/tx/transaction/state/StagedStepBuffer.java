@@ -1,14 +1,22 @@
 package io.cedarleaf.tx.transaction.state;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The content of the staged steps that were applied since the last checkpoint. A transaction that
@@ -16,21 +24,25 @@ import java.util.UUID;
  *
  * <p>Only a checkpoint writes a buffered step, and only a step's size decides whether it is
  * buffered. Replay therefore never buffers a step that the store already holds.
+ *
+ * <p>Each step is serialized in a pooled buffer, which young collections do not copy.
  */
 final class StagedStepBuffer {
   private static final int MAX_BUFFERED_VALUE_BYTES = 4 << 10;
   private static final int MAX_CACHED_BYTES = 1 << 20;
-  private static final int STEP_OVERHEAD_BYTES = 512;
+  private static final int STEP_OVERHEAD_BYTES = 256;
 
   private final ShardStore store;
-  private final Map<UUID, List<StagedStep>> stepsById = new LinkedHashMap<>();
+  private final BufferPool pool;
+  private final Map<UUID, List<UnsafeBuffer>> stepsById = new LinkedHashMap<>();
 
   /** Steps that a checkpoint has written, oldest transaction first. */
-  private final LinkedHashMap<UUID, List<StagedStep>> cachedStepsById = new LinkedHashMap<>();
+  private final LinkedHashMap<UUID, List<UnsafeBuffer>> cachedStepsById = new LinkedHashMap<>();
 
   private long cachedBytes;
 
-  StagedStepBuffer(ShardStore store) {
+  StagedStepBuffer(ShardStore store, BufferPool pool) {
+    this.pool = pool;
     this.store = store;
   }
 
@@ -39,25 +51,33 @@ final class StagedStepBuffer {
     if (step.getStep().getValue().size() > MAX_BUFFERED_VALUE_BYTES) {
       writeStep(id, step);
     } else {
-      stepsById.computeIfAbsent(Messages.toUuid(id), _ -> new ArrayList<>(1)).add(step);
+      UnsafeBuffer encoded = pool.acquireBuffer(step.getSerializedSize());
+      ProtoBuffers.writeMessage(step, encoded, 0);
+      stepsById.computeIfAbsent(Messages.toUuid(id), _ -> new ArrayList<>(1)).add(encoded);
     }
   }
 
   /** Returns the steps of the transaction that are in memory, each once. */
   List<StagedStep> findSteps(UUID id) {
-    List<StagedStep> steps = new ArrayList<>(cachedStepsById.getOrDefault(id, List.of()));
-    steps.addAll(stepsById.getOrDefault(id, List.of()));
+    List<StagedStep> steps = new ArrayList<>(1);
+    for (UnsafeBuffer encoded :
+        Iterables.concat(
+            cachedStepsById.getOrDefault(id, List.of()), stepsById.getOrDefault(id, List.of()))) {
+      steps.add(ProtoBuffers.parseMessage(StagedStep.parser(), encoded));
+    }
     return steps;
   }
 
   /** staged lists all steps of one transaction on this shard. */
   void deleteSteps(StagedTransaction staged) {
-    UUID id = Messages.toUuid(staged.getId());
-    evictSteps(id);
-    List<StagedStep> buffered = stepsById.remove(id);
-    if (buffered == null || buffered.size() < staged.getSteps().size()) {
+    TransactionId id = staged.getId();
+    UUID key = Messages.toUuid(id);
+    evictSteps(key);
+    List<UnsafeBuffer> buffered = requireNonNullElse(stepsById.remove(key), List.of());
+    buffered.forEach(pool::releaseBuffer);
+    if (buffered.size() < staged.getStepCount()) {
       for (StagedStep step : staged.getSteps()) {
-        store.deleteStagedStep(staged.getId(), step.getStepIndex(), step.getDigest());
+        store.deleteStagedStep(id, step.getStepIndex(), step.getDigest());
       }
     }
   }
@@ -66,10 +86,12 @@ final class StagedStepBuffer {
   void writeCheckpoint(boolean cachesSteps) {
     stepsById.forEach(
         (id, steps) -> {
-          steps.forEach(step -> writeStep(Messages.toTransactionId(id), step));
+          steps.forEach(step -> writeStep(Messages.toTransactionId(id), parseInPlace(step)));
           if (cachesSteps) {
             cachedStepsById.computeIfAbsent(id, _ -> new ArrayList<>(steps.size())).addAll(steps);
             cachedBytes += computeMemoryBytes(steps);
+          } else {
+            steps.forEach(pool::releaseBuffer);
           }
         });
     stepsById.clear();
@@ -79,14 +101,15 @@ final class StagedStepBuffer {
   }
 
   private void evictSteps(UUID id) {
-    List<StagedStep> steps = cachedStepsById.remove(id);
-    cachedBytes -= steps == null ? 0 : computeMemoryBytes(steps);
+    List<UnsafeBuffer> steps = requireNonNullElse(cachedStepsById.remove(id), List.of());
+    cachedBytes -= computeMemoryBytes(steps);
+    steps.forEach(pool::releaseBuffer);
   }
 
-  private static long computeMemoryBytes(List<StagedStep> steps) {
+  private static long computeMemoryBytes(List<UnsafeBuffer> steps) {
     long memoryBytes = 0;
-    for (StagedStep step : steps) {
-      memoryBytes += STEP_OVERHEAD_BYTES + step.getSerializedSize();
+    for (UnsafeBuffer step : steps) {
+      memoryBytes += STEP_OVERHEAD_BYTES + step.byteArray().length;
     }
     return memoryBytes;
   }
@@ -95,6 +118,13 @@ final class StagedStepBuffer {
     stepsById.clear();
     cachedStepsById.clear();
     cachedBytes = 0;
+  }
+
+  /** The result is valid until encoded is released. */
+  private static StagedStep parseInPlace(UnsafeBuffer encoded) {
+    return Protos.parse(
+        StagedStep.parser(),
+        UnsafeByteOperations.unsafeWrap(encoded.byteArray(), 0, encoded.capacity()));
   }
 
   private void writeStep(TransactionId id, StagedStep step) {

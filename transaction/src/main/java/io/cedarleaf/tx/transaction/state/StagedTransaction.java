@@ -1,44 +1,68 @@
 package io.cedarleaf.tx.transaction.state;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
-import java.util.ArrayList;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link OpenRecord} in memory. Adding or finding a step takes logarithmic time. */
+/**
+ * An {@link OpenRecord} in memory. Adding or finding a step takes logarithmic time.
+ *
+ * <p>It lives for seconds or longer, so every young collection copies it. A small one therefore
+ * keeps its steps serialized, and is two objects.
+ */
 public final class StagedTransaction {
   private static final Comparator<StagedStep> STEP_ORDER =
       Comparator.comparingInt(StagedStep::getStepIndex)
           .thenComparing(StagedStep::getDigest, ByteString.unsignedLexicographicalComparator())
           .thenComparing(StagedStep::getIndexInferred);
 
-  private final TransactionId id;
+  /** Up to this number of steps are parsed on each use. */
+  private static final int MAX_UNINDEXED_STEP_COUNT = 4;
+
+  private static final byte[] NO_STEPS = {};
+
+  private final long idHigh;
+  private final long idLow;
   private final long deadline;
 
-  /** The order in which they are stored, and in which replicas compare them. */
-  private final List<StagedStep> stepsInLogOrder = new ArrayList<>(1);
+  /**
+   * The first stepsLength bytes are a serialized record that has only the steps. They are in log
+   * order, in which they are stored and in which replicas compare them.
+   */
+  private byte[] encodedSteps = NO_STEPS;
 
-  private final NavigableSet<StagedStep> sortedSteps = new TreeSet<>(STEP_ORDER);
+  private int stepsLength;
+  private int stepCount;
+
+  /** Null up to MAX_UNINDEXED_STEP_COUNT steps. */
+  private @Nullable NavigableSet<StagedStep> sortedSteps;
+
   private long sizeBytes;
   private long conditionSnapshot = Steps.NO_SNAPSHOT;
-  private long serializedBytes;
+  private int serializedBytes;
 
   StagedTransaction(OpenRecord record) {
-    id = record.getId();
+    idHigh = record.getId().getHigh();
+    idLow = record.getId().getLow();
     deadline = record.getDeadline();
     addSteps(record);
   }
 
   public TransactionId getId() {
-    return id;
+    return TransactionIds.createId(idHigh, idLow);
   }
 
   public long getDeadline() {
@@ -55,13 +79,17 @@ public final class StagedTransaction {
 
   /** Returns the steps in index order, without their content. The caller must not modify them. */
   public Collection<StagedStep> getSteps() {
-    return sortedSteps;
+    return sortSteps();
   }
 
   /** Only an OPEN record has at most one step at each index. */
   public @Nullable StagedStep findStep(int stepIndex) {
-    StagedStep step = sortedSteps.ceiling(StagedStep.newBuilder().setStepIndex(stepIndex).build());
+    StagedStep step = sortSteps().ceiling(StagedStep.newBuilder().setStepIndex(stepIndex).build());
     return step != null && step.getStepIndex() == stepIndex ? step : null;
+  }
+
+  int getStepCount() {
+    return stepCount;
   }
 
   /** Returns the size of the steps without their content. */
@@ -69,10 +97,20 @@ public final class StagedTransaction {
     return serializedBytes;
   }
 
+  /** Shares no memory with addition. */
   void addSteps(OpenRecord addition) {
-    for (StagedStep step : addition.getStepsList()) {
-      stepsInLogOrder.add(step);
-      sortedSteps.add(step);
+    OpenRecord steps = OpenRecord.newBuilder().addAllSteps(addition.getStepsList()).build();
+    int offset = stepsLength;
+    stepsLength += steps.getSerializedSize();
+    encodedSteps = Bytes.ensureCapacity(encodedSteps, stepsLength, offset);
+    ProtoBuffers.writeMessage(steps, new UnsafeBuffer(encodedSteps), offset);
+    stepCount += steps.getStepsCount();
+    if (sortedSteps != null) {
+      sortedSteps.addAll(parseSteps(offset));
+    } else if (stepCount > MAX_UNINDEXED_STEP_COUNT) {
+      sortedSteps = sortSteps();
+    }
+    for (StagedStep step : steps.getStepsList()) {
       serializedBytes += step.getSerializedSize();
     }
     sizeBytes += addition.getSizeBytes();
@@ -81,12 +119,26 @@ public final class StagedTransaction {
 
   ByteString encodeRecord() {
     return OpenRecord.newBuilder()
-        .setId(id)
+        .setId(getId())
         .setDeadline(deadline)
-        .addAllSteps(stepsInLogOrder)
+        .addAllSteps(parseSteps(0))
         .setSizeBytes(sizeBytes)
         .setConditionSnapshot(conditionSnapshot)
         .build()
         .toByteString();
+  }
+
+  private NavigableSet<StagedStep> sortSteps() {
+    if (sortedSteps != null) {
+      return sortedSteps;
+    }
+    var steps = new TreeSet<>(STEP_ORDER);
+    steps.addAll(parseSteps(0));
+    return steps;
+  }
+
+  private List<StagedStep> parseSteps(int offset) {
+    return Protos.parseCopy(OpenRecord.parser(), encodedSteps, offset, stepsLength - offset)
+        .getStepsList();
   }
 }

@@ -80,7 +80,7 @@ public final class StagingTable {
       countRow(row, -1);
       row.addSteps(addition);
     }
-    rows.put(row.getId().getHigh(), row.getId().getLow(), row);
+    rows.put(addition.getId().getHigh(), addition.getId().getLow(), row);
     countRow(row, 1);
     return true;
   }

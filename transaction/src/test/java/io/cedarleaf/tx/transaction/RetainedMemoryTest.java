@@ -34,6 +34,10 @@ final class RetainedMemoryTest extends Scenario {
   @AfterEach
   void checkRetainedMemory() throws IllegalAccessException {
     assertDrained();
+    assertLittleMemoryRetained();
+  }
+
+  private void assertLittleMemoryRetained() throws IllegalAccessException {
     for (TestNode node : cluster.getNodes()) {
       long retainedBytes =
           ReachableBytes.measureGraph(
@@ -58,6 +62,16 @@ final class RetainedMemoryTest extends Scenario {
     startInspect().awaitResponse();
 
     startCommit(id, reference).awaitCommit();
+  }
+
+  @Test
+  void keepsOnlyTheSmallStepOfALargeStagingRequest() throws IllegalAccessException {
+    startStage(0, List.of(put(KEY, NEW, Versions.ANY), put(KEY, LARGE_VALUE, Versions.ANY)))
+        .awaitResponse();
+    cluster.advanceMillis(10);
+
+    assertLittleMemoryRetained();
+    startAbort().awaitResponse();
   }
 
   @Test

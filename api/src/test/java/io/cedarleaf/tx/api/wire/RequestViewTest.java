@@ -74,6 +74,22 @@ class RequestViewTest {
     assertThat(validCount).isBetween(10_000, 40_000);
   }
 
+  @Test
+  void decodesTheRequestsOfOneArrayIndependently() throws IOException {
+    Request request = TextFormat.parse(SAMPLES.get(0), Request.class);
+    byte[] bytes = request.toByteArray();
+    byte[] batch = Bytes.concat(bytes, new byte[] {-1}, bytes, bytes, bytes);
+    List<Object> expected = listFields(new RequestView().wrap(request));
+    var view = new RequestView();
+
+    assertThat(listFields(view.wrap(batch, 0, bytes.length))).isEqualTo(expected);
+    assertThat(listFields(view.wrap(batch, bytes.length + 1, bytes.length))).isEqualTo(expected);
+    assertThat(isValid(view.wrap(batch, 2 * bytes.length + 1, bytes.length - 1))).isFalse();
+    assertThat(listFields(view.wrap(batch, 3 * bytes.length + 1, bytes.length)))
+        .isEqualTo(expected);
+    assertThat(listFields(view.wrap(batch, 0, bytes.length))).isEqualTo(expected);
+  }
+
   private static boolean isValid(RequestView view) {
     try {
       RequestValidator.validateRequest(view);

@@ -77,8 +77,12 @@ final class Admission {
    * replaced.
    */
   void detectLostLog(VoteRequest request) {
+    // An interrupted snapshot install erases the membership that precedes the log.
+    boolean knowsMembership =
+        log.getBaseIndex() == 0 || log.getMembershipIndexAt(log.getLastIndex()) > 0;
     lost |=
-        request.getTargetNonce() != Memberships.VACANT
+        knowsMembership
+            && request.getTargetNonce() != Memberships.VACANT
             && !process.isTrusted()
             && !Memberships.getMemberIds(log.getMembership()).contains(nodeId);
     // A leader may have refilled that entry since, without the later ones.

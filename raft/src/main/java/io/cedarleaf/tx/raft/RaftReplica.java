@@ -275,7 +275,8 @@ public final class RaftReplica {
 
   /** Returns whether no leader can be elected because the lost voters could have been a quorum. */
   public boolean isBlockedByDataLoss() {
-    return getLeaderId() == NO_NODE && Quorum.couldHaveCommitted(getMembership(), this::isLostNode);
+    return getLeaderId() == NO_NODE
+        && Quorum.couldHaveCommitted(state.getElectionMembership(), this::isLostNode);
   }
 
   /**

@@ -102,6 +102,9 @@ final class Simulation {
       if (random.nextDouble() < faultRate) {
         injectFault(chooseFrom(cluster.nodes));
       }
+      if (variant == Variant.TRUST_AND_DEMOTION && random.nextInt(10) == 0) {
+        partitionByMembershipOf(chooseFrom(cluster.nodes));
+      }
       runTick();
     }
     faulty = false;
@@ -129,7 +132,9 @@ final class Simulation {
       return;
     }
     TestNode voter = cluster.getNode(chooseFrom(leader.replica.getMembership().getVoterIdsList()));
-    if (leader.getNamedNonce(voter.id) != voter.replica.getNonce()) {
+    // A late message of a twin rightly retires the process that it overlapped.
+    if (leader.getNamedNonce(voter.id) != voter.replica.getNonce()
+        || twinnedIds.contains(voter.id)) {
       return;
     }
     blockedLinks.addAll(List.of(new Link(leader, voter), new Link(voter, leader)));
@@ -373,6 +378,24 @@ final class Simulation {
       if (node.replica.getMembership().getDemotedIdsList().contains(node.id)) {
         cluster.checker.countEvent("trusted demoted voter");
       }
+    }
+  }
+
+  /** If node has two voters, separates one of them, or both from the nodes that have moved on. */
+  private void partitionByMembershipOf(TestNode node) {
+    if (!node.isRunning() || node.replica.getMembership().getVoterIdsCount() != 2) {
+      return;
+    }
+    List<TestNode> voters =
+        node.replica.getMembership().getVoterIdsList().stream().map(cluster::getNode).toList();
+    TestNode leader = cluster.getLeader();
+    if (leader != null && !leader.replica.getMembership().equals(node.replica.getMembership())) {
+      repairAll();
+      partitionNodes(voters);
+      voters.stream().filter(voter -> voter.id != node.id).findFirst().ifPresent(this::loseDisk);
+    } else if (leader != null && voters.contains(node)) {
+      repairAll();
+      partitionNodes(List.of(node));
     }
   }
 

@@ -51,6 +51,30 @@ final class TrustTest {
     cluster.awaitConvergence(index);
   }
 
+  /** Node 0 alone holds the entry that removes the demoted node 2. */
+  @Test
+  void asksARemovedNonVoterUntilItsRemovalIsCommitted() {
+    demoteNodes(2);
+    cluster.isolateNode(0);
+    cluster
+        .getNode(0)
+        .runTurn(
+            raft ->
+                raft.proposeMembership(raft.getMembership().toBuilder().clearDemotedIds().build()));
+    cluster.drainIo();
+    stopNodes(0);
+    cluster.healNetwork();
+    startAndTrustNodes(2);
+    long index = cluster.commitValue();
+
+    stopNodes(2);
+    wipeNode(1);
+    cluster.getNode(0).start();
+    assertNoLeader();
+    cluster.getNode(2).start();
+    cluster.awaitConvergence(index);
+  }
+
   /** Node 2 misses the change from four voters to three, under which nodes 0 and 1 commit alone. */
   @Test
   void countsADemotedVoterBesideHalfOfFourOnlyIfDataLossIsAccepted() {

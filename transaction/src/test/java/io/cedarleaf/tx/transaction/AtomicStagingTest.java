@@ -41,6 +41,16 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  void everyStepRecordsThatItsIndexWasInferred() {
+    var request = Steps.createStageRequest(0, steps).setId(id).setIndexInferred(true);
+    awaitReferences(submit(Request.newBuilder().setStage(request)));
+
+    assertThat(startInspect().awaitOutcome(OPEN).getStagedStepsList())
+        .extracting(StagedStep::getIndexInferred)
+        .containsExactly(true, true);
+  }
+
+  @Test
   void requestWithOneUsedIndexStagesNothing() {
     stage(1, add(KEY, 5));
 

@@ -36,6 +36,7 @@ final class Session {
   private static final long MAX_RACE_DELAY_NANOS = 20_000_000;
 
   private static final int MAX_RESEND_COUNT = 50;
+  private static final int MAX_INSPECTION_COUNT = 20;
 
   private final CedartxClient client;
   private final CedartxClient otherClient;
@@ -191,12 +192,24 @@ final class Session {
     List<Step> firstSteps = generator.drawCommutingSteps();
     List<Step> retrySteps = new ArrayList<>(generator.drawCommutingSteps());
     retrySteps.addAll(random.nextBoolean() ? 0 : retrySteps.size(), firstSteps);
-    return ignoreExpectedFailure(
-            allOf(
-                runHandler(client, id, stepCount, firstSteps),
-                runHandler(otherClient, id, stepCount, retrySteps)))
-        .thenCompose(_ -> otherClient.resume(id))
-        .thenCompose(Transaction::commit);
+    CompletableFuture<?> commit =
+        ignoreExpectedFailure(
+                allOf(
+                    runHandler(client, id, stepCount, firstSteps),
+                    runHandler(otherClient, id, stepCount, retrySteps)))
+            .thenCompose(_ -> otherClient.resume(id))
+            .thenCompose(Transaction::commit);
+    return allOf(commit, inspectUntilDone(id, commit, MAX_INSPECTION_COUNT));
+  }
+
+  /** The checker requires each inspection to show whole staging requests, with their content. */
+  private CompletableFuture<?> inspectUntilDone(
+      TransactionId id, CompletableFuture<?> operation, int remainingCount) {
+    return operation.isDone() || remainingCount == 0
+        ? completedFuture(id)
+        : client
+            .inspect(id, true)
+            .thenCompose(_ -> inspectUntilDone(id, operation, remainingCount - 1));
   }
 
   private CompletableFuture<?> runHandler(

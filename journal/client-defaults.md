@@ -60,7 +60,7 @@ indistinguishable from a final, different step.
 
 `resume(id, stepCount)` can complete an interrupted staging, which opened a new hole: a retry with fewer
 steps would fill the gap below the first attempt's last step, and the mix would look complete. The
-client refuses that.
+client refuses that. This missed a retry with more steps; see [atomic-staging.md](atomic-staging.md).
 
 ## Complete reads
 

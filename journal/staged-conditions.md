@@ -21,7 +21,7 @@ The minimum over the staged intents is recomputed at each horizon command, every
 
 - **Deriving the registration from the staged step is unsafe across an upgrade.** A replica would replay a 0.1.0 staging entry, register its snapshot, and believe in tombstones that 0.1.0 had already removed. A replica whose checkpoint was later would also compute another state. So the snapshot is a field of the command, and the new horizon command has a new field number; the old one moves both horizons. A step without the field holds the tombstone horizon where it is, which needs no read of the stored steps.
 - **"Register only at or above the horizon" would fail a retry.** A phone that repeats a staging call after 70 s, or stages a second step with the same snapshot, is already covered by its own registration. The reply therefore depends on the transaction's registration, not on this entry's. Another transaction's registration does not count: a chain of them could hold the horizon forever.
-- **Failing at the key's shard alone destroys the earlier steps.** By then the step has its index in the `OPEN` record, so the transaction can only abort. The home now refuses an expired snapshot first, and the caller can read again and continue. The abort remains for a horizon that passes the snapshot in between.
+- **Failing at the key's shard alone destroys the earlier steps.** By then the step has its index in the `OPEN` record, so the transaction can only abort. The home now refuses an expired snapshot first, and the caller can read again and continue. The abort remains for a horizon that passes the snapshot in between. [Atomic staging](atomic-staging.md) later removed that abort.
 
 ## Evidence
 

@@ -23,7 +23,7 @@ store's threads also copy every value here, which a node does not. No compaction
 | **Write buffer, sorted into a memtable** | 104, 93 | 10, 9 | 188, 160 | 7, 14 | 372, 372 | 14.0, 15.3 | 9, 18 |
 | Memtables alone | 159, 135 | 19, 14 | 251, 212 | 556, 803 | 439, 453 | 14.4, 16.3 | 9, 18 |
 
-**Memtables alone lose,** although they delete about 900 lines. Unsorted insertion into one large skip list is slow, and it is on the path
+**Memtables alone lose,** although they delete about 800 lines. Unsorted insertion into one large skip list is slow, and it is on the path
 that loads wait behind; both runs stalled the writer. The hoped-for shorter pauses did not appear. The buffers are a few arrays of primitives, which G1 does not copy.
 The prototype had memtable Bloom filters, an insertion hint for final records and refreshed iterators. It is the commit "Prototype: write straight to RocksDB's memtables" of the branch `kv-alternative`.
 

@@ -149,6 +149,7 @@ public interface ShardStore {
       BiPredicate<Integer, ByteString> filter,
       Consumer<List<StagedStep>> callback);
 
+  /** Copies row, so its value may be a view of memory that the caller reuses. */
   void putStateRow(StateRow row);
 
   void deleteStateRow(int table, ByteString key);

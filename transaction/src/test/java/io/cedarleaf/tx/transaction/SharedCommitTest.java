@@ -3,38 +3,34 @@ package io.cedarleaf.tx.transaction;
 import static io.cedarleaf.tx.api.Steps.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
-import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.Event;
 import org.junit.jupiter.api.Test;
 
 /** A gateway on the home leader's loop shares a commit's pooled buffer with the coordinator. */
 final class SharedCommitTest extends Scenario {
   @Test
   void commitsItsOwnStepsAfterItsGatewayHasTimedOut() {
-    TestNode gateway = home.getLeader().node;
-    Filter replies = holdValidatedReplies(PARTICIPANT);
-    PendingResponse first =
-        submit(
-            gateway,
-            createCommit(id, put(HOME_KEY, NEW, Versions.ANY), put(KEY, NEW, Versions.ANY)));
-    // This duplicate waits for the first commit, and its gateway releases its steps meanwhile.
-    submit(
-            gateway,
-            createCommit(id, put(HOME_KEY, NEW, Versions.ANY), put(KEY, NEW, Versions.ANY))
-                .setTimeoutMillis(20))
+    // Only a load shows that an ID without a creation time is new.
+    TransactionId namedId = TransactionIds.parseId("save");
+    TestReplica leader =
+        cluster.getGroup(Sharding.getHomeShard(namedId, TestCluster.SHARD_COUNT)).getLeader();
+    leader.holdLoads("loadFinalRecord");
+    submit(leader.node, createCommit(namedId, put(KEY, NEW, Versions.ANY)).setTimeoutMillis(100))
         .awaitOutcome(TransactionStatus.UNKNOWN);
     submit(
-            gateway,
-            createCommit(
-                createId(HOME),
-                put(createKey(HOME, "new"), OLD, Versions.ANY),
-                put(OTHER_KEY, OLD, Versions.ANY)))
-        .awaitCommit();
+        leader.node,
+        createCommit(createId(HOME), put(createKey(PARTICIPANT, "new"), OLD, Versions.ANY)));
 
-    replies.release();
+    leader.releaseLoads();
+    cluster.advanceMillis(50);
 
-    first.awaitCommit();
-    assertThat(read(HOME_KEY).getValue()).isEqualTo(NEW);
+    submit(createCommit(namedId, put(KEY, NEW, Versions.ANY))).awaitCommit();
+    assertThat(cluster.getEventCount(Event.COMMIT_DEDUPLICATED)).isEqualTo(1);
+    assertThat(read(KEY).getValue()).isEqualTo(NEW);
   }
 }

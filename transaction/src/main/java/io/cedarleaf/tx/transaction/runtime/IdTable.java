@@ -52,6 +52,9 @@ public final class IdTable<V> {
   }
 
   public @Nullable V remove(long idHigh, long idLow) {
+    if (size == 0) {
+      return null;
+    }
     int slot = findSlot(idHigh, idLow);
     V value = getValue(slot);
     if (value != null) {

@@ -21,10 +21,13 @@ public final class CheckpointTable<V> {
   private final int table;
   private final Function<V, ByteString> encoder;
   private final Function<ByteString, V> decoder;
-  private final IdTable<V> rows = new IdTable<>();
 
-  /** For each row changed since the last checkpoint, whether the store has a version of it. */
-  private final IdTable<Boolean> changedRows = new IdTable<>();
+  // Each row is in one of these. Most are added and removed without entering the second.
+  private final IdTable<V> unwrittenRows = new IdTable<>();
+  private final IdTable<V> writtenRows = new IdTable<>();
+
+  /** The rows of the store that were changed or removed since the last checkpoint. */
+  private final IdTable<Boolean> outdatedIds = new IdTable<>();
 
   CheckpointTable(int table, Function<V, ByteString> encoder, Function<ByteString, V> decoder) {
     this.table = table;
@@ -38,7 +41,8 @@ public final class CheckpointTable<V> {
   }
 
   public @Nullable V get(long idHigh, long idLow) {
-    return rows.get(idHigh, idLow);
+    V value = unwrittenRows.get(idHigh, idLow);
+    return value != null ? value : writtenRows.get(idHigh, idLow);
   }
 
   public @Nullable V get(TransactionId id) {
@@ -46,50 +50,62 @@ public final class CheckpointTable<V> {
   }
 
   public int size() {
-    return rows.size();
+    return unwrittenRows.size() + writtenRows.size();
   }
 
   /** The order may differ between replicas. */
   public List<V> copyRows() {
-    return rows.copyValues();
+    List<V> rows = writtenRows.copyValues();
+    rows.addAll(unwrittenRows.copyValues());
+    return rows;
   }
 
   void put(long idHigh, long idLow, V value) {
-    boolean existed = rows.put(idHigh, idLow, value) != null;
-    if (changedRows.get(idHigh, idLow) == null) {
-      changedRows.put(idHigh, idLow, existed);
-    }
+    removeWrittenRow(idHigh, idLow);
+    unwrittenRows.put(idHigh, idLow, value);
   }
 
   @Nullable V remove(long idHigh, long idLow) {
-    V value = rows.remove(idHigh, idLow);
-    if (value != null && !Boolean.FALSE.equals(changedRows.remove(idHigh, idLow))) {
-      changedRows.put(idHigh, idLow, true);
+    V value = unwrittenRows.remove(idHigh, idLow);
+    return value != null ? value : removeWrittenRow(idHigh, idLow);
+  }
+
+  private @Nullable V removeWrittenRow(long idHigh, long idLow) {
+    V value = writtenRows.remove(idHigh, idLow);
+    if (value != null) {
+      outdatedIds.put(idHigh, idLow, true);
     }
     return value;
   }
 
   void writeCheckpoint(ShardStore store) {
-    changedRows.forEach(
+    outdatedIds.forEach(
         (idHigh, idLow, _) -> {
-          ByteString key = TransactionIds.createId(idHigh, idLow).toByteString();
-          V value = rows.get(idHigh, idLow);
-          if (value == null) {
-            store.deleteStateRow(table, key);
-          } else {
-            store.putStateRow(new StateRow(table, key, encoder.apply(value)));
+          if (unwrittenRows.get(idHigh, idLow) == null) {
+            store.deleteStateRow(table, encodeKey(idHigh, idLow));
           }
         });
-    changedRows.clear();
+    outdatedIds.clear();
+    unwrittenRows.forEach(
+        (idHigh, idLow, value) -> {
+          store.putStateRow(new StateRow(table, encodeKey(idHigh, idLow), encoder.apply(value)));
+          writtenRows.put(idHigh, idLow, value);
+        });
+    unwrittenRows.clear();
+  }
+
+  private static ByteString encodeKey(long idHigh, long idLow) {
+    return TransactionIds.createId(idHigh, idLow).toByteString();
   }
 
   void restore(List<StateRow> storedRows) {
-    rows.clear();
-    changedRows.clear();
+    unwrittenRows.clear();
+    writtenRows.clear();
+    outdatedIds.clear();
     for (StateRow row : storedRows) {
       if (row.table() == table) {
         TransactionId id = Protos.parse(TransactionId.parser(), row.key());
-        rows.put(id.getHigh(), id.getLow(), decoder.apply(row.value()));
+        writtenRows.put(id.getHigh(), id.getLow(), decoder.apply(row.value()));
       }
     }
   }

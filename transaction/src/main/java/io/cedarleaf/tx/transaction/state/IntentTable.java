@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
@@ -121,7 +122,7 @@ public final class IntentTable {
   }
 
   private ByteString encodeRow(UnsafeBuffer row) {
-    return ByteString.copyFrom(
+    return UnsafeByteOperations.unsafeWrap(
         row.byteArray(), LOG_INDEX_OFFSET, row.capacity() - LOG_INDEX_OFFSET);
   }
 

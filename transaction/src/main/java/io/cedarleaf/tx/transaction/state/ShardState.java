@@ -46,6 +46,7 @@ public final class ShardState {
   private final List<StateRow> convertedRows = new ArrayList<>();
 
   private final ShardStore store;
+  private final BufferPool pool;
   private long horizon;
   private long tombstoneHorizon;
   private long newestCommitTimestamp;
@@ -54,6 +55,7 @@ public final class ShardState {
 
   public ShardState(ShardStore store, BufferPool pool) {
     this.store = store;
+    this.pool = pool;
     this.applier = new EntryApplier(this, store);
     this.validatedIntents = new IntentTable(store, pool);
     this.maintenance = new MaintenanceTable(store);
@@ -265,7 +267,7 @@ public final class ShardState {
     convertedRows.forEach(row -> store.deleteStateRow(row.table(), row.key()));
     convertedRows.clear();
     validatedIntents.writeCheckpoint();
-    unresolvedCommits.writeCheckpoint(store);
+    unresolvedCommits.writeCheckpoint(store, pool);
     tables.forEach(table -> table.writeCheckpoint(store));
     stagedSteps.writeCheckpoint(isLeader);
     maintenance.writeCheckpoint();

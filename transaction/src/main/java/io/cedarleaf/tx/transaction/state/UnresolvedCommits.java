@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.runtime.SortedLongs;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The intents that this home has committed and that their shards may not have resolved. Each
@@ -189,13 +191,14 @@ public final class UnresolvedCommits {
   }
 
   /** Writes one row, since few intents outlast two checkpoints. */
-  void writeCheckpoint(ShardStore store) {
+  void writeCheckpoint(ShardStore store, BufferPool pool) {
     if (!changed) {
       return;
     }
     changed = false;
-    ByteBuffer row =
-        ByteBuffer.allocate(Long.BYTES * (lengths.length + Arrays.stream(lengths).sum()));
+    UnsafeBuffer memory =
+        pool.acquireBuffer(Long.BYTES * (lengths.length + Arrays.stream(lengths).sum()));
+    ByteBuffer row = ByteBuffer.wrap(memory.byteArray());
     for (int shard = 0; shard < lengths.length; shard++) {
       if (lengths[shard] > 0) {
         row.putInt(shard).putInt(lengths[shard]);
@@ -210,6 +213,7 @@ public final class UnresolvedCommits {
     } else {
       store.deleteStateRow(STATE_TABLE, ByteString.EMPTY);
     }
+    pool.releaseBuffer(memory);
   }
 
   void restore(List<StateRow> storedRows) {

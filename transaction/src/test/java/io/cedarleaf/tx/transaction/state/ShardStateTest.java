@@ -306,7 +306,8 @@ class ShardStateTest {
   }
 
   private void putStateRow(StateRow row) {
-    stateRows.put(List.of(row.table(), row.key()), row);
+    ByteString value = ByteString.copyFrom(row.value().toByteArray());
+    stateRows.put(List.of(row.table(), row.key()), new StateRow(row.table(), row.key(), value));
   }
 
   private void recordCall(String methodName, Object[] arguments) {

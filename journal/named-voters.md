@@ -9,7 +9,7 @@ A voter was a node ID. A start drew a nonce, but only the current leader remembe
 - A restarted replica needed the term of every other voter. With one machine down, any restart stalled their common
   groups until an operator ran `trust-disk`. If the oracle was among them, every save stopped.
 
-`TwinTest#commitsOnOneSideOfAPartitionBetweenTwins` and `DemotionTest#recoversFromRestartsAndALostDiskWhileAVoterIsDown`,
+`TwinTest#commitsOnOneSideOfAPartitionBetweenTwins` and `DemotionTest#recoversFromRestartsAndAnOldDiskWhileAVoterIsDown`,
 ported to the old code, fail there: the first with a leader that lacks a committed entry, the second with no recovery.
 
 ## Options
@@ -33,7 +33,7 @@ elections depend on the metadata group, which cannot be its own witness.
 **The accepted cost.** If A was only cut off, and B dies before A is readmitted, A and C used to continue alone. Now
 they wait for B or an operator. Restarts are far more common than a second permanent loss. Trusting the remaining voter
 does not help, because it is one of two. So a trusted demoted replica breaks the tie among an even number of voters,
-half of whom hold every commit.
+half of whom hold every commit. That last argument was wrong; see [trust-and-demotion.md](trust-and-demotion.md).
 
 A second cost: the first entry after an all-voter election needs every voter. After a power cut with one wiped disk,
 a group now waits for that voter's snapshot, where it used to serve at once. To keep a long rebuild from turning

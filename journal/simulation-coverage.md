@@ -108,7 +108,7 @@ At 42f2a19, three of seeds 1 to 100,000 failed. None had an anomaly.
 The first fix (24df129) relaxed the simulator for all three: six minutes for every wait, and `lost` accepted in place of
 `blocked_by_data_loss`. A review rejected both, and showed that the third seed was a defect of the product.
 
-## Open: seed 35452
+## Seed 35452
 
 At 5ed6d9a, 99,999 of 100,000 seeds pass. In seed 35452, node 1 has an empty disk, and node 5 loses power while a move adds it to a
 group. It restarts as lost, presumably because its stored map listed a replica that had no term yet, as on a wiped disk. All nodes
@@ -117,3 +117,38 @@ lose power while its admission is uncommitted. Two of four voters then count as 
 The refusal is safe but needless, and the check stays as it is. A fix must record, before the map is stored, that the replica is new.
 The `NEW` mark cannot do that as it stands: it stores a term, which disables the rule that detects a node wiped during a move.
 The same fix would let `isLostNewReplica` go from the simulated operator.
+
+The fix is a mark of its own, `ADDED`. The loop that stores a map first marks each replica that the map adds. The first load
+stores a term and removes the mark, as for `NEW`, and tells Raft that the replica was added empty, so the rule for a node wiped
+during a move still applies. The in-memory `hasLoaded`, which stood in for the mark, is gone, and so is `isLostNewReplica`.
+Other changes have altered what the seed does, so a scripted test has its case. It failed before the fix.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| No mark: every empty replica that the map lists as added is new | A wiped new voter would be lost only if a candidate names its old process, and a candidate with its vacant slot does not |
+| Keep the mark until admission | An intact replica that restarts after its admission was proposed is then named with another nonce, and counts as lost |
+
+## Long faults, and trust with demotions
+
+Random faults lasted at most 4 s, and the simulation of one group never trusted a disk in a run with demotions. That hid a loss
+and a stall ([trust-and-demotion.md](trust-and-demotion.md)). Under the usual load, 25 s more would multiply the cost of a seed,
+so the outage begins on an idle cluster, and a light load starts a second before the demotion is due. It precedes the safety phase
+of every fifth seed, and replaces nothing. Those seeds then lose at most one disk of five replicas, the bound after a demotion.
+
+| Simulation | Rule removed | Failing seeds |
+|---|---|---|
+| Cluster | `raft-trust-outdated-voter` | 16 of 200 multiples of 5 |
+| Cluster | `raft-demotion-probe` | 17 of 200 |
+| One group, trust at random times | `raft-trust-outdated-voter` | 1 of 2,000 |
+| The same, with outages that move from node to node | `raft-trust-outdated-voter` | 2 of 4,000; dropped |
+| The same, with partitions along a node's own two-voter membership | `raft-trust-outdated-voter` | 58 of 2,000; kept |
+| One group | `raft-demotion-probe` | 195 of 2,000 |
+
+`raft-trust-four-voters`, `-all-demoted`, `-learners` and `-removed-voter` failed none of 2,000 seeds of one group. Only scripted tests cover them.
+
+| Seed | Finding | Change |
+|---|---|---|
+| Cluster 6200, 51540 | A defect of the new rules. A move between pairs of nodes ended with the removed voter still a learner. It deleted its replica, and an election with a lost voter waited for it. The wrong guess was that no move ends with two voters | The move removes that learner |
+| Cluster 34240 | A new voter's snapshot install was interrupted, which erased the only membership that listed it. It then took itself for wiped | That check needs a known membership |
+| One group 9748, 18112 | **Two leaders in one term.** One of two voters alone held the removal of the demoted replica, and the other continued with that replica after a trust | Elections ask a removed member until its removal is known to be committed |
+| One group 6676 | The simulation allowed an old disk once every node had applied a later entry, while one of them still had two voters | All must have the same membership. The prompt says "every node has recovered" |

@@ -51,6 +51,29 @@ final class TrustTest {
     cluster.awaitConvergence(index);
   }
 
+  /**
+   * Node 1 keeps the vacant slot of node 2, and could elect with it unless that has the commits.
+   */
+  @Test
+  void replicatesToARemovedThirdVoterWhileADemotedOneIsTrusted() {
+    cluster = TestCluster.startCluster(4);
+    demoteNodes(3);
+    cluster.blockedMessages =
+        message -> carriesMembership(message, next -> next.getVoterIdsCount() == 2);
+    Membership reduced =
+        Membership.newBuilder().addAllVoterIds(List.of(0, 1)).addDemotedIds(3).build();
+    cluster.getNode(0).runTurn(raft -> raft.proposeMembership(reduced));
+    cluster.runUntil(() -> cluster.getNode(0).replica.getMembership().getVoterIdsCount() == 2);
+    stopNodes(1, 2);
+    cluster.healNetwork();
+    startAndTrustNodes(2, 3);
+    cluster.commitValue();
+
+    stopNodes(0, 2, 3);
+    startAndTrustNodes(1, 2);
+    assertNoLeader();
+  }
+
   /** Node 0 alone holds the entry that removes the demoted node 2. */
   @Test
   void asksARemovedNonVoterUntilItsRemovalIsCommitted() {

@@ -158,7 +158,7 @@ class MembershipTest {
     cluster.getNode(1).kill();
     cluster.getNode(1).wipeDisk();
     cluster.getNode(1).start();
-    cluster.waitUntilReady();
+    assertThat(cluster.runUntil(cluster.getNode(1)::isReady, SECOND.multipliedBy(10))).isTrue();
   }
 
   @Test

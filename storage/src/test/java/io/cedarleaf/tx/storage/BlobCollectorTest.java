@@ -97,6 +97,46 @@ class BlobCollectorTest extends BlobFixture {
     assertThat(getEventCount("byte_relocated")).isPositive();
   }
 
+  @Test
+  void freesFilesWhoseBlobsDeletionsHaveNamedWithoutLookups() throws IOException {
+    attachLog(logDirectory);
+    WriteBatch deletes = writeReferences(300);
+    collectUntilIdle();
+    long lookupCount = getEventCount("blob_looked_up");
+    int segmentCount = listBlobFiles().size() / 2;
+
+    store.write(deletes);
+    while (runCollectionStep()) {}
+
+    assertThat(store.getRetirementCount()).isGreaterThan(1).isEqualTo(segmentCount);
+    assertThat(getEventCount("blob_looked_up")).isEqualTo(lookupCount);
+  }
+
+  @Test
+  void forgetsTheNamesOfDeletedBlobsBeyondAQuarterOfTheWriteBuffer() throws IOException {
+    attachLog(logDirectory);
+    long maxMarkCount = disk.getWriteBufferBytes() / 4 / Long.BYTES;
+    WriteBatch deletes = writeReferences(2 * maxMarkCount);
+    collectUntilIdle();
+    long lookupCount = getEventCount("blob_looked_up");
+
+    store.write(deletes);
+    while (runCollectionStep()) {}
+
+    assertThat(getEventCount("blob_looked_up") - lookupCount).isGreaterThanOrEqualTo(maxMarkCount);
+  }
+
+  /** Returns deletions of the new rows that name their blobs. */
+  private WriteBatch writeReferences(long rowCount) {
+    var deletes = new WriteBatch();
+    for (long count = 0; count < rowCount; count++) {
+      WriteBatch reference = createReference();
+      store.write(reference);
+      deletes.addDataDelete(createKey(lastRow), 0, Long.BYTES, reference.getBlobLocation(0));
+    }
+    return deletes;
+  }
+
   /** Runs the collector's steps when they are due, and fails if the disk overflows. */
   private void overwriteRows(int writeCount) throws IOException {
     long stepNanos = nowNanos;

@@ -57,7 +57,7 @@ final class BlobFile {
     blobFile.file = directory.openFile(blobFile.name);
     blobFile.hasIndexFile = hasIndexFile;
     blobFile.sizeBytes = blobFile.getFile().getSize();
-    blobFile.usage.setBytes(blobFile.sizeBytes, blobFile.sizeBytes);
+    blobFile.usage.setUsage(blobFile.sizeBytes, blobFile.sizeBytes, /* liveCount= */ 0);
     blobFile.sealed = true;
     return blobFile;
   }

@@ -52,7 +52,7 @@ public final class BlobStore implements KeyValueStore {
   private final BlobFiles files;
   private final BufferedStore rows;
   private final SegmentBlobs segmentBlobs;
-  private final GarbageMarks garbageMarks = new GarbageMarks();
+  private final GarbageMarks garbageMarks;
   private final BlobCollector collector;
   private final BlobExpiry expiry;
   private final RetiredFiles retiredFiles;
@@ -97,6 +97,7 @@ public final class BlobStore implements KeyValueStore {
             base,
             drain -> backgroundTasks.submitTask(drain::run),
             () -> runUnchecked(this::sealFiles));
+    garbageMarks = new GarbageMarks(base::getWriteBufferBytes);
     retiredFiles = new RetiredFiles(catalog, expiry, garbageMarks);
     collector = new BlobCollector(this, catalog, retiredFiles, garbageMarks, expiry);
   }
@@ -402,7 +403,9 @@ public final class BlobStore implements KeyValueStore {
   private void markGarbage(WriteBatch batch, int position) {
     long location = batch.getBlobLocation(position);
     int fileNumber = BlobReference.getFileNumber(location);
-    if (location != 0 && catalog.hasFile(fileNumber)) {
+    BlobFile file = location == 0 ? null : catalog.findFile(fileNumber);
+    if (file != null && !file.isRetired()) {
+      file.usage.removeBlob();
       garbageMarks.addMark(
           fileNumber,
           GarbageMarks.computeMark(

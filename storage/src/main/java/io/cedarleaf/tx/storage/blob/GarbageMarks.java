@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -12,14 +14,20 @@ import org.agrona.collections.LongArrayList;
  * every sorted run. Thread-safe.
  */
 final class GarbageMarks {
-  private static final int MAX_MARK_COUNT = 4 << 20;
+  private static final int WRITE_BUFFER_DIVISOR = 4;
 
   private final NavigableMap<Integer, LongArrayList> marksByFile = new TreeMap<>();
+  private final LongSupplier writeBufferBytes;
   private int markCount;
 
+  /** The marks take at most a quarter of writeBufferBytes. */
+  GarbageMarks(LongSupplier writeBufferBytes) {
+    this.writeBufferBytes = writeBufferBytes;
+  }
+
   /**
-   * A mark includes the row key's checksum, because a deletion may name a location from before a
-   * restart, after which a file number can be in use again.
+   * A mark includes the row key's checksum, so that a deletion that names a wrong location cannot
+   * cost another row its blob.
    */
   static long computeMark(int offset, byte[] bytes, int keyOffset, int keyLength) {
     var checksum = new CRC32C();
@@ -29,9 +37,23 @@ final class GarbageMarks {
 
   synchronized void addMark(int fileNumber, long mark) {
     marksByFile.computeIfAbsent(fileNumber, _ -> new LongArrayList()).addLong(mark);
-    if (++markCount > MAX_MARK_COUNT) {
+    if (++markCount > writeBufferBytes.getAsLong() / WRITE_BUFFER_DIVISOR / Long.BYTES) {
       markCount -= marksByFile.pollFirstEntry().getValue().size();
     }
+  }
+
+  /** Ignores the row keys, so use the result only for estimates. */
+  IntHashSet copyOffsets(int fileNumber) {
+    long[] marks;
+    synchronized (this) {
+      LongArrayList list = marksByFile.get(fileNumber);
+      marks = list == null ? new long[0] : list.toLongArray();
+    }
+    var offsets = new IntHashSet(2 * marks.length);
+    for (long mark : marks) {
+      offsets.add((int) (mark >>> Integer.SIZE));
+    }
+    return offsets;
   }
 
   /** Forgets the marks of a file, and returns a test for them. */

@@ -4,19 +4,27 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
 
-/** Updates a file's {@link FileUsage} by looking up the rows of a sample of its blobs. */
+/**
+ * Corrects a file's {@link FileUsage}. The blobs that a deletion has named count as garbage
+ * exactly. For the others it looks up a sample, since many deletions cannot name their blob.
+ */
 final class UsageSampler {
   private static final int SAMPLE_COUNT = 32;
 
   private final BlobStore store;
   private final BlobIndexReader index;
+  private final GarbageMarks garbageMarks;
   private final CollectionCounts counts;
 
-  UsageSampler(BlobStore store, BlobIndexReader index, CollectionCounts counts) {
+  UsageSampler(
+      BlobStore store, BlobIndexReader index, GarbageMarks garbageMarks, CollectionCounts counts) {
+    this.garbageMarks = garbageMarks;
     this.store = store;
     this.index = index;
     this.counts = counts;
@@ -24,31 +32,44 @@ final class UsageSampler {
 
   void sampleFile(BlobFile file) throws IOException {
     file.readIndex(index);
-    long blobBytes = IntStream.range(0, index.getBlobCount()).mapToLong(index::getLength).sum();
-    int liveCount = 0;
+    IntHashSet markedOffsets = garbageMarks.copyOffsets(file.number);
+    int[] unmarkedIndexes =
+        IntStream.range(0, index.getBlobCount())
+            .filter(blobIndex -> !markedOffsets.contains(index.getOffset(blobIndex)))
+            .toArray();
+    long unmarkedBytes = sumLengths(Arrays.stream(unmarkedIndexes));
+    long liveSampleCount;
     try (View view = store.openRowView()) {
-      for (int blobIndex : drawSamples(file.number, blobBytes)) {
-        liveCount += isGarbage(view, index.copyBlob(blobIndex)) ? 0 : 1;
-      }
+      liveSampleCount =
+          drawSamples(file.number, unmarkedIndexes, unmarkedBytes).stream()
+              .filter(blob -> !isGarbage(view, blob))
+              .count();
     }
-    long sizeBytes = file.isSegment() ? Math.max(blobBytes, file.readActualSizeBytes()) : blobBytes;
-    file.usage.setBytes(sizeBytes, blobBytes * liveCount / SAMPLE_COUNT);
+    long blobBytes = sumLengths(IntStream.range(0, index.getBlobCount()));
+    file.usage.setUsage(
+        file.isSegment() ? Math.max(blobBytes, file.readActualSizeBytes()) : blobBytes,
+        unmarkedBytes * liveSampleCount / SAMPLE_COUNT,
+        (int) (unmarkedIndexes.length * liveSampleCount / SAMPLE_COUNT));
   }
 
-  /** Draws the blob of one random byte from each of SAMPLE_COUNT equal parts of blobBytes. */
-  private List<Integer> drawSamples(int seed, long blobBytes) {
+  private long sumLengths(IntStream blobIndexes) {
+    return blobIndexes.mapToLong(index::getLength).sum();
+  }
+
+  /** Draws the blob of one random byte from each of SAMPLE_COUNT equal parts of the given blobs. */
+  private List<IndexedBlob> drawSamples(int seed, int[] blobIndexes, long blobBytes) {
     var random = new SplittableRandom(seed);
-    var blobIndexes = new ArrayList<Integer>(SAMPLE_COUNT);
+    var samples = new ArrayList<IndexedBlob>(SAMPLE_COUNT);
     int blobCount = 0;
     long precedingBytes = 0;
-    for (int part = 0; part < SAMPLE_COUNT; part++) {
+    for (int part = 0; part < SAMPLE_COUNT && blobBytes > 0; part++) {
       long sampledByte = (long) ((part + random.nextDouble()) * blobBytes / SAMPLE_COUNT);
-      while (precedingBytes <= sampledByte && blobCount < index.getBlobCount()) {
-        precedingBytes += index.getLength(blobCount++);
+      while (precedingBytes <= sampledByte && blobCount < blobIndexes.length) {
+        precedingBytes += index.getLength(blobIndexes[blobCount++]);
       }
-      blobIndexes.add(blobCount - 1);
+      samples.add(index.copyBlob(blobIndexes[blobCount - 1]));
     }
-    return blobIndexes;
+    return samples;
   }
 
   /** A blob whose row is unreadable stays, since it may be the last copy. */

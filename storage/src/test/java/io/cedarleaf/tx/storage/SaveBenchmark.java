@@ -15,7 +15,6 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.index.CachedRow;
 import io.cedarleaf.tx.storage.kv.RocksResources;
@@ -39,6 +38,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Replays the storage work of one loop, a quarter of a node at 40,000 saves/s, through real threads
@@ -70,6 +71,8 @@ public final class SaveBenchmark {
           "uniform", new Profile(50_000, false, 0, false, 0),
           "cedarleaf", new Profile(500_000, true, 0.125, true, 1.4),
           "hot-counter", new Profile(50_000, false, 1, false, 0));
+
+  private record LoggedSave(int user, ValueSlice note) {}
 
   private record Environment(ScheduledExecutorService loop, Executor background)
       implements StorageEnvironment {
@@ -123,8 +126,10 @@ public final class SaveBenchmark {
   private final LoopStore loopStore;
   private final WriteAheadLog log;
   private Map<String, Long> startCpuNanos = Map.of();
+  private final Map<String, Long> startEventCounts = new TreeMap<>();
   private long nextTurnNanos;
 
+  private int loggedCount;
   private int saveCount;
   private int stallCount;
 
@@ -142,6 +147,7 @@ public final class SaveBenchmark {
             new DiskDirectory(directory.resolve("log")),
             WriteAheadLog.Options.DEFAULT,
             new Environment(loop, createPool("log")));
+    loopStore.attachLog(log);
     Arrays.setAll(stores, loopStore::openReplica);
   }
 
@@ -169,13 +175,14 @@ public final class SaveBenchmark {
     if (loopStore.getBacklogBytes() > 32 << 20 || log.getBacklogBytes() > 32 << 20) {
       stallCount++;
     } else {
-      for (int count = 0; count < SAVES_PER_TURN; count++) {
-        applySave();
-      }
-      log.sync(() -> {});
-      if (saveCount % SAVES_PER_SECOND == 0) {
-        finishSecond(saveCount / SAVES_PER_SECOND);
-      }
+      List<LoggedSave> saves = Stream.generate(this::logSave).limit(SAVES_PER_TURN).toList();
+      log.sync(
+          () -> {
+            saves.forEach(this::applySave);
+            if (saveCount % SAVES_PER_SECOND == 0) {
+              finishSecond(saveCount / SAVES_PER_SECOND);
+            }
+          });
     }
     if (saveCount >= totalSaveCount) {
       finished.countDown();
@@ -186,10 +193,25 @@ public final class SaveBenchmark {
     environment.schedule(nextTurnNanos - System.nanoTime(), this::runTurn);
   }
 
-  private void applySave() {
+  private LoggedSave logSave() {
+    int user = upcomingUsers[++loggedCount % upcomingUsers.length];
+    upcomingUsers[loggedCount % upcomingUsers.length] = startSave();
+    int group = user % GROUP_COUNT;
+    int noteBytes =
+        profile.logNormalNotes()
+            ? (int) Math.min(256 << 10, 2048 * Math.exp(random.nextGaussian() - 0.5))
+            : 1024;
+    var entry =
+        new UnsafeBuffer(randomBytes, random.nextInt(randomBytes.length / 2), noteBytes + 500);
+    long index = ++logIndexes[group];
+    log.appendEntry(group, index, 1, entry, 0, entry.capacity());
+    return new LoggedSave(
+        user, new ValueSlice().wrap(entry, 0, noteBytes, log.findDataPosition(group, index, 1)));
+  }
+
+  private void applySave(LoggedSave save) {
     long timestamp = getTimestamp(++saveCount);
-    int user = upcomingUsers[saveCount % upcomingUsers.length];
-    upcomingUsers[saveCount % upcomingUsers.length] = startSave();
+    int user = save.user();
     int group = user % GROUP_COUNT;
     ReplicaStore store = stores[group];
     Key noteKey = Steps.key("note/" + user, "");
@@ -206,19 +228,10 @@ public final class SaveBenchmark {
     if (random.nextDouble() < profile.readRatio() * LOG_READS_PER_NOTE_READ / REPLICA_COUNT) {
       readLogTail(user, timestamp - 1);
     }
-    int noteBytes =
-        profile.logNormalNotes()
-            ? (int) Math.min(256 << 10, 2048 * Math.exp(random.nextGaussian() - 0.5))
-            : 1024;
-    var entry = Entry.newBuilder().setTerm(1).setIndex(++logIndexes[group]);
-    log.appendEntries(group, List.of(entry.setData(generateValue(noteBytes + 500)).build()));
-
     var record = FinalRecord.newBuilder().setFingerprint(random.nextLong());
     store.putFinalRecord(id, record.setCommitTimestamp(timestamp).build());
-    var note = Mutation.newBuilder().setKey(noteKey).setKind(RecordKind.VALUE);
-    note.setValue(generateValue(noteBytes)).setPreviousVersion(previousVersion);
-    note.setPreviousKind(previousVersion == 0 ? RecordKind.ABSENT : RecordKind.VALUE);
-    Mutations.applyMutation(store, note.build(), timestamp, id);
+    RecordKind previousKind = previousVersion == 0 ? RecordKind.ABSENT : RecordKind.VALUE;
+    store.putValue(encodeKey(noteKey), timestamp, save.note(), previousKind, previousVersion);
     noteVersions[user] = timestamp;
     var append = Mutation.newBuilder().setKey(logKey).setKind(RecordKind.LOG);
     append.addAppends(Append.newBuilder().setValue(generateValue(100)));
@@ -312,6 +325,7 @@ public final class SaveBenchmark {
     }
     if (startCpuNanos.isEmpty() && saveCount >= totalSaveCount / 2) {
       startCpuNanos = readCpuNanos();
+      loopStore.addEventCounts(startEventCounts);
     }
   }
 
@@ -332,6 +346,14 @@ public final class SaveBenchmark {
         (name, nanos) -> {
           double micros = (nanos - startCpuNanos.getOrDefault(name, 0L)) / 1e3;
           line.append(" %s=%.1f".formatted(name, micros * REPLICA_COUNT / (totalSaveCount / 2.0)));
+        });
+    var eventCounts = new TreeMap<String, Long>();
+    loopStore.addEventCounts(eventCounts);
+    line.append("; per save and replica");
+    eventCounts.forEach(
+        (name, count) -> {
+          long addedCount = count - startEventCounts.getOrDefault(name, 0L);
+          line.append(" %s=%.3f".formatted(name, addedCount / (totalSaveCount / 2.0)));
         });
     long[] latencies = loadNanos.build().sorted().toArray();
     try (var files = Files.list(directory)) {

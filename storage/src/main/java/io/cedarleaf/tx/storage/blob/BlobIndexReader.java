@@ -17,6 +17,8 @@ final class BlobIndexReader {
   /** Its index has neither offsets nor checksums. */
   private static final int MIN_FORMAT_VERSION = 3;
 
+  private static final int MAX_RETAINED_BYTES = 4 << 20;
+
   private final IntArrayList keyStarts = new IntArrayList();
   private final IntArrayList keyLengths = new IntArrayList();
   private final IntArrayList offsets = new IntArrayList();
@@ -58,6 +60,13 @@ final class BlobIndexReader {
     long sizeBytes = readBytes;
     readBytes = 0;
     return sizeBytes;
+  }
+
+  /** Drops the index if it is unusually large. */
+  void releaseMemory() {
+    if (bytes.length > MAX_RETAINED_BYTES) {
+      bytes = new byte[0];
+    }
   }
 
   int getBlobCount() {

@@ -20,6 +20,10 @@ final class BlobIndexWriter {
       new ExpandableDirectBufferOutputStream(buffer);
   private final CodedOutputStream output = CodedOutputStream.newInstance(stream);
 
+  int getCapacityBytes() {
+    return buffer.capacity();
+  }
+
   /** The row key is the first keyLength bytes of key. */
   void addBlob(byte[] key, int keyLength, int offset, int length, int checksum) {
     try {

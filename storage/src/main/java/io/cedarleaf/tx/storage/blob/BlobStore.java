@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlobStore implements KeyValueStore {
   private static final int MAX_CACHED_READ_BYTES = 64 << 10;
+  private static final int MAX_REUSED_BATCH_BYTES = 1 << 20;
 
   private final BlobOptions options;
   private final BlobCatalog catalog;
@@ -67,8 +68,7 @@ public final class BlobStore implements KeyValueStore {
   /** Held from the append of a blob to the write of its row. Guards the fields below. */
   private final Object writeLock = new Object();
 
-  private final WriteBatch rowWrites = new WriteBatch();
-  private final WriteBatch relocatedPuts = new WriteBatch();
+  private WriteBatch rowWrites = new WriteBatch();
   private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[BlobReference.ENCODED_BYTES]);
   private WriteBatch appendedReferences = new WriteBatch();
 
@@ -80,6 +80,8 @@ public final class BlobStore implements KeyValueStore {
 
   /** The keys of the relocation in progress that have not been written since it began. */
   private final Set<ByteString> unchangedKeys = new HashSet<>();
+
+  private int relocationKeyCount;
 
   /** Takes ownership of base. */
   public BlobStore(KeyValueStore base, BackgroundTasks backgroundTasks) {
@@ -123,6 +125,9 @@ public final class BlobStore implements KeyValueStore {
         }
       }
       rows.write(rowWrites);
+      if (rowWrites.getCapacityBytes() > MAX_REUSED_BATCH_BYTES) {
+        rowWrites = new WriteBatch();
+      }
       if (!appendedReferences.isEmpty()) {
         referenceListener.accept(appendedReferences);
         appendedReferences = new WriteBatch();
@@ -302,20 +307,14 @@ public final class BlobStore implements KeyValueStore {
   void beginRelocation(List<ByteString> keys) {
     synchronized (writeLock) {
       unchangedKeys.addAll(keys);
+      relocationKeyCount = unchangedKeys.size();
     }
   }
 
   /** Stores the values again, except where that would undo a write since beginRelocation. */
   void finishRelocation(WriteBatch batch) {
     synchronized (writeLock) {
-      relocatedPuts.clear();
-      for (int position = 0;
-          position < batch.getSizeBytes();
-          position = batch.getNextPosition(position)) {
-        if (unchangedKeys.contains(unsafeWrap(batch.copyKey(position)))) {
-          relocatedPuts.addWrite(batch, position);
-        }
-      }
+      WriteBatch relocatedPuts = selectUnchangedPuts(batch);
       unchangedKeys.clear();
       long previousBytes = appendedBytes;
       write(relocatedPuts);
@@ -328,6 +327,22 @@ public final class BlobStore implements KeyValueStore {
     synchronized (writeLock) {
       return segmentBlobs.getSharedBytes() + appendedBytes;
     }
+  }
+
+  /** Returns batch itself if none of its keys has changed, which is usual. */
+  private WriteBatch selectUnchangedPuts(WriteBatch batch) {
+    if (unchangedKeys.size() == relocationKeyCount) {
+      return batch;
+    }
+    var puts = new WriteBatch();
+    for (int position = 0;
+        position < batch.getSizeBytes();
+        position = batch.getNextPosition(position)) {
+      if (unchangedKeys.contains(unsafeWrap(batch.copyKey(position)))) {
+        puts.addWrite(batch, position);
+      }
+    }
+    return puts;
   }
 
   private void sealFiles() throws IOException {

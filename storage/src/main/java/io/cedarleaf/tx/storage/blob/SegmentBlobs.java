@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentBlobs {
   private static final Logger logger = LoggerFactory.getLogger(SegmentBlobs.class);
-  private static final int MAX_FREE_INDEX_COUNT = 20;
+  private static final int MAX_FREE_INDEX_BYTES = 32 << 20;
 
   private record OpenFile(SharedSegment segment, BlobFile file, BlobIndexWriter index) {}
 
@@ -83,7 +83,8 @@ final class SegmentBlobs {
   }
 
   private synchronized void releaseIndex(BlobIndexWriter index) {
-    if (freeIndexes.size() < MAX_FREE_INDEX_COUNT) {
+    long freeBytes = freeIndexes.stream().mapToLong(BlobIndexWriter::getCapacityBytes).sum();
+    if (freeBytes + index.getCapacityBytes() <= MAX_FREE_INDEX_BYTES) {
       freeIndexes.push(index);
     }
   }

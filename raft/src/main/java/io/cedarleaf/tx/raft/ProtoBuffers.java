@@ -39,13 +39,25 @@ public final class ProtoBuffers {
   public static <T> T parseMessage(Parser<T> parser, DirectBuffer buffer, int offset, int length) {
     byte[] bytes = new byte[length];
     buffer.getBytes(offset, bytes);
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    return parseArray(parser, bytes, 0, length);
+  }
+
+  /** The values of the result's bytes fields are valid only while the bytes of buffer are. */
+  public static <T> T parseInPlace(Parser<T> parser, DirectBuffer buffer, int offset, int length) {
+    buffer.boundsCheck(offset, length);
+    byte[] array = buffer.byteArray();
+    return array == null
+        ? parseMessage(parser, buffer, offset, length)
+        : parseArray(parser, array, buffer.wrapAdjustment() + offset, length);
+  }
+
+  private static <T> T parseArray(Parser<T> parser, byte[] array, int offset, int length) {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(array, offset, length).newCodedInput();
     input.enableAliasing(true);
     try {
       return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(
-          "a message of length=%d is malformed".formatted(bytes.length), e);
+      throw new UncheckedIOException("a message of length=%d is malformed".formatted(length), e);
     }
   }
 }

@@ -104,12 +104,19 @@ final class EntryApplier {
         protobuf.wrap(buffer, offset, ProtobufCommandDecoder.BLOCK_LENGTH, 0);
         int length = protobuf.skipCommand();
         nextOffset = protobuf.limit();
-        return state.applyCommand(
-            ProtoBuffers.parseMessage(Command.parser(), buffer, nextOffset - length, length));
+        return state.applyCommand(parseCommand(nextOffset - length, length));
       }
       case NULL_VAL -> throw new VerifyException("a command at index=" + index + " has no type");
     }
     return true;
+  }
+
+  /** The state copies what it keeps of a staging command. It may keep parts of the rare others. */
+  private Command parseCommand(int offset, int length) {
+    Command command = ProtoBuffers.parseInPlace(Command.parser(), buffer, offset, length);
+    return command.hasStage() || command.hasOpen()
+        ? command
+        : ProtoBuffers.parseMessage(Command.parser(), buffer, offset, length);
   }
 
   private boolean applyCommit(int offset, long logPosition) {

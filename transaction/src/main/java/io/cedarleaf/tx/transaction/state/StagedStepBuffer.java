@@ -3,14 +3,12 @@ package io.cedarleaf.tx.transaction.state;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.runtime.Messages;
-import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -122,9 +120,7 @@ final class StagedStepBuffer {
 
   /** The result is valid until encoded is released. */
   private static StagedStep parseInPlace(UnsafeBuffer encoded) {
-    return Protos.parse(
-        StagedStep.parser(),
-        UnsafeByteOperations.unsafeWrap(encoded.byteArray(), 0, encoded.capacity()));
+    return ProtoBuffers.parseInPlace(StagedStep.parser(), encoded, 0, encoded.capacity());
   }
 
   private void writeStep(TransactionId id, StagedStep step) {

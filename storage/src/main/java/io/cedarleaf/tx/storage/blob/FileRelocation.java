@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.storage.blob;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Comparator.comparing;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
@@ -36,16 +38,20 @@ final class FileRelocation {
 
   /** Precedes the first step. Returns the size of the blobs that isMarked does not rule out. */
   long listBlobs(BlobIndexReader index, LongPredicate isMarked) throws IOException {
+    var blobs = new ArrayList<IndexedBlob>();
     try {
       file.readIndex(index);
       for (int blobIndex = 0; blobIndex < index.getBlobCount(); blobIndex++) {
         if (!isMarked.test(index.computeGarbageMark(blobIndex))) {
-          remainingBlobs.add(index.copyBlob(blobIndex));
+          blobs.add(index.copyBlob(blobIndex));
         }
       }
     } catch (CorruptBlobException damagedIndex) {
       listBlobsFromRows();
     }
+    // Lookups in key order share index blocks.
+    blobs.sort(comparing(IndexedBlob::key, ByteString.unsignedLexicographicalComparator()));
+    remainingBlobs.addAll(blobs);
     return remainingBlobs.stream().mapToLong(IndexedBlob::length).sum();
   }
 

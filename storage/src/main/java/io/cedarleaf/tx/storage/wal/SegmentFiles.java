@@ -100,6 +100,6 @@ final class SegmentFiles {
   }
 
   private boolean hasSpaceForSpare() {
-    return spareNames.size() < maxSpareCount && !directory.hasLowSpace();
+    return spareNames.size() < maxSpareCount;
   }
 }

@@ -196,6 +196,10 @@ final class AsyncStore {
     requestSubmit();
   }
 
+  void startBlobCollection() {
+    collection.startSteps();
+  }
+
   void reclaimSpace(Consumer<Boolean> callback) {
     long retirementCount = store.getRetirementCount();
     Runnable report = () -> callback.accept(store.getRetirementCount() > retirementCount);

@@ -64,6 +64,11 @@ public final class LoopStore implements AutoCloseable {
     store.flush(callback);
   }
 
+  /** Every flush does this too, but a process may crash again before its first flush. */
+  public void startBlobCollection() {
+    store.startBlobCollection();
+  }
+
   /** Lists the blob files and RocksDB's files for the scrubber. */
   public void listFileChecks(Consumer<List<FileCheck>> callback) {
     store.listFileChecks(callback);

@@ -126,6 +126,21 @@ class BlobCollectorTest extends BlobFixture {
     assertThat(getEventCount("blob_looked_up") - lookupCount).isGreaterThanOrEqualTo(maxMarkCount);
   }
 
+  @Test
+  void freesTheGarbageOfAnAlmostFullDiskAfterAStartWithoutAFlush() throws IOException {
+    fillRows(ROW_COUNT);
+    deleteAllRows();
+    long initialBytes = getFileBytes();
+    directory.setCapacityBytes(initialBytes * 10 / 9);
+    disk.crash(random);
+    var restartedEnvironment = new TestEnvironment(random);
+
+    new LoopStore(disk, restartedEnvironment).startBlobCollection();
+    restartedEnvironment.runUntilIdle();
+
+    assertThat(getFileBytes()).isLessThan(initialBytes * 3 / 4);
+  }
+
   /** Returns deletions of the new rows that name their blobs. */
   private WriteBatch writeReferences(long rowCount) {
     var deletes = new WriteBatch();

@@ -135,6 +135,7 @@ public final class NodeLoop implements AutoCloseable {
   /** Loads the checkpoints and starts the timers. Until that is done, input is refused. */
   public void start() {
     context.runTask(replicaSet::start);
+    context.runTask(disk.getStore()::startBlobCollection);
   }
 
   /** Adopts a newer map, which the node has stored durably, and adds and deletes replicas. */

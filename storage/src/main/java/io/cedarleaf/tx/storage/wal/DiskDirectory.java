@@ -35,6 +35,11 @@ public final class DiskDirectory implements LogDirectory {
   }
 
   @Override
+  public boolean hasFile(String name) {
+    return !Files.notExists(path.resolve(name));
+  }
+
+  @Override
   public LogFile openFile(String name) throws IOException {
     Path file = path.resolve(name);
     return new DiskFile(

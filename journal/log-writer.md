@@ -65,3 +65,49 @@ page-cache pages: 8% of a node's CPU at 22,000 saves/s.
 A missing newest segment left a shorter log that looked intact. An empty file now names the newest
 sequence. It is renamed after the segment's name is durable and before its first frame is acknowledged,
 which costs one more directory sync per segment.
+
+## Second round: allocation and direct I/O
+
+### Problem
+
+At 40,000 saves/s each node writes 107 MB/s to its logs. A segment lives on as a blob file for about three
+minutes, so for that long every file is new and every page of the page cache is fresh. Each new segment also made
+one sync wait for a file's creation, two renames and two directory syncs.
+
+### Probe
+
+Nine or three C writers shared 320 MB/s, and synced back to back, at most every 0.3 ms, for 3 s. Two runs per row, on ext4 without a
+journal, on a virtual disk, at a load average of 30 from other programs. The p99 is therefore mostly noise.
+
+| Writers | File | I/O | p50, ms | p99, ms | µs of CPU per sync | Context switches per sync | MB/s written |
+|---|---|---|---|---|---|---|---|
+| 9 | Growing | Buffered | 2.1, 1.9 | 8.9, 146 | 192, 206 | 4.2-4.4 | 376-379 |
+| 9 | `fallocate` | Buffered | 2.0, 1.8 | 6.6, 4.6 | 176, 179 | 3.9-4.0 | 378-388 |
+| 9 | Reused | Buffered | 1.0, 1.0 | 4.0, 2.7 | 85, 96 | 2.2 | 468-482 |
+| 9 | Growing | Direct | 1.7, 1.5 | 5.0, 3.6 | 112, 156 | 3.7-3.8 | 344-347 |
+| 9 | `fallocate` | Direct | 1.6, 1.4 | 4.4, 4.0 | 112, 107 | 3.4 | 347-352 |
+| 9 | Filled with zeros ahead | Direct | 1.1, 0.8 | 9.8, 25.8 | 77, 63 | 2.3 | 745-752 |
+| 9 | Reused | Direct | 0.9, 0.9 | 2.7, 13.0 | 63, 70 | 2.2 | 363-373 |
+| 9 | Reused | Direct, `O_DSYNC` | 0.9, 0.7 | 4.2, 2.1 | 64, 60 | 2.2 | 374-388 |
+| 3 | `fallocate` | Direct | 1.0, 0.7 | 4.2, 5.5 | 154, 104 | 3.2-3.4 | 330-336 |
+| 3 | Reused | Direct | 0.6, 0.5 | 47, 3.4 | 76, 84 | 2.5-2.7 | 338-341 |
+
+- `fallocate` gains little: the first write to an extent still changes metadata. Only a written file avoids that.
+- Filling files with zeros buys the speed of reuse for twice the bytes, and had the worse p99 in both runs. It is not built.
+- `O_DSYNC` gains nothing on a device without forced unit access, so `fdatasync` stays.
+- Cheaper syncs become more syncs. Nine direct writers took 0.9 to 1.4 cores in every mode, or 23 to 35 µs per save at
+  the peak; three took 0.5 to 0.7, or 13 to 18 µs. Without a sync interval, only one log per node can meet 15 µs.
+
+### Naming a file ahead
+
+A file used to get its name after its first frame was durable. Renaming it later, in the background, is unsafe where a
+crash can lose both names, as it can in the simulation. So the file has its final name from the start, and the newest-segment
+mark says which files must have a valid first frame. The price: if a node crashes in the milliseconds between a segment's
+first sync and its mark, and that file is then lost, the log looks like an old copy, not like a damaged one.
+
+Spares used to stay for up to two hours, 16 per loop. They now follow the last 40 s of writes.
+
+### Long tasks
+
+Releasing entries shifted arrays and counted references per entry, for up to 17 ms. The index now has chunks of
+512 entries and one reference per run of entries in a segment. Its time was not measured again.

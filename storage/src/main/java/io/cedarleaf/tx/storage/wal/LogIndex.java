@@ -123,6 +123,8 @@ final class LogIndex {
   /** Notes that records of any group may be missing at this point of the replay. */
   void markGap() {
     hasGap = true;
+    // They may be those of an abandoned rewrite, and the gap the start of the next.
+    discardCopies();
     groups.values().forEach(log -> log.setIncomplete(true));
   }
 

@@ -1,0 +1,42 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.proto.LogRecord;
+import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
+import org.junit.jupiter.api.Test;
+
+class LogIndexTest {
+  private final LogIndex index = new LogIndex();
+  private final Segment segment = new Segment(1, 0, 0);
+
+  /**
+   * The gap held the first step of the second rewrite, which would have replaced the stale copy.
+   */
+  @Test
+  void doesNotJoinCopiesAcrossAGap() {
+    applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 1)));
+    applyRecord(LogRecord.newBuilder().setEntry(createEntry(2, 1)));
+    applyRecord(LogRecord.newBuilder().setCopiedEntry(createEntry(1, 1)));
+    applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 2)));
+    applyRecord(LogRecord.newBuilder().setEntry(createEntry(2, 2)));
+    index.markGap();
+    applyRecord(LogRecord.newBuilder().setCopiedEntry(createEntry(2, 2)));
+    applyRecord(LogRecord.newBuilder().setCopiesComplete(true));
+    applyRecord(LogRecord.newBuilder().setEntry(createEntry(3, 2)));
+
+    assertThat(index.getLocations(0))
+        .extracting(Location::index, Location::term)
+        .containsExactly(tuple(2L, 2L), tuple(3L, 2L));
+  }
+
+  private void applyRecord(LogRecord.Builder record) {
+    index.applyRecord(record.build(), segment, LogFormat.SEGMENT_HEADER_BYTES);
+  }
+
+  private static Entry.Builder createEntry(long entryIndex, long term) {
+    return Entry.newBuilder().setIndex(entryIndex).setTerm(term);
+  }
+}

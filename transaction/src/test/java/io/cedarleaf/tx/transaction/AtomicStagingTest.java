@@ -6,6 +6,7 @@ import static io.cedarleaf.tx.api.Versions.ANY;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_REQUESTED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.ID_REUSED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.LIMIT_EXCEEDED;
+import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
 import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.OPEN;
@@ -94,6 +95,19 @@ class AtomicStagingTest extends Scenario {
     startCommit(id, other).awaitCommit();
     assertThat(read(KEY).getCounter()).isEqualTo(5);
     assertThat(read(OTHER_KEY).getCounter()).isZero();
+  }
+
+  @Test
+  void commitCannotReferToStepsOfUnfinishedRequest() {
+    Filter intent = network.hold(isCall(STAGE, OTHER));
+    PendingResponse staging = startStage(0, steps);
+    assertThat(participant.getLeader().getStatus().getStagedIntentCount()).isOne();
+
+    startCommit(id, createReference(steps.getFirst())).awaitRefusal(STEP_MISSING);
+    intent.release();
+    startCommit(id, awaitReferences(staging)).awaitCommit();
+    assertThat(read(KEY).getCounter()).isOne();
+    assertThat(read(OTHER_KEY).getCounter()).isOne();
   }
 
   @Test

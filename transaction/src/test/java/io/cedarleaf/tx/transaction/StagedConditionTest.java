@@ -10,6 +10,7 @@ import static io.cedarleaf.tx.api.Versions.ofAbsentSince;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
 import static io.cedarleaf.tx.api.proto.RefusalCode.STEP_MISSING;
+import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
@@ -204,8 +205,10 @@ class StagedConditionTest extends Scenario {
     participant.releaseCommits();
 
     // The gateway has resent the request, and so reports the refusal as UNAVAILABLE.
+    staging.awaitRefusal(UNAVAILABLE);
     assertThat(staging.awaitResponse().getRefusal().getMessage()).contains("has expired");
     startInspect().awaitOutcome(NOT_FOUND);
+    startCommit(id, createReference(note)).awaitRefusal(STEP_MISSING);
   }
 
   @Test

@@ -85,3 +85,64 @@ the acceptance applies to every group of its node.
 | `NodeFiles.damageText` | It damages every occurrence | More damage. It still fails if it finds none |
 | `FileScrubberTest` | It reopens the store, and damages the table at 0.3 of its length | The same group must be reported |
 | `WriteAheadLogTest` | It does not count the newest-segment mark | The same bound on segments. A crash must now also report no problem |
+
+# Review of the changes after release 0.2.0
+
+A third reviewer compared the tests, checkers and rule-removal patches with those of fa1cb96, and read the new code for lost
+commits, wrong answers and released data that no longer opens. The code was read, not run under new faults.
+
+## Weaker, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `StagingTest#commitWithoutStagedIntentIsRefused` | Its commit raced a real staging request. It now builds a state of the earlier release | `AtomicStagingTest#commitCannotReferToStepsOfUnfinishedRequest`, in which the shard even has the intent |
+| `StagedConditionTest#conditionThatHorizonOvertakesDoesNotRegister` | It required an abort, and then only the text of a refusal | It requires the code, and that the step cannot be committed |
+| `repair-trust-needs-acceptance` | The patch covered lost and damaged replicas, and then only lost ones | `repair-trust-damaged` and `repair-trust-inconsistent` |
+
+`StagingLimitTest` and `TrustDiskCommandTest` cover two refusals and a warning that had no test. They found no defect.
+
+## Weaker, because the promise changed
+
+| Test | Change |
+|---|---|
+| `DemotionTest` | A wiped disk while a voter is demoted no longer recovers by itself. A new test requires the wait, and the recovery once that voter returns |
+| Simulation: lost disks | After a long fault, in up to a fifth of the seeds, five voters lose one disk at a time and not two. No copy of a disk starts between a trust and the recovery of all replicas. Both are the documented bounds |
+| `StagingTest`: lifetimes | An abort may come 2 s and 1% later. In return the transaction must stay open for that long |
+| `WriteAheadLogTest`: erasure | Spare files are deleted within 60 idle seconds, and not by the second expiry |
+| `BlobStoreTest` | The store now refers to the log while space is low, so that assertion is inverted |
+
+## As strict
+
+| Test | Why |
+|---|---|
+| `TimestampTest` | Ticks may gain 1%, not 10% |
+| `AbortDetailsTest` | One more request in the setup. No assertion changed |
+| `ReplicaComparisonTest` | A quarantined group has no serving leader, so two steps no longer wait for one. `orElse(0)` still fails without a leader |
+| `TransactionTest` | A staging request cannot be interrupted any more. The gap that it left is still refused |
+| `StagedSteps` | Each earlier check runs for every step of a request. Atomicity is new |
+| Simulation: membership and disk faults | The operator no longer accepts data loss for a new replica. Two kinds of fault were added, which makes each other kind rarer |
+| Raft simulation | The two earlier variants keep their faults; a third was added |
+| Seed 64,792 | New faults change its trace. `DataLossTest` scripts the same case, and has a patch |
+| `HttpRefusalTest` | The limit on bodies became the node's budget. It must also return to zero |
+
+## The defect
+
+A rewrite of log entries that is abandoned, because the entries changed, leaves its copies in the log. If damage then took exactly the
+first step of the next rewrite, recovery joined the stale copies to the rest, and the next append of the same term cleared the report of
+the gap. The replica held entries that a leader had replaced. A gap now discards unfinished copies (`LogIndexTest`, which failed before).
+
+## Suspected, and sound
+
+- A segment without its index file ends in zeros, which could pass as an empty index with a valid checksum. The reader refuses length 0.
+- A repair in the middle of a drain copies the memtables too. Batches end at key prefixes and metadata is last, so replay completes them.
+- The collector could retire a file between a deletion's mark and its row. Every relocation first takes the write lock.
+- A new shard leader could judge a snapshot's residue before it has a tick. It serves only after its first tick.
+
+## Left as it is
+
+| Case | Why |
+|---|---|
+| The mark of the newest segment now follows its first commits by some milliseconds. After a crash in that window, a lost or zeroed file looks like one that never started | Waiting puts a directory sync back into a commit. The result is an old disk, which a group tolerates |
+| A cluster that 0.2.0 restored aborts, after the upgrade, most staged `check_range` steps from before it | Their snapshots have no residue. The abort is `SNAPSHOT_EXPIRED`, and loses nothing |
+| The TypeScript client's `stage()` is one HTTP body, so text that JSON escapes heavily can exceed 48 MiB | A commit of the same steps always had that limit. Several calls of `stage()` avoid it |
+| The oracle's gain rounds to zero while it reads its clock more often than every 100 µs | Ticks then lag the wall clock for longer, which only lengthens outcome retention |

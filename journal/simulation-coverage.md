@@ -152,3 +152,7 @@ of every fifth seed, and replaces nothing. Those seeds then lose at most one dis
 | Cluster 34240 | A new voter's snapshot install was interrupted, which erased the only membership that listed it. It then took itself for wiped | That check needs a known membership |
 | One group 9748, 18112 | **Two leaders in one term.** One of two voters alone held the removal of the demoted replica, and the other continued with that replica after a trust | Elections ask a removed member until its removal is known to be committed |
 | One group 6676 | The simulation allowed an old disk once every node had applied a later entry, while one of them still had two voters | All must have the same membership. The prompt says "every node has recovered" |
+
+With these changes, about 12,700 cluster seeds passed: 1 to about 7,300, 3,200 multiples of 20, 1,000 of 35 and 1,200 of 12. So did
+24,000 seeds of one group with trust and demotions, and 12,000 more in all three variants. Seeds 1 to 840 took 518 s of CPU time,
+against 450 s at fa1cb96, in one run each on a loaded machine; that includes the other changes since.

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server;
 
 import com.google.common.base.Throwables;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -8,37 +9,40 @@ import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceOptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
-import io.cedarleaf.tx.api.InvalidRequestException;
-import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
-import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.server.security.NodeSecurity;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
+import io.cedarleaf.tx.server.transport.ConnectionLimit;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.grpc.MethodDescriptor;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client port: gRPC, HTTP/JSON, health checks, metrics and the status page. */
 final class ClientServer implements AutoCloseable {
-  private static final int STREAM_WINDOW_BYTES = 8 << 20;
+  /** So large that paused calls, whose windows the memory budget bounds, never block the others. */
+  private static final int CONNECTION_WINDOW_BYTES = 1 << 30;
+
+  /** A call's window is refilled once it has fallen to this fraction. */
+  private static final float WINDOW_UPDATE_RATIO = 0.75f;
+
   private static final int MAX_STREAMS_PER_CONNECTION = 4_096;
-  private static final String STREAM_PATH =
-      "/" + CedartxGrpc.getExecuteStreamMethod().getFullMethodName();
+  private static final int MAX_ADMIN_REQUEST_BYTES = 64 << 10;
+
+  /** The port accepts one connection for each such part of the memory budget. */
+  private static final int BUDGET_BYTES_PER_CONNECTION = 32 << 10;
 
   private final Server server;
 
@@ -50,57 +54,54 @@ final class ClientServer implements AutoCloseable {
       AdminService admin,
       NodeMonitor monitor,
       Supplier<String> clusterIdSupplier) {
-    GrpcService grpc =
-        GrpcService.builder()
-            .addService(new DataService(dispatcher))
-            .addService(admin)
-            .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-            .maxRequestMessageLength(Limits.MAX_MESSAGE_BYTES)
-            .build();
+    NodeMemoryBudget budget = dispatcher.getBudget();
+    int maxConnectionCount =
+        Math.clamp(
+            budget.getLimitBytes() / BUDGET_BYTES_PER_CONNECTION,
+            1,
+            ConnectionLimit.getDescriptorLimit() / 2);
+    var connections = new ConnectionLimit(maxConnectionCount);
     ServerBuilder builder =
         Server.builder()
             .workerGroup(
                 new ClientPortThreads(threadCount, dispatcher::getUnansweredCount),
                 /* shutdownOnStop= */ true)
-            .childChannelPipelineCustomizer(ClientServer::consolidateFlushes)
+            .childChannelPipelineCustomizer(
+                pipeline -> {
+                  consolidateFlushes(pipeline);
+                  connections.addChannel(pipeline.channel());
+                })
+            // Applies only while the acceptor is ahead of the threads that close replaced
+            // connections.
+            .maxNumConnections(maxConnectionCount + maxConnectionCount / 4)
             .disableServerHeader()
             .idleTimeout(Duration.ofMinutes(5))
             .pingInterval(Duration.ofSeconds(30))
-            .http2InitialStreamWindowSize(STREAM_WINDOW_BYTES)
-            .http2InitialConnectionWindowSize(2 * STREAM_WINDOW_BYTES)
-            .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
             .service("/livez", (_, _) -> HttpResponse.of("ok\n"))
             .service(
                 "/readyz",
                 (_, _) ->
                     HttpResponse.of(
                         admin.checkReadiness().thenApply(ClientServer::formatReadiness)));
+    configureHttp2(builder);
     monitor.registerRoutes(builder);
-    HttpService streams =
-        (context, request) -> {
-          Grant grant = Grant.findGrant(context);
-          return RequestStream.serveCall(
-              context,
-              request,
-              (batch, receiver) -> dispatcher.executeBatch(batch, grant, receiver),
-              dispatcher.getStageMetrics());
-        };
-    // A stream has no limit on its bytes or duration; each of its messages and requests has one.
-    grpc.routes()
-        .forEach(
-            route ->
-                builder
-                    .route()
-                    .addRoute(route)
-                    .maxRequestLength(0)
-                    .requestTimeoutMillis(0)
-                    .build(route.patternString().equals(STREAM_PATH) ? streams : grpc));
+    addDataRoute(builder, CedartxGrpc.getExecuteMethod(), dispatcher);
+    addDataRoute(builder, CedartxGrpc.getExecuteStreamMethod(), dispatcher);
+    GrpcService adminGrpc =
+        GrpcService.builder()
+            .addService(admin)
+            .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+            .maxRequestMessageLength(MAX_ADMIN_REQUEST_BYTES)
+            .build();
+    adminGrpc
+        .routes()
+        .forEach(route -> builder.route().addRoute(route).requestTimeoutMillis(0).build(adminGrpc));
     if (security == null) {
       builder.http(address);
     } else {
       security.secureClientPort(builder, address);
     }
-    HttpApi.registerRoutes(builder, dispatcher);
+    HttpApi.registerRoutes(builder, dispatcher, budget);
     // Runs before authentication: another cluster would report the client's token as unknown.
     builder.decorator(new ClusterIdGuard(clusterIdSupplier));
     server = builder.build();
@@ -120,6 +121,29 @@ final class ClientServer implements AutoCloseable {
     server.close();
   }
 
+  static void configureHttp2(ServerBuilder builder) {
+    builder
+        .http2InitialStreamWindowSize(RequestStream.WINDOW_BYTES)
+        .http2StreamWindowUpdateRatio(WINDOW_UPDATE_RATIO)
+        // Each expired deadline is a reset. A request stays charged after its reset, so a flood
+        // of them is bounded without closing the connection.
+        .http2MaxResetFramesPerWindow(0, 0)
+        .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
+        .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION);
+  }
+
+  /** A call has no limit on its bytes or duration; each of its messages and requests has one. */
+  private static void addDataRoute(
+      ServerBuilder builder, MethodDescriptor<?, ?> method, RequestDispatcher dispatcher) {
+    boolean unary = method.getType() == MethodDescriptor.MethodType.UNARY;
+    builder
+        .route()
+        .post("/" + method.getFullMethodName())
+        .maxRequestLength(0)
+        .requestTimeoutMillis(0)
+        .build(new DataService(unary, dispatcher));
+  }
+
   /** Armeria flushes a response's headers and its body separately, which would be two packets. */
   private static void consolidateFlushes(ChannelPipeline pipeline) {
     pipeline.addFirst(
@@ -137,36 +161,29 @@ final class ClientServer implements AutoCloseable {
             "not ready; run 'cedartx status' for the cause\n");
   }
 
-  /** The unary method. {@link RequestStream} serves the streaming one. */
-  private static final class DataService extends CedartxGrpc.CedartxImplBase {
-    private final RequestDispatcher dispatcher;
+  private record DataService(boolean unary, RequestDispatcher dispatcher) implements HttpService {
+    /**
+     * Armeria resets a call that is refused while its client still sends. If the reset follows the
+     * status at once, stock clients report CANCELLED in place of the status.
+     */
+    private static final ServiceOptions OPTIONS =
+        ServiceOptions.builder().closeHttp2StreamDelayMillis(5_000).build();
 
-    DataService(RequestDispatcher dispatcher) {
-      this.dispatcher = dispatcher;
+    @Override
+    public ServiceOptions options() {
+      return OPTIONS;
     }
 
     @Override
-    public void execute(Request request, StreamObserver<Response> observer) {
-      // With a cancel handler, answering a cancelled call does not throw.
-      ((ServerCallStreamObserver<Response>) observer).setOnCancelHandler(() -> {});
-      ServiceRequestContext context = ServiceRequestContext.current();
-      Executor callThread = context.eventLoop().withoutContext();
-      Consumer<Response> callback =
-          response ->
-              callThread.execute(
-                  () -> {
-                    observer.onNext(response);
-                    observer.onCompleted();
-                  });
-      try {
-        dispatcher.execute(request, Grant.findGrant(context), callback);
-      } catch (InvalidRequestException exception) {
-        callback.accept(
-            Response.newBuilder()
-                .setRequestId(request.getRequestId())
-                .setRefusal(exception.toRefusal())
-                .build());
-      }
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+      Grant grant = Grant.findGrant(context);
+      RequestStream.MessageExecutor executor =
+          unary
+              ? (message, receiver) -> dispatcher.executeRequest(message, grant, receiver)
+              : (message, receiver) -> dispatcher.executeBatch(message, grant, receiver);
+      return new RequestStream(
+              context, unary, executor, dispatcher.getBudget(), dispatcher.getStageMetrics())
+          .serveCall(request);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,6 +32,7 @@ final class LoopGroup implements Closeable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerSecurity security;
   private final StageMetrics stageMetrics;
+  private final NodeMemoryBudget budget;
   private final RocksResources resources;
   private final LoopOptions options;
   private final long incarnation = new SecureRandom().nextLong();
@@ -44,12 +46,14 @@ final class LoopGroup implements Closeable {
       LoopOptions baseOptions,
       PeerSecurity security,
       StageMetrics stageMetrics,
+      NodeMemoryBudget budget,
       Consumer<Throwable> fatalErrorHandler) {
     this.metadata = metadata;
     this.maps = maps;
     this.directory = directory;
     this.security = security;
     this.stageMetrics = stageMetrics;
+    this.budget = budget;
     this.fatalErrorHandler = fatalErrorHandler;
     resources =
         new RocksResources(
@@ -123,7 +127,7 @@ final class LoopGroup implements Closeable {
     var identity =
         new LoopIdentity(metadata.getNodeId(), loopIndex, metadata.getLoopCount(), incarnation);
     return new LoopThread(
-        identity, options, maps, threads::get, security, stageMetrics, fatalErrorHandler);
+        identity, options, maps, threads::get, security, stageMetrics, budget, fatalErrorHandler);
   }
 
   private CompletableFuture<Void> startThread(int loopIndex) throws IOException {

@@ -19,6 +19,7 @@ import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.server.transport.Sockets;
 import io.cedarleaf.tx.server.transport.TurnEventLoop;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
@@ -59,6 +60,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final IntFunction<LoopThread> siblings;
   private final PeerSecurity security;
   private final StageMetrics stageMetrics;
+  private final NodeMemoryBudget budget;
   private final Consumer<Throwable> fatalErrorHandler;
   private final TurnEventLoop eventLoop;
   private final ExecutorService diskThreads;
@@ -83,6 +85,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       IntFunction<LoopThread> siblings,
       PeerSecurity security,
       StageMetrics stageMetrics,
+      NodeMemoryBudget budget,
       Consumer<Throwable> fatalErrorHandler) {
     this.identity = identity;
     this.options = options;
@@ -90,6 +93,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     this.siblings = siblings;
     this.security = security;
     this.stageMetrics = stageMetrics;
+    this.budget = budget;
     this.fatalErrorHandler = fatalErrorHandler;
     eventLoop =
         Sockets.createTurnEventLoop("loop-" + identity.loopIndex(), () -> turnIntervalNanos);
@@ -201,6 +205,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public long getEpochMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public NodeMemoryBudget getMemoryBudget() {
+    return budget;
   }
 
   @Override

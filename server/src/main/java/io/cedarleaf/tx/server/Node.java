@@ -22,7 +22,9 @@ import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
+import io.netty.util.internal.PlatformDependent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,7 +47,10 @@ public final class Node implements Closeable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Closer resources = Closer.create();
   private final RequestMetrics metrics = new RequestMetrics();
-  private final RequestDispatcher dispatcher = new RequestDispatcher(metrics);
+  private final NodeMemoryBudget budget =
+      NodeMemoryBudget.createForProcess(
+          Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
+  private final RequestDispatcher dispatcher = new RequestDispatcher(metrics, budget);
   private final AdminService admin;
   private final CountDownLatch decommissioned = new CountDownLatch(1);
   private @Nullable LoopGroup loops;
@@ -117,7 +122,7 @@ public final class Node implements Closeable {
     resources.register(peerServer::close);
     var monitor =
         new NodeMonitor(
-            metrics, admin::collectStatus, config.dataDirectory(), peerServer, security);
+            metrics, budget, admin::collectStatus, config.dataDirectory(), peerServer, security);
     peerServer.serveReports(monitor::collectReport);
     // Its classes take over a second to load, which overlaps the recovery and the elections.
     CompletableFuture<ClientServer> clientServer =
@@ -155,6 +160,7 @@ public final class Node implements Closeable {
                 loopOptions,
                 peerSecurity,
                 metrics.getStageMetrics(),
+                budget,
                 fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;

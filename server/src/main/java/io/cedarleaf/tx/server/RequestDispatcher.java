@@ -13,27 +13,33 @@ import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.security.Grant;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.cedarleaf.tx.transaction.gateway.ResponseSink;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Hands serialized client requests to the event loops, through bounded queues. Thread-safe. */
+/**
+ * Hands serialized client requests to the event loops, and charges each to the memory budget until
+ * its response. Thread-safe.
+ */
 final class RequestDispatcher implements RequestExecutor {
   private static final int MAX_BATCH_REQUEST_COUNT = 65_536;
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
 
-  /** Charged in addition to a request's size, which bounds a queue to 16,384 requests. */
-  private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+  /** Charged in addition to a request's size, for the objects that track it. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
+  private static final int MAX_SMALL_CHARGE_BYTES = 16 << 10;
 
   private static final int REQUEST_TAG =
       (RequestBatch.REQUESTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
@@ -45,30 +51,33 @@ final class RequestDispatcher implements RequestExecutor {
   }
 
   /** Only the loop's thread uses view. */
-  private record LoopQueue(LoopThread thread, AtomicLong queuedBytes, RequestView view) {}
+  private record LoopQueue(LoopThread thread, RequestView view) {}
 
   private record Routing(List<LoopQueue> queues, int shardCount) {}
 
   private final RequestMetrics metrics;
+  private final NodeMemoryBudget budget;
   private final LongAdder unansweredCount = new LongAdder();
   private volatile Routing currentRouting = new Routing(List.of(), 0);
 
-  RequestDispatcher(RequestMetrics metrics) {
+  RequestDispatcher(RequestMetrics metrics, NodeMemoryBudget budget) {
     this.metrics = metrics;
+    this.budget = budget;
   }
 
   /** Starts to accept requests. Until then they are refused as UNAVAILABLE. */
   void attachLoops(List<LoopThread> threads, int shardCount) {
     currentRouting =
         new Routing(
-            threads.stream()
-                .map(t -> new LoopQueue(t, new AtomicLong(), new RequestView()))
-                .toList(),
-            shardCount);
+            threads.stream().map(t -> new LoopQueue(t, new RequestView())).toList(), shardCount);
   }
 
   StageMetrics getStageMetrics() {
     return metrics.getStageMetrics();
+  }
+
+  NodeMemoryBudget getBudget() {
+    return budget;
   }
 
   long getUnansweredCount() {
@@ -85,6 +94,17 @@ final class RequestDispatcher implements RequestExecutor {
             (response, _) -> callback.accept(response.decode()));
     dispatch.addRequest(view);
     dispatch.enqueueBatches();
+  }
+
+  /** Like executeBatch, for a buffer with one serialized Request. */
+  int executeRequest(ByteBuf request, @Nullable Grant grant, ResponseReceiver receiver) {
+    int offset = request.arrayOffset() + request.readerIndex();
+    var dispatch = new Dispatch(request, grant, receiver);
+    dispatch.addRequest(
+        new RequestView(/* maxElementCount= */ 1)
+            .wrap(request.array(), offset, request.readableBytes()));
+    dispatch.enqueueBatches();
+    return 1;
   }
 
   /**
@@ -126,11 +146,19 @@ final class RequestDispatcher implements RequestExecutor {
     private final Routing routing = currentRouting;
     private final @Nullable LoopBatch[] batches = new LoopBatch[routing.queues().size()];
     private final long startNanos = System.nanoTime();
+    private final List<ClientResponse> refusals = new ArrayList<>();
     private final ByteBuf buffer;
     private final @Nullable Grant grant;
     private final ResponseReceiver receiver;
 
+    /** Read once, so that a request costs no access to shared memory. */
+    private long freeBytes = budget.getFreeBytes();
+
+    /** The part of buffer that is in no accepted request, but is retained with them. */
+    private long unusedBytes;
+
     Dispatch(ByteBuf buffer, @Nullable Grant grant, ResponseReceiver receiver) {
+      this.unusedBytes = buffer.readableBytes();
       this.buffer = buffer;
       this.grant = grant;
       this.receiver = receiver;
@@ -146,32 +174,41 @@ final class RequestDispatcher implements RequestExecutor {
         refuseRequest(request, RefusalCode.UNAVAILABLE, "the node is starting");
         return;
       }
+      int length = request.getBytes().getLength();
+      long chargeBytes = budget.estimateCharge(length) + REQUEST_OVERHEAD_BYTES;
+      if (!budget.checkHeadroom(freeBytes - chargeBytes, chargeBytes)) {
+        refuseRequest(request, RefusalCode.OVERLOADED, budget.describeShortage("the request"));
+        return;
+      }
+      freeBytes -= chargeBytes;
+      unusedBytes -= length;
       int loopIndex = request.getPreferredGroup(routing.shardCount()) % batches.length;
       LoopBatch batch = batches[loopIndex];
       if (batch == null) {
-        LoopQueue queue = routing.queues().get(loopIndex);
-        if (queue.queuedBytes().get() >= MAX_QUEUED_BYTES) {
-          refuseRequest(request, RefusalCode.OVERLOADED, "the node's request queue is full");
-          return;
-        }
-        batch = new LoopBatch(this, queue);
+        batch = new LoopBatch(this, routing.queues().get(loopIndex));
         batches[loopIndex] = batch;
       }
-      batch.addRequest(request.getBytes().getOffset(), request.getBytes().getLength());
+      batch.addRequest(request.getBytes().getOffset(), length, chargeBytes);
     }
 
+    /** Nothing is run or answered before this, so a malformed batch has no responses. */
     void enqueueBatches() {
+      for (int index = 0; index < refusals.size(); index++) {
+        metrics.recordResponse(refusals.get(index), 0);
+        receiver.acceptResponse(refusals.get(index), Runnable::run);
+      }
+      refusals.clear();
       for (LoopBatch batch : batches) {
         if (batch != null) {
+          batch.largeChargeBytes += unusedBytes;
+          unusedBytes = 0;
           batch.enqueueRequests();
         }
       }
     }
 
     private void refuseRequest(RequestView request, RefusalCode code, String message) {
-      ClientResponse response = ClientResponse.createRefusal(request, code, message);
-      metrics.recordResponse(response, 0);
-      receiver.acceptResponse(response, Runnable::run);
+      refusals.add(ClientResponse.createRefusal(request, code, message));
     }
   }
 
@@ -183,7 +220,14 @@ final class RequestDispatcher implements RequestExecutor {
     /** The offset in the buffer's array and the length of each request. */
     private final IntArrayList ranges = new IntArrayList();
 
-    private long chargedBytes;
+    /** Released in proportion whenever half of chargedCount requests have been answered. */
+    private long smallChargeBytes;
+
+    /** Released with the last response, since a response does not tell its request's size. */
+    private long largeChargeBytes;
+
+    private int chargedCount;
+    private int remainingCount;
     private long enqueueNanos;
 
     LoopBatch(Dispatch dispatch, LoopQueue queue) {
@@ -191,22 +235,27 @@ final class RequestDispatcher implements RequestExecutor {
       this.queue = queue;
     }
 
-    void addRequest(int offset, int length) {
+    void addRequest(int offset, int length, long chargeBytes) {
       ranges.addInt(offset);
       ranges.addInt(length);
-      chargedBytes += length + REQUEST_OVERHEAD_BYTES;
+      chargedCount++;
+      remainingCount++;
+      if (chargeBytes <= MAX_SMALL_CHARGE_BYTES) {
+        smallChargeBytes += chargeBytes;
+      } else {
+        largeChargeBytes += chargeBytes;
+      }
     }
 
     void enqueueRequests() {
       dispatch.buffer.retain();
       enqueueNanos = System.nanoTime();
       unansweredCount.add(ranges.size() / 2);
-      queue.queuedBytes().addAndGet(chargedBytes);
+      budget.forceCharge(Use.REQUESTS, smallChargeBytes + largeChargeBytes);
       queue.thread().runOnLoop(this::submitRequests);
     }
 
     private void submitRequests(NodeLoop loop) {
-      queue.queuedBytes().addAndGet(-chargedBytes);
       long queueNanos = System.nanoTime() - enqueueNanos;
       byte[] array = dispatch.buffer.array();
       for (int index = 0; index < ranges.size(); index += 2) {
@@ -226,8 +275,18 @@ final class RequestDispatcher implements RequestExecutor {
     @Override
     public void acceptResponse(ClientResponse response) {
       unansweredCount.decrement();
+      if (--remainingCount <= chargedCount / 2) {
+        releaseAnswered();
+      }
       metrics.recordResponse(response, queue.thread().getNowNanos() - dispatch.startNanos);
       dispatch.receiver.acceptResponse(response, queue.thread().getEventLoop());
+    }
+
+    private void releaseAnswered() {
+      long answeredBytes = smallChargeBytes - smallChargeBytes * remainingCount / chargedCount;
+      smallChargeBytes -= answeredBytes;
+      chargedCount = remainingCount;
+      budget.release(Use.REQUESTS, answeredBytes + (remainingCount == 0 ? largeChargeBytes : 0));
     }
   }
 }

@@ -17,4 +17,12 @@ public interface RequestExecutor {
    * @throws InvalidRequestException if request cannot be serialized; callback is then not called
    */
   void execute(Request request, @Nullable Grant grant, Consumer<Response> callback);
+
+  /** Returns whether the result of a request of type may be replaced with a refusal. */
+  static boolean isReadOnly(Request.BodyCase type) {
+    return switch (type) {
+      case READ, SCAN, INSPECT -> true;
+      default -> false;
+    };
+  }
 }

@@ -1,145 +1,141 @@
 package io.cedarleaf.tx.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.HttpHeadersBuilder;
+import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
-import com.linecorp.armeria.common.grpc.protocol.ArmeriaMessageDeframer;
-import com.linecorp.armeria.common.grpc.protocol.ArmeriaStatusException;
-import com.linecorp.armeria.common.grpc.protocol.Decompressor;
-import com.linecorp.armeria.common.grpc.protocol.DeframedMessage;
 import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
 import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
 import com.linecorp.armeria.common.stream.SubscriptionOption;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.server.RequestDispatcher.ResponseReceiver;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 
 /**
- * One ExecuteStream call, served on gRPC's framing without its marshalling. Everything but
- * acceptResponse runs on the call's thread.
+ * One Execute or ExecuteStream call, served on gRPC's framing without its marshalling. Everything
+ * but acceptResponse runs on the call's thread.
  *
- * <p>A client that does not read cannot exhaust memory: once responses pile up, the stream stops
- * reading requests.
+ * <p>The call stops reading requests while its responses pile up, or while the memory budget has no
+ * room for its next message. The client can then still fill the call's flow-control window, so that
+ * is charged instead.
  */
-final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiver {
+final class RequestStream implements Subscriber<HttpObject>, ResponseReceiver {
+  static final int WINDOW_BYTES = 4 << 20;
+
   private static final long PAUSE_BACKLOG_BYTES = 4 << 20;
-  private static final String GZIP = "gzip";
+  private static final int MEMORY_RETRY_MILLIS = 5;
+
+  /** Longer than it takes {@link CallMemory} to abort stalled calls. */
+  private static final int MEMORY_TIMEOUT_MILLIS = 10_000;
+
   private static final ResponseHeaders HEADERS =
       ResponseHeaders.builder(HttpStatus.OK)
           .contentType(GrpcSerializationFormats.PROTO.mediaType())
-          .add(GrpcHeaderNames.GRPC_ACCEPT_ENCODING, GZIP)
+          .add(GrpcHeaderNames.GRPC_ACCEPT_ENCODING, MessageDeframer.SUPPORTED_ENCODINGS)
           .build();
 
   /** See {@link RequestDispatcher#executeBatch}. */
-  interface BatchExecutor {
-    int executeBatch(ByteBuf batch, ResponseReceiver receiver) throws IOException;
+  interface MessageExecutor {
+    int executeMessage(ByteBuf message, ResponseReceiver receiver) throws IOException;
   }
 
-  private final BatchExecutor executor;
+  private final boolean unary;
+  private final MessageExecutor executor;
   private final StageMetrics stageMetrics;
   private final EventLoop callThread;
-  private final ByteBufAllocator allocator;
+  private final CallMemory memory;
+  private final MessageDeframer deframer;
   private final ResponseBacklog backlog;
   private final HttpResponseWriter output = HttpResponse.streaming();
   private final AtomicBoolean sendScheduled = new AtomicBoolean();
   private @Nullable Subscription input;
+
+  /** The part of the body that is being read. Between tasks, it is null unless input is paused. */
+  private @Nullable ByteBuf chunk;
+
+  /** Set once no further request will be read. The call ends when all are answered. */
+  private @Nullable Status endStatus;
+
   private long requestCount;
-  private boolean batchRequested;
+  private int memoryWaitMillis;
   private boolean inputEnded;
+  private boolean windowCharged;
   private boolean outputBlocked;
 
-  private RequestStream(
-      ServiceRequestContext context, BatchExecutor executor, StageMetrics stageMetrics) {
-    this.stageMetrics = stageMetrics;
+  /** A unary call has one Request and one Response. Any other has batches of them. */
+  RequestStream(
+      ServiceRequestContext context,
+      boolean unary,
+      MessageExecutor executor,
+      NodeMemoryBudget budget,
+      StageMetrics stageMetrics) {
+    this.unary = unary;
     this.executor = executor;
+    this.stageMetrics = stageMetrics;
     callThread = context.eventLoop().withoutContext();
-    allocator = context.alloc();
-    backlog = new ResponseBacklog(allocator);
+    memory = CallMemory.open(context, budget);
+    String encoding = context.request().headers().get(GrpcHeaderNames.GRPC_ENCODING, "identity");
+    deframer = new MessageDeframer(context.alloc(), memory, encoding);
+    backlog = new ResponseBacklog(context.alloc(), memory, unary);
   }
 
-  static HttpResponse serveCall(
-      ServiceRequestContext context,
-      HttpRequest request,
-      BatchExecutor executor,
-      StageMetrics stageMetrics) {
-    var stream = new RequestStream(context, executor, stageMetrics);
-    stream.output.write(HEADERS);
-    var _ =
-        stream
-            .output
-            .whenComplete()
-            .whenCompleteAsync((_, _) -> stream.releaseResources(), stream.callThread);
-    var deframer = new ArmeriaMessageDeframer(Limits.MAX_MESSAGE_BYTES);
-    if (GZIP.equals(request.headers().get(GrpcHeaderNames.GRPC_ENCODING))) {
-      deframer.decompressor(new GzipDecompressor());
-    }
-    request
-        .decode(deframer, stream.allocator)
-        .subscribe(stream, stream.callThread, SubscriptionOption.WITH_POOLED_OBJECTS);
-    return stream.output;
+  HttpResponse serveCall(HttpRequest request) {
+    output.write(HEADERS);
+    var _ = output.whenComplete().whenCompleteAsync((_, _) -> releaseResources(), callThread);
+    request.subscribe(this, callThread, SubscriptionOption.WITH_POOLED_OBJECTS);
+    return output;
   }
 
   @Override
   public void onSubscribe(Subscription subscription) {
     input = subscription;
-    requestBatch();
+    subscription.request(1);
   }
 
   @Override
-  public void onNext(DeframedMessage message) {
-    batchRequested = false;
-    ByteBuf batch = Unpooled.EMPTY_BUFFER;
-    try (message) {
-      batch = copyToHeap(message);
-      requestCount += executor.executeBatch(batch, this);
-    } catch (IOException | ArmeriaStatusException exception) {
-      onError(exception);
-    } finally {
-      batch.release();
+  public void onNext(HttpObject object) {
+    if (object instanceof HttpData data) {
+      chunk = data.byteBuf();
+      memory.recordInput(data.length());
     }
-    requestBatch();
+    readInput();
   }
 
   @Override
   public void onError(Throwable error) {
-    Status status =
-        switch (error) {
-          case ArmeriaStatusException framing -> Status.fromCodeValue(framing.getCode());
-          case IOException _ -> Status.INVALID_ARGUMENT;
-          default -> Status.CANCELLED;
-        };
-    finishCall(status.withDescription(error.getMessage()));
+    finishCall(Status.CANCELLED.withDescription(error.getMessage()));
   }
 
   @Override
   public void onComplete() {
     inputEnded = true;
-    writeMessages();
+    if (chunk == null) {
+      readInput();
+    }
   }
 
   @Override
@@ -151,12 +147,92 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
     }
   }
 
-  /** CodedInputStream decodes in place only over an array. */
-  private ByteBuf copyToHeap(DeframedMessage message) throws IOException {
-    ByteBuf content = message.buf();
-    return content == null
-        ? Unpooled.buffer().writeBytes(requireNonNull(message.stream()).readAllBytes())
-        : allocator.heapBuffer(content.readableBytes()).writeBytes(content);
+  private void readInput() {
+    try {
+      if (endStatus == null && !readChunk()) {
+        pauseInput();
+        return;
+      }
+    } catch (StatusException exception) {
+      endInput(exception.getStatus());
+    }
+    releaseChunk();
+    if (!inputEnded) {
+      requireNonNull(input).request(1);
+    } else if (deframer.hasPartialMessage() || (unary && requestCount == 0)) {
+      endInput(Status.INTERNAL.withDescription("the call ended before the end of a message"));
+    } else {
+      endInput(Status.OK);
+    }
+  }
+
+  /** Returns false if the rest of the chunk must wait. */
+  private boolean readChunk() throws StatusException {
+    while (chunk != null && (chunk.isReadable() || deframer.isWaitingForMemory())) {
+      if (!deframer.hasPartialMessage() && backlog.getSizeBytes() >= PAUSE_BACKLOG_BYTES) {
+        return false;
+      }
+      ByteBuf message = deframer.readMessage(chunk);
+      if (message != null) {
+        executeMessage(message);
+      } else if (deframer.isWaitingForMemory()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void executeMessage(ByteBuf message) throws StatusException {
+    memoryWaitMillis = 0;
+    try {
+      if (unary && requestCount > 0) {
+        throw Status.INTERNAL.withDescription("a unary call has a second message").asException();
+      }
+      requestCount += executor.executeMessage(message, this);
+    } catch (IOException exception) {
+      throw Status.INVALID_ARGUMENT.withDescription(exception.getMessage()).asException();
+    } finally {
+      message.release();
+    }
+  }
+
+  private void pauseInput() throws StatusException {
+    windowCharged = windowCharged || memory.tryCharge(Use.PAUSED_INPUT, WINDOW_BYTES);
+    if (!windowCharged || memoryWaitMillis >= MEMORY_TIMEOUT_MILLIS) {
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription(memory.getBudget().describeShortage("the call's next message"))
+          .asException();
+    }
+    if (deframer.isWaitingForMemory()) {
+      memoryWaitMillis += MEMORY_RETRY_MILLIS;
+      var _ = callThread.schedule(this::resumeInput, MEMORY_RETRY_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void resumeInput() {
+    if (chunk != null) {
+      // This also reads the chunks that Armeria has queued, unless input is paused again.
+      readInput();
+      if (chunk == null) {
+        windowCharged = false;
+        memory.releaseAll(Use.PAUSED_INPUT);
+      }
+    }
+  }
+
+  private void endInput(Status status) {
+    if (endStatus == null) {
+      endStatus = status;
+      deframer.discardMessage();
+      finishIfAnswered();
+    }
+  }
+
+  private void releaseChunk() {
+    if (chunk != null) {
+      chunk.release();
+      chunk = null;
+    }
   }
 
   private void sendResponses(long firstResponseNanos) {
@@ -168,29 +244,34 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
   private void writeMessages() {
     ByteBuf message;
     while (!outputBlocked && (message = backlog.takeMessage()) != null) {
+      int chargedBytes = message.capacity();
       // A closed output releases the message.
       var _ = output.tryWrite(HttpData.wrap(message));
       CompletableFuture<Void> consumed = output.whenConsumed();
-      if (!consumed.isDone()) {
+      if (consumed.isDone()) {
+        memory.release(Use.RESPONSES, chargedBytes);
+      } else {
         outputBlocked = true;
-        var _ = consumed.thenRunAsync(this::resumeWriting, callThread);
+        var _ = consumed.thenRunAsync(() -> resumeWriting(chargedBytes), callThread);
       }
     }
-    if (inputEnded && backlog.getAddedCount() == requestCount && backlog.getSizeBytes() == 0) {
-      finishCall(Status.OK);
+    finishIfAnswered();
+    if (!deframer.isWaitingForMemory()) {
+      resumeInput();
     }
-    requestBatch();
   }
 
-  private void resumeWriting() {
+  private void resumeWriting(int chargedBytes) {
+    memory.release(Use.RESPONSES, chargedBytes);
     outputBlocked = false;
     writeMessages();
   }
 
-  private void requestBatch() {
-    if (!batchRequested && output.isOpen() && backlog.getSizeBytes() < PAUSE_BACKLOG_BYTES) {
-      batchRequested = true;
-      requireNonNull(input).request(1);
+  private void finishIfAnswered() {
+    if (endStatus != null
+        && backlog.getAddedCount() == requestCount
+        && backlog.getSizeBytes() == 0) {
+      finishCall(endStatus);
     }
   }
 
@@ -208,21 +289,14 @@ final class RequestStream implements Subscriber<DeframedMessage>, ResponseReceiv
   }
 
   private void releaseResources() {
+    if (endStatus == null) {
+      endStatus = Status.CANCELLED;
+    }
+    releaseChunk();
+    deframer.discardMessage();
     backlog.close();
     if (input != null) {
       input.cancel();
-    }
-  }
-
-  private static final class GzipDecompressor implements Decompressor {
-    @Override
-    public String getMessageEncoding() {
-      return GZIP;
-    }
-
-    @Override
-    public InputStream decompress(InputStream compressed) throws IOException {
-      return new GZIPInputStream(compressed);
     }
   }
 }

@@ -1,7 +1,10 @@
 package io.cedarleaf.tx.server;
 
+import static io.cedarleaf.tx.server.MessageDeframer.HEADER_BYTES;
+
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.cedarleaf.tx.transaction.runtime.WireWriter;
 import io.netty.buffer.ByteBuf;
@@ -11,16 +14,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unsent responses of one stream, serialized as gRPC messages of type ResponseBatch. Above a
- * bound, the results of reads are replaced with OVERLOADED. Thread-safe.
+ * The unsent responses of one call, serialized as gRPC messages. The result of a read for which the
+ * memory budget has no room is replaced with OVERLOADED. Thread-safe.
  */
 final class ResponseBacklog {
-  private static final long MAX_SIZE_BYTES = 128 << 20;
-  private static final int MIN_BUFFER_BYTES = 64 << 10;
+  private static final int MIN_BATCH_BYTES = 64 << 10;
 
-  /** A compression flag, and the message's length in 4 big-endian bytes. */
-  private static final int MESSAGE_HEADER_BYTES = 5;
-
+  private final CallMemory memory;
+  private final boolean unary;
   private final ByteBufAllocator allocator;
   private final ArrayDeque<ByteBuf> messages = new ArrayDeque<>();
   private final UnsafeBuffer lastMessageView = new UnsafeBuffer(new byte[0]);
@@ -29,8 +30,11 @@ final class ResponseBacklog {
   private long addedCount;
   private boolean closed;
 
-  ResponseBacklog(ByteBufAllocator allocator) {
+  /** A message is a Response if unary is set, and otherwise a ResponseBatch. */
+  ResponseBacklog(ByteBufAllocator allocator, CallMemory memory, boolean unary) {
     this.allocator = allocator;
+    this.memory = memory;
+    this.unary = unary;
   }
 
   synchronized void addResponse(ClientResponse response) {
@@ -38,21 +42,23 @@ final class ResponseBacklog {
       return;
     }
     addedCount++;
-    writeResponse(
-        sizeBytes > MAX_SIZE_BYTES && isReadOnly(response)
-            ? response.toRefusal(
-                RefusalCode.OVERLOADED, "the client has not read earlier responses")
-            : response);
+    if (!tryWriteResponse(response, RequestExecutor.isReadOnly(response.getRequestType()))) {
+      String message = memory.getBudget().describeShortage("the result");
+      tryWriteResponse(response.toRefusal(RefusalCode.OVERLOADED, message), /* refusable= */ false);
+    }
   }
 
-  /** Returns the oldest message, which the caller must release, or null. */
+  /**
+   * Returns the oldest message, or null. The caller must release it, and then its capacity's
+   * charge.
+   */
   synchronized @Nullable ByteBuf takeMessage() {
     ByteBuf message = messages.poll();
     if (message == null) {
       return null;
     }
     sizeBytes -= message.capacity();
-    return message.setInt(1, message.writerIndex() - MESSAGE_HEADER_BYTES);
+    return message.setInt(1, message.writerIndex() - HEADER_BYTES);
   }
 
   synchronized long getSizeBytes() {
@@ -72,28 +78,31 @@ final class ResponseBacklog {
     sizeBytes = 0;
   }
 
-  private void writeResponse(ClientResponse response) {
+  private boolean tryWriteResponse(ClientResponse response, boolean refusable) {
     int responseBytes = response.getSerializedSize();
     int fieldBytes =
-        WireWriter.computeDelimitedSize(ResponseBatch.RESPONSES_FIELD_NUMBER, responseBytes);
+        unary
+            ? responseBytes
+            : WireWriter.computeDelimitedSize(ResponseBatch.RESPONSES_FIELD_NUMBER, responseBytes);
     ByteBuf message = messages.peekLast();
     if (message == null || message.writableBytes() < fieldBytes) {
-      message =
-          allocator.directBuffer(Math.max(MIN_BUFFER_BYTES, MESSAGE_HEADER_BYTES + fieldBytes));
-      messages.add(message.writeZero(MESSAGE_HEADER_BYTES));
-      sizeBytes += message.capacity();
-      lastMessageView.wrap(message.nioBuffer(0, message.capacity()).slice());
+      int capacity = Math.max(unary ? 0 : MIN_BATCH_BYTES, HEADER_BYTES + fieldBytes);
+      if (!refusable) {
+        memory.forceCharge(Use.RESPONSES, capacity);
+      } else if (!memory.tryCharge(Use.RESPONSES, capacity)) {
+        return false;
+      }
+      message = allocator.directBuffer(capacity);
+      messages.add(message.writeZero(HEADER_BYTES));
+      sizeBytes += capacity;
+      lastMessageView.wrap(message.nioBuffer(0, capacity).slice());
     }
     writer.wrap(lastMessageView, message.writerIndex());
-    writer.beginDelimited(ResponseBatch.RESPONSES_FIELD_NUMBER, responseBytes);
+    if (!unary) {
+      writer.beginDelimited(ResponseBatch.RESPONSES_FIELD_NUMBER, responseBytes);
+    }
     response.writeTo(lastMessageView, writer.getOffset());
     message.writerIndex(message.writerIndex() + fieldBytes);
-  }
-
-  private static boolean isReadOnly(ClientResponse response) {
-    return switch (response.getRequestType()) {
-      case READ, SCAN, INSPECT -> true;
-      default -> false;
-    };
+    return true;
   }
 }

@@ -1,12 +1,21 @@
 package io.cedarleaf.tx.server;
 
+import static io.cedarleaf.tx.server.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.WebClient;
 import com.linecorp.armeria.client.grpc.GrpcClients;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpRequestWriter;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -17,23 +26,30 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.cedarleaf.tx.server.RequestDispatcher.ResponseReceiver;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
+import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls the stream over loopback with a generated gRPC stub. */
@@ -41,13 +57,23 @@ class RequestStreamTest {
   private static final Response LARGE_BODY =
       Response.newBuilder().setDigest(ByteString.copyFrom(new byte[8 << 20])).build();
 
-  /** Has no loops, so it refuses each request. */
-  private final RequestDispatcher dispatcher = new RequestDispatcher(new RequestMetrics());
+  private final NodeMemoryBudget budget = new NodeMemoryBudget(195 << 20);
 
+  /** Has no loops, so it refuses each request. */
+  private final RequestDispatcher dispatcher = new RequestDispatcher(new RequestMetrics(), budget);
+
+  /** Its calls share one connection. */
+  private final ClientFactory clients =
+      ClientFactory.builder().http2InitialConnectionWindowSize(1 << 30).build();
+
+  private final List<TestCall> calls = new ArrayList<>();
   private Server server;
 
   @AfterEach
-  void closeServer() {
+  void closeServer() throws Exception {
+    calls.forEach(call -> call.stream.cancel("the test has ended", null));
+    var _ = clients.closeAsync();
+    waitUntil(() -> budget.getFreeBytes() == budget.getLimitBytes());
     var _ = server.closeAsync();
   }
 
@@ -92,9 +118,7 @@ class RequestStreamTest {
   @ValueSource(strings = {"identity", "gzip"})
   void failsCallWithOversizedMessage(String encoding) {
     TestCall call = startCall(encoding, this::dispatchBatch);
-    var read =
-        ReadRequest.newBuilder().setCursor(ByteString.copyFrom(new byte[Limits.MAX_MESSAGE_BYTES]));
-    call.sendBatch(List.of(Request.newBuilder().setRead(read).build()));
+    call.sendBatch(List.of(createRead(Limits.MAX_MESSAGE_BYTES)));
     assertThatThrownBy(call::readToEnd).hasMessageContaining("RESOURCE_EXHAUSTED");
   }
 
@@ -128,6 +152,140 @@ class RequestStreamTest {
         .containsOnly(Response.newBuilder().setRequestId(7).build());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "identity, 0000000000 00000000, INTERNAL",
+    "identity, 0000000002 0a, INTERNAL",
+    "identity, 0200000000, INTERNAL",
+    "identity, 0100000001 00, INTERNAL",
+    "identity, 00ffffffff, RESOURCE_EXHAUSTED",
+    "gzip, 0100000004 07070707, INVALID_ARGUMENT",
+    "snappy, 0100000001 00, UNIMPLEMENTED",
+    "snappy, 0000000000, OK",
+    "deflate, 010000000a 789ce36200000016000b, OK"
+  })
+  void endsCallWithStatusOfItsFraming(String encoding, String body, Status.Code expectedCode) {
+    startServer(this::dispatchBatch);
+    HttpRequestWriter request = createRawRequest(encoding);
+    request.write(HttpData.wrap(HexFormat.of().parseHex(body.replace(" ", ""))));
+    request.close();
+
+    assertThat(sendRawRequest(request).join()).isEqualTo(expectedCode);
+  }
+
+  @Test
+  void abortsStalledUploadsForWaitingCall() throws Exception {
+    startServer(this::dispatchBatch);
+    for (int index = 0; index < 4; index++) {
+      HttpRequestWriter request = createRawRequest("identity");
+      request.write(HttpData.wrap(ByteBuffer.allocate(100).putInt(1, 8 << 20).array()));
+      var _ = sendRawRequest(request);
+    }
+    waitUntil(() -> budget.getUsedBytes(Use.REQUESTS) > 120 << 20);
+
+    TestCall large = openCall("identity");
+    large.sendBatch(List.of(createRead(8 << 20)));
+    waitUntil(() -> budget.getUsedBytes(Use.PAUSED_INPUT) > 0);
+    TestCall small = openCall("identity");
+    small.sendBatch(List.of(createRead(100)));
+
+    assertThat(small.readToEnd()).hasSize(1);
+    assertThat(large.readToEnd()).hasSize(1);
+  }
+
+  @Test
+  void boundsUnreadResponsesOfAllCallsAndAbortsTheirCalls() throws Exception {
+    var batchCount = new AtomicInteger();
+    startServer(
+        (_, receiver) -> {
+          for (int index = 0; index < 4; index++) {
+            answerRequest(receiver, Request.BodyCase.READ, LARGE_BODY);
+          }
+          batchCount.incrementAndGet();
+          return 4;
+        });
+    for (int index = 0; index < 8; index++) {
+      openCall("identity").sendBatch(List.of());
+    }
+    waitUntil(() -> batchCount.get() == 8);
+    assertThat(budget.getFreeBytes()).isGreaterThan(budget.getLimitBytes() / 4);
+
+    waitUntil(
+        () -> {
+          TestCall call = openCall("identity");
+          call.sendBatch(List.of());
+          return call.readToEnd().stream().allMatch(Response::hasDigest);
+        });
+  }
+
+  @Test
+  void servesOtherCallsOfConnectionWhileCallsArePaused() throws Exception {
+    startServer(
+        (batch, receiver) -> {
+          Response body = batch.isReadable() ? Response.getDefaultInstance() : LARGE_BODY;
+          for (int index = 0; index < 4; index++) {
+            answerRequest(receiver, Request.BodyCase.STAGE, body);
+          }
+          return 4;
+        });
+    List<TestCall> pausedCalls = Stream.generate(() -> openCall("identity")).limit(3).toList();
+    for (TestCall call : pausedCalls) {
+      call.sendBatch(List.of());
+      for (int index = 0; index < 10; index++) {
+        call.sendBatch(List.of(createRead(1 << 20)));
+      }
+    }
+    waitUntil(() -> budget.getUsedBytes(Use.PAUSED_INPUT) == 3L * RequestStream.WINDOW_BYTES);
+
+    TestCall other = openCall("identity");
+    for (int index = 0; index < 40; index++) {
+      other.sendBatch(List.of(createRead(1 << 20)));
+    }
+    assertThat(other.readToEnd()).hasSize(160);
+    for (TestCall call : pausedCalls) {
+      assertThat(call.readToEnd()).hasSize(44);
+    }
+  }
+
+  @Test
+  void keepsConnectionAfterManyCancelledCalls() throws Exception {
+    var batches = new Semaphore(0);
+    startServer(
+        (_, _) -> {
+          batches.release();
+          return 0;
+        });
+    TestCall lasting = openCall("identity");
+    for (int index = 0; index < 500; index++) {
+      TestCall call = openCall("identity");
+      call.sendBatch(List.of());
+      assertThat(batches.tryAcquire(30, SECONDS)).isTrue();
+      call.stream.cancel("the deadline has passed", null);
+    }
+    assertThat(lasting.readToEnd()).isEmpty();
+  }
+
+  private static Request createRead(int cursorBytes) {
+    var read = ReadRequest.newBuilder().setCursor(ByteString.copyFrom(new byte[cursorBytes]));
+    return Request.newBuilder().setRead(read).build();
+  }
+
+  private static HttpRequestWriter createRawRequest(String encoding) {
+    return HttpRequest.streaming(
+        RequestHeaders.of(HttpMethod.POST, "/", "grpc-encoding", encoding));
+  }
+
+  private CompletableFuture<Status.Code> sendRawRequest(HttpRequest request) {
+    return WebClient.builder("h2c://127.0.0.1:" + server.activeLocalPort())
+        .factory(clients)
+        .responseTimeoutMillis(0)
+        .build()
+        .execute(request)
+        .aggregate()
+        .thenApply(
+            reply -> Status.fromCodeValue(reply.trailers().getInt("grpc-status", -1)).getCode());
+  }
+
   private int dispatchBatch(ByteBuf batch, ResponseReceiver receiver) throws IOException {
     return dispatcher.executeBatch(batch, null, receiver);
   }
@@ -137,8 +295,13 @@ class RequestStreamTest {
     receiver.acceptResponse(new ClientResponse().reset(7, type).setMessage(body), Runnable::run);
   }
 
-  private TestCall startCall(String encoding, RequestStream.BatchExecutor executor) {
-    server =
+  private TestCall startCall(String encoding, RequestStream.MessageExecutor executor) {
+    startServer(executor);
+    return openCall(encoding);
+  }
+
+  private void startServer(RequestStream.MessageExecutor executor) {
+    ServerBuilder builder =
         Server.builder()
             .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .maxRequestLength(0)
@@ -146,13 +309,24 @@ class RequestStreamTest {
             .serviceUnder(
                 "/",
                 (context, request) ->
-                    RequestStream.serveCall(
-                        context, request, executor, dispatcher.getStageMetrics()))
-            .build();
+                    new RequestStream(
+                            context,
+                            /* unary= */ false,
+                            executor,
+                            budget,
+                            dispatcher.getStageMetrics())
+                        .serveCall(request));
+    ClientServer.configureHttp2(builder);
+    server = builder.build();
     server.start().join();
+  }
+
+  private TestCall openCall(String encoding) {
     var call = new TestCall();
+    calls.add(call);
     var _ =
         GrpcClients.builder("h2c://127.0.0.1:" + server.activeLocalPort())
+            .factory(clients)
             .maxResponseLength(0)
             .maxResponseMessageLength(Limits.MAX_MESSAGE_BYTES)
             .responseTimeoutMillis(0)

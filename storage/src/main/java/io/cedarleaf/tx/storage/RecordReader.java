@@ -38,13 +38,23 @@ final class RecordReader {
   private static final int MAX_RECORD_BYTES =
       Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + Limits.LOG_ENTRY_OVERHEAD_BYTES;
 
+  /** With its encoding, such a page is below the 4 MiB that stock gRPC clients accept. */
+  private static final int DEFAULT_SCAN_PAGE_BYTES = 3 << 20;
+
   private final int group;
   private final View view;
+  private final @Nullable LoadCharge charge;
   private long remainingBytes = Limits.MAX_RESULT_BYTES;
 
   RecordReader(int group, View view) {
+    this(group, view, null);
+  }
+
+  /** The methods that return a Response then throw what {@link LoadCharge#addBytes} throws. */
+  RecordReader(int group, View view, @Nullable LoadCharge charge) {
     this.group = group;
     this.view = view;
+    this.charge = charge;
   }
 
   Head readHead(RecordKey recordKey) {
@@ -79,6 +89,7 @@ final class RecordReader {
     if (value == null) {
       return readRecords(request, /* reservedBytes= */ 0);
     }
+    addResultBytes(value.length);
     KeyRecord.Builder record = describeRow(request.getKeys(0), recordKey, row);
     record.setValue(UnsafeByteOperations.unsafeWrap(value));
     var result = ReadResult.newBuilder().setSnapshot(request.getSnapshot()).addRecords(record);
@@ -104,7 +115,7 @@ final class RecordReader {
           row == null
               ? KeyRecord.newBuilder().setKey(key).setVersion(Versions.ofAbsentSince(snapshot))
               : readContent(key, recordKey, row));
-      remainingBytes -= Steps.getSizeBytes(key);
+      addResultBytes(Steps.getSizeBytes(key));
       if (remainingBytes < 0) {
         return createRefusal(
             RefusalCode.LIMIT_EXCEEDED,
@@ -149,15 +160,19 @@ final class RecordReader {
         Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
         if (result.getRecordsCount() == getPageSize(request.getLimit())
             || remainingBytes < MAX_RECORD_BYTES) {
-          ByteString position =
-              ByteString.copyFrom(Longs.toByteArray(snapshot)).concat(key.getItemBytes());
-          result.setCursor(CursorScope.ofScan(request).encodeCursor(position));
+          result.setCursor(encodeScanCursor(request, key));
           break;
         }
-        remainingBytes -= Steps.getSizeBytes(key);
+        addResultBytes(Steps.getSizeBytes(key));
         KeyRecord.Builder record = readContent(key, recordKey, row);
         if (record.getKind() == RecordKind.LOG) {
           readLog(record, recordKey, row, snapshot, Limits.DEFAULT_PAGE_SIZE);
+        }
+        if (request.getLimit() == 0
+            && result.getRecordsCount() > 0
+            && Limits.MAX_RESULT_BYTES - remainingBytes > DEFAULT_SCAN_PAGE_BYTES) {
+          result.setCursor(encodeScanCursor(request, key));
+          break;
         }
         result.addRecords(record);
       }
@@ -192,7 +207,7 @@ final class RecordReader {
     KeyRecord.Builder record = describeRow(key, recordKey, row);
     if (record.getKind() == RecordKind.VALUE) {
       record.setValue(UnsafeByteOperations.unsafeWrap(getCursor().getValue()));
-      remainingBytes -= record.getValue().size();
+      addResultBytes(record.getValue().size());
     } else if (record.getKind() == RecordKind.COUNTER) {
       record.setCounter(readCounter(recordKey, row).total());
     }
@@ -250,7 +265,7 @@ final class RecordReader {
                 .encodeCursor(ByteString.copyFrom(logCursor.array())));
         break;
       }
-      remainingBytes -= value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES;
+      addResultBytes(value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES);
       entries.add(createLogEntry(recordKey, row, value));
       row = filterRow(recordKey, getCursor().next());
     }
@@ -264,6 +279,18 @@ final class RecordReader {
         .setTransactionId(recordKey.getTransactionId(row))
         .setStepIndex(recordKey.getStepIndex(row))
         .build();
+  }
+
+  private void addResultBytes(long sizeBytes) {
+    remainingBytes -= sizeBytes;
+    if (charge != null) {
+      charge.addBytes(sizeBytes);
+    }
+  }
+
+  private static ByteString encodeScanCursor(ScanRequest request, Key nextKey) {
+    ByteString snapshot = ByteString.copyFrom(Longs.toByteArray(request.getSnapshot()));
+    return CursorScope.ofScan(request).encodeCursor(snapshot.concat(nextKey.getItemBytes()));
   }
 
   private Cursor getCursor() {

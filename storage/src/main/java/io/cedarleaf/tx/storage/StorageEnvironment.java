@@ -29,6 +29,11 @@ public interface StorageEnvironment {
     return false;
   }
 
+  /** Returns the budget that all loops of the node share. The default has no practical limit. */
+  default NodeMemoryBudget getMemoryBudget() {
+    return NodeMemoryBudget.UNLIMITED;
+  }
+
   /** Must stop the node. Called from any thread. Callbacks of the failed operation never run. */
   void reportFatalError(Throwable error);
 }

@@ -8,6 +8,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
@@ -27,6 +28,7 @@ import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.index.CachedRow;
 import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.index.RecordIndex;
+import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -172,23 +175,20 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
       if (head != null
           && head.kind() == RecordKind.VALUE
           && head.version() <= request.getSnapshot()) {
-        loadPoint(
-            view -> new RecordReader(group, view).readValue(request, head.version()), callback);
+        loadResult(
+            /* isPoint= */ true, reader -> reader.readValue(request, head.version()), callback);
         return;
       }
     }
-    Query<Response> query =
-        view -> new RecordReader(group, view).readRecords(request, reservedBytes);
-    if (request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT) {
-      loadPoint(query, callback);
-    } else {
-      loadRange(query, callback);
-    }
+    loadResult(
+        request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT,
+        reader -> reader.readRecords(request, reservedBytes),
+        callback);
   }
 
   @Override
   public void scanRecords(ScanRequest request, Consumer<Response> callback) {
-    loadRange(view -> new RecordReader(group, view).scanRecords(request), callback);
+    loadResult(/* isPoint= */ false, reader -> reader.scanRecords(request), callback);
   }
 
   @Override
@@ -463,6 +463,30 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
 
   private <T> void loadRange(Query<T> query, Consumer<T> callback) {
     store.loadRange(query, trackLoad(callback));
+  }
+
+  /** Charges the result to the node's memory budget until callback has returned. */
+  private void loadResult(
+      boolean isPoint, Function<RecordReader, Response> read, Consumer<Response> callback) {
+    var charge = new LoadCharge(environment.getMemoryBudget());
+    Query<Response> query =
+        view -> {
+          try {
+            return read.apply(new RecordReader(group, view, charge));
+          } catch (InvalidRequestException shortage) {
+            charge.release();
+            return Response.newBuilder().setRefusal(shortage.toRefusal()).build();
+          } catch (DamageException damage) {
+            charge.release();
+            throw damage;
+          }
+        };
+    Consumer<Response> completion = trackLoad(callback).andThen(_ -> charge.release());
+    if (isPoint) {
+      store.loadPoint(query, completion);
+    } else {
+      store.loadRange(query, completion);
+    }
   }
 
   private <T> Consumer<T> trackLoad(Consumer<T> callback) {

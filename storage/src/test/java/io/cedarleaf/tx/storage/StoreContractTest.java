@@ -21,6 +21,7 @@ import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
@@ -314,6 +315,56 @@ abstract class StoreContractTest {
     ByteString cursor = copyFromUtf8("bad");
     assertThat(List.of(read(request.setCursor(cursor)), scan(scan.setCursor(cursor))))
         .allMatch(response -> response.getRefusal().getCode() == RefusalCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void refusesLargeResultsWhileMemoryBudgetIsShort() {
+    putValues(2, 1 << 20);
+    NodeMemoryBudget budget = environment.getMemoryBudget();
+    var request = ReadRequest.newBuilder().addKeys(Steps.key("p", "0")).setSnapshot(9);
+    var scan = ScanRequest.newBuilder().setPartition("p").setSnapshot(9);
+    long chargeBytes =
+        environment.awaitResult(
+            done ->
+                store.scanRecords(scan.build(), _ -> done.accept(budget.getUsedBytes(Use.LOADS))));
+    assertThat(chargeBytes).isGreaterThan(2 << 20);
+
+    budget.forceCharge(Use.RESPONSES, budget.getLimitBytes() - (8 << 20));
+    assertThat(List.of(read(request), scan(scan)))
+        .allMatch(response -> response.getRefusal().getCode() == RefusalCode.OVERLOADED);
+    assertThat(read(request.setKeys(0, KEY)).hasReadResult()).isTrue();
+    assertThat(budget.getUsedBytes(Use.LOADS)).isZero();
+  }
+
+  @Test
+  void endsDefaultScanPageBelowReceiveLimitOfStockClients() {
+    putValues(5, 1_000_000);
+    var scan = ScanRequest.newBuilder().setPartition("p").setSnapshot(9);
+
+    Response first = scan(scan);
+    assertThat(first.getSerializedSize()).isLessThan(4 << 20);
+    assertThat(scan(scan.clone().setLimit(5)).getReadResult().getRecordsList())
+        .hasSize(5)
+        .startsWith(first.getReadResult().getRecordsList().toArray(KeyRecord[]::new))
+        .endsWith(
+            scan(scan.setCursor(first.getReadResult().getCursor()))
+                .getReadResult()
+                .getRecordsList()
+                .toArray(KeyRecord[]::new));
+    assertThat(
+            first.getReadResult().getRecordsCount() + scan(scan).getReadResult().getRecordsCount())
+        .isEqualTo(5);
+  }
+
+  /** Puts the items 0 to count - 1 of partition p. */
+  private void putValues(int count, int valueBytes) {
+    var put =
+        Mutation.newBuilder()
+            .setKind(RecordKind.VALUE)
+            .setValue(ByteString.copyFrom(new byte[valueBytes]));
+    for (int index = 0; index < count; index++) {
+      Mutations.applyMutation(store, put.setKey(Steps.key("p", "" + index)).build(), 1, ID);
+    }
   }
 
   private void applyRandomEntries(int entryCount) {

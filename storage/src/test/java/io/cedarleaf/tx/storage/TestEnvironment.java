@@ -15,6 +15,7 @@ public final class TestEnvironment implements StorageEnvironment {
   private final Queue<Runnable> loopTasks = new ArrayDeque<>();
   private final List<Runnable> unorderedTasks = new ArrayList<>();
   private final List<Throwable> fatalErrors = new ArrayList<>();
+  private final NodeMemoryBudget budget = new NodeMemoryBudget(1L << 30);
   private long nowNanos;
 
   public TestEnvironment(Random random) {
@@ -49,6 +50,11 @@ public final class TestEnvironment implements StorageEnvironment {
   @Override
   public void reportFatalError(Throwable error) {
     fatalErrors.add(error);
+  }
+
+  @Override
+  public NodeMemoryBudget getMemoryBudget() {
+    return budget;
   }
 
   public List<Throwable> getFatalErrors() {

@@ -20,11 +20,15 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +43,32 @@ class ReadTest extends Scenario {
         .extracting(KeyRecord::getCounter)
         .containsExactly(3L, 1L, 2L);
     assertThat(readAt(first - 1, KEY).getVersion()).isEqualTo(ofAbsentSince(first - 1));
+  }
+
+  @Test
+  void chargesPartialResultToGatewayUntilItsResponse() {
+    ByteString value = ByteString.copyFrom(new byte[1 << 20]);
+    commit(HOME, put(HOME_KEY, value, ANY), put(KEY, value, ANY));
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    NodeMemoryBudget budget = gateway.getMemoryBudget();
+
+    assertThat(submit(gateway, createRead(0, HOME_KEY, KEY)).awaitRead().getRecordsList())
+        .hasSize(2);
+    // Leaves room for the first part and its headroom, but not for the second.
+    budget.forceCharge(Use.RESPONSES, budget.getLimitBytes() - (50 << 20));
+    submit(gateway, createRead(0, HOME_KEY, KEY)).awaitRefusal(RefusalCode.OVERLOADED);
+    assertThat(budget.getUsedBytes(Use.LOADS)).isZero();
+  }
+
+  @Test
+  void refusesLargeResultAtLeaderThatIsShortOfMemory() {
+    commit(PARTICIPANT, put(KEY, ByteString.copyFrom(new byte[1 << 20]), ANY));
+    for (TestNode node : cluster.getNodes()) {
+      NodeMemoryBudget budget = node.getMemoryBudget();
+      budget.forceCharge(Use.RESPONSES, budget.getLimitBytes() - (8 << 20));
+    }
+
+    submit(createRead(0, KEY)).awaitRefusal(RefusalCode.OVERLOADED);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.memory.BufferPool;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
@@ -10,6 +11,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** One event loop. Storage timers fire at the next tick, and background tasks run on the loop. */
 final class TestNode implements Environment, StorageEnvironment {
+  private final NodeMemoryBudget budget = new NodeMemoryBudget(1L << 30);
   private final BufferPool bufferPool = new BufferPool(/* poisonsMemory= */ true);
   final TransactionService service;
 
@@ -62,6 +64,11 @@ final class TestNode implements Environment, StorageEnvironment {
   @Override
   public BufferPool getBufferPool() {
     return bufferPool;
+  }
+
+  @Override
+  public NodeMemoryBudget getMemoryBudget() {
+    return budget;
   }
 
   @Override

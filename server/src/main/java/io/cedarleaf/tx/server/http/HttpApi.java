@@ -1,9 +1,13 @@
 package io.cedarleaf.tx.server.http;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.AggregationOptions;
+import com.linecorp.armeria.common.CommonPools;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
@@ -15,36 +19,52 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.server.CallMemory;
 import io.cedarleaf.tx.server.RequestExecutor;
 import io.cedarleaf.tx.server.security.Grant;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.transaction.runtime.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.reactivestreams.Publisher;
 
 /** The HTTP/JSON interface: translates each request for a {@link RequestExecutor}. */
 public final class HttpApi implements HttpService {
-  /** Larger bodies count toward the buffer limit, and are converted off the network threads. */
+  /** Larger bodies are converted off the network threads. */
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
-  private static final long MAX_BUFFERED_BYTES = 4L * Limits.MAX_MESSAGE_BYTES;
   private static final long UPLOAD_TIMEOUT_MILLIS = 60_000;
 
   private final RequestExecutor executor;
-  private final long maxBufferedBytes;
-  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final NodeMemoryBudget budget;
 
-  HttpApi(RequestExecutor executor, long maxBufferedBytes) {
+  /** Converts one large body at a time, since that briefly takes many times its size. */
+  private final Executor converter =
+      MoreExecutors.newSequentialExecutor(CommonPools.blockingTaskExecutor());
+
+  private HttpApi(RequestExecutor executor, NodeMemoryBudget budget) {
     this.executor = executor;
-    this.maxBufferedBytes = maxBufferedBytes;
+    this.budget = budget;
   }
 
   /**
    * Adds the routes under /v1/. Also gives every service of the server JSON error bodies and the
    * protection against cross-site requests.
    */
-  public static void registerRoutes(ServerBuilder builder, RequestExecutor executor) {
-    new HttpApi(executor, MAX_BUFFERED_BYTES).registerRoutes(builder);
+  public static void registerRoutes(
+      ServerBuilder builder, RequestExecutor executor, NodeMemoryBudget budget) {
+    builder
+        .route()
+        .pathPrefix("/v1/")
+        .maxRequestLength(Limits.MAX_MESSAGE_BYTES)
+        .requestTimeoutMillis(UPLOAD_TIMEOUT_MILLIS)
+        .build(new HttpApi(executor, budget));
+    builder.decorator(new CrossSiteGuard()).errorHandler(new JsonErrorHandler());
   }
 
   /** Returns the refusal of a whole call, in the protocol of request: JSON or gRPC. */
@@ -53,16 +73,6 @@ public final class HttpApi implements HttpService {
         ? HttpResponse.of(HttpResponses.createGrpcError(code, message))
         : HttpResponses.createError(HttpResponses.getStatus(code), code.name(), message)
             .toHttpResponse();
-  }
-
-  void registerRoutes(ServerBuilder builder) {
-    builder
-        .route()
-        .pathPrefix("/v1/")
-        .maxRequestLength(Limits.MAX_MESSAGE_BYTES)
-        .requestTimeoutMillis(UPLOAD_TIMEOUT_MILLIS)
-        .build(this);
-    builder.decorator(new CrossSiteGuard()).errorHandler(new JsonErrorHandler());
   }
 
   /** A response is one message, which Armeria then writes without its streaming machinery. */
@@ -82,58 +92,84 @@ public final class HttpApi implements HttpService {
       return HttpResponses.createMethodError(route, request.method().name()).toHttpResponse();
     }
     var target = new RequestTarget(route, segments, context.queryParams());
+    CallMemory memory = CallMemory.open(context, budget);
+    var options = AggregationOptions.builder().executor(context.eventLoop()).cacheResult(false);
     return HttpResponse.of(
-        limitBuffering(context, request)
-            .aggregate(context.eventLoop())
-            .thenCompose(body -> executeRequest(context, target, body.content().array()))
+        chargeBody(context, request, memory)
+            .aggregate(options.build())
+            .thenCompose(body -> executeRequest(context, memory, target, body.content().array()))
             .exceptionally(HttpApi::convertRefusal)
-            .thenCompose(response -> formatResponse(context, route, response))
+            .thenCompose(response -> formatResponse(memory, route, response))
+            .whenComplete((_, _) -> memory.endProcessing())
             .thenApply(AggregatedHttpResponse::toHttpResponse));
   }
 
-  /** Returns request with a body that fails once the large bodies in progress exceed the limit. */
-  private HttpRequest limitBuffering(ServiceRequestContext context, HttpRequest request) {
+  /** Returns request with a body that fails once the budget has no room for it. */
+  private HttpRequest chargeBody(
+      ServiceRequestContext context, HttpRequest request, CallMemory memory) {
     long contentLength = request.headers().contentLength();
-    if (contentLength >= 0 && contentLength <= SMALL_BODY_BYTES) {
+    if (contentLength >= 0
+        && contentLength <= SMALL_BODY_BYTES
+        && memory.tryCharge(Use.REQUESTS, contentLength)) {
       return request;
     }
     var receivedBytes = new AtomicLong();
-    var _ =
-        context.log().whenComplete().thenRun(() -> bufferedBytes.addAndGet(-receivedBytes.get()));
-    return request.peekData(
-        data -> {
-          long totalBytes = bufferedBytes.addAndGet(data.length());
-          if (receivedBytes.addAndGet(data.length()) > SMALL_BODY_BYTES
-              && totalBytes > maxBufferedBytes) {
-            throw new InvalidRequestException(
-                RefusalCode.OVERLOADED,
-                "request bodies in progress exceed the limit of %d bytes; retry later"
-                    .formatted(maxBufferedBytes));
-          }
-        });
+    HttpRequest charged =
+        request.peekData(
+            data -> {
+              memory.recordInput(data.length());
+              long chargeBytes = budget.estimateCharge(receivedBytes.addAndGet(data.length()));
+              if (!memory.trySetCharge(Use.REQUESTS, chargeBytes)) {
+                memory.releaseAll(Use.REQUESTS);
+                throw new InvalidRequestException(
+                    RefusalCode.OVERLOADED, budget.describeShortage("the request"));
+              }
+            });
+    // Aggregating charged itself would buffer the whole body before the first peek.
+    Publisher<HttpObject> chunks = subscriber -> charged.subscribe(subscriber, context.eventLoop());
+    return HttpRequest.of(request.headers(), chunks);
   }
 
   /** Completes on the connection's event loop, so the executor's thread never formats JSON. */
   private CompletableFuture<Response> executeRequest(
-      ServiceRequestContext context, RequestTarget target, byte[] body) {
+      ServiceRequestContext context, CallMemory memory, RequestTarget target, byte[] body) {
     // From here on only the executor may answer: it knows whether a commit can still take effect.
     context.clearRequestTimeout();
+    memory.beginProcessing();
     var result = new CompletableFuture<Response>();
     Runnable submission =
         () -> {
-          Request request = target.parseRequest(body);
+          Request request;
+          try {
+            request = target.parseRequest(body);
+          } finally {
+            // The executor charges the request.
+            memory.releaseAll(Use.REQUESTS);
+          }
+          boolean readOnly = RequestExecutor.isReadOnly(request.getBodyCase());
           executor.execute(
               request,
               Grant.findGrant(context),
-              response ->
-                  context.eventLoop().withoutContext().execute(() -> result.complete(response)));
+              response -> {
+                Response charged = readOnly ? chargeResult(memory, response) : response;
+                context.eventLoop().withoutContext().execute(() -> result.complete(charged));
+              });
         };
     if (body.length > SMALL_BODY_BYTES) {
-      return CompletableFuture.runAsync(submission, context.blockingTaskExecutor())
-          .thenCompose(_ -> result);
+      return CompletableFuture.runAsync(submission, converter).thenCompose(_ -> result);
     }
     submission.run();
     return result;
+  }
+
+  private Response chargeResult(CallMemory memory, Response response) {
+    return memory.tryCharge(Use.RESPONSES, budget.estimateCharge(response.getSerializedSize()))
+        ? response
+        : createResultRefusal();
+  }
+
+  private Response createResultRefusal() {
+    return Messages.createRefusal(RefusalCode.OVERLOADED, budget.describeShortage("the result"));
   }
 
   private static Response convertRefusal(Throwable failure) {
@@ -145,11 +181,32 @@ public final class HttpApi implements HttpService {
         : new CompletionException(failure);
   }
 
-  private static CompletableFuture<AggregatedHttpResponse> formatResponse(
-      ServiceRequestContext context, Route route, Response response) {
-    return response.getSerializedSize() > SMALL_BODY_BYTES
-        ? CompletableFuture.supplyAsync(
-            () -> HttpResponses.createResponse(route, response), context.blockingTaskExecutor())
+  private CompletableFuture<AggregatedHttpResponse> formatResponse(
+      CallMemory memory, Route route, Response response) {
+    return response.hasReadResult() && response.getSerializedSize() > SMALL_BODY_BYTES
+        ? CompletableFuture.supplyAsync(() -> formatLargeResult(memory, route, response), converter)
         : CompletableFuture.completedFuture(HttpResponses.createResponse(route, response));
+  }
+
+  /** Escapes can make the JSON six times the size of response, so it is charged as it grows. */
+  private AggregatedHttpResponse formatLargeResult(
+      CallMemory memory, Route route, Response response) {
+    long estimateBytes = budget.estimateCharge(response.getSerializedSize());
+    LongConsumer chargeJson =
+        jsonBytes -> {
+          long chargeBytes = Math.max(estimateBytes, response.getSerializedSize() + jsonBytes);
+          if (!memory.trySetCharge(Use.RESPONSES, chargeBytes)) {
+            throw new InvalidRequestException(
+                RefusalCode.OVERLOADED, budget.describeShortage("the result"));
+          }
+        };
+    try {
+      AggregatedHttpResponse formatted = HttpResponses.createLargeResult(response, chargeJson);
+      var _ = memory.trySetCharge(Use.RESPONSES, formatted.content().length());
+      return formatted;
+    } catch (InvalidRequestException _) {
+      memory.releaseAll(Use.RESPONSES);
+      return HttpResponses.createResponse(route, createResultRefusal());
+    }
   }
 }

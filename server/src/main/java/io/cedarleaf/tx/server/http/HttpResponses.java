@@ -13,6 +13,11 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.function.LongConsumer;
 
 /** Chooses the status code and headers of each reply. */
 final class HttpResponses {
@@ -33,6 +38,24 @@ final class HttpResponses {
             ? JsonResponses.formatDigests(response.getDigest())
             : JsonResponses.formatResponse(response);
     return createJsonResponse(buildHeaders(status), body);
+  }
+
+  /** Like createResponse, for a read result. Passes the body's size so far to sizeCheck. */
+  static AggregatedHttpResponse createLargeResult(Response response, LongConsumer sizeCheck) {
+    // Unlike an array, this grows without a copy.
+    ByteBuf body = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+    JsonResponses.writeResponse(
+        new ByteBufOutputStream(body) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            sizeCheck.accept((long) writtenBytes() + length);
+            super.write(bytes, offset, length);
+          }
+        },
+        response);
+    return AggregatedHttpResponse.of(
+        buildHeaders(HttpStatus.OK).contentLength(body.readableBytes()).build(),
+        HttpData.wrap(body));
   }
 
   static AggregatedHttpResponse createError(HttpStatus status, String code, String message) {

@@ -19,6 +19,7 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,6 +41,10 @@ public final class JsonResponses {
 
   public static byte[] formatResponse(Response response) {
     return formatObject(writer -> writer.writeResponse(response));
+  }
+
+  static void writeResponse(OutputStream output, Response response) {
+    writeObject(output, writer -> writer.writeResponse(response));
   }
 
   public static byte[] formatRecord(KeyRecord record) {
@@ -74,12 +79,16 @@ public final class JsonResponses {
 
   private static byte[] formatObject(Consumer<JsonResponses> fieldWriter) {
     var output = new ByteArrayOutputStream(128);
+    writeObject(output, fieldWriter);
+    return output.toByteArray();
+  }
+
+  private static void writeObject(OutputStream output, Consumer<JsonResponses> fieldWriter) {
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
       json.writeStartObject();
       fieldWriter.accept(new JsonResponses(json));
       json.writeEndObject().writeRaw('\n');
     }
-    return output.toByteArray();
   }
 
   private void writeResponse(Response response) {

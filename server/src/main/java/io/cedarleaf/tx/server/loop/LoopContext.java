@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.raft.memory.BufferPool;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import java.util.EnumMap;
@@ -122,6 +123,11 @@ final class LoopContext implements StorageEnvironment {
     for (LoopEvent event : LoopEvent.values()) {
       counts.merge(event.name().toLowerCase(Locale.ROOT), getCounter(event)[0], Long::sum);
     }
+  }
+
+  @Override
+  public NodeMemoryBudget getMemoryBudget() {
+    return environment.getMemoryBudget();
   }
 
   @Override

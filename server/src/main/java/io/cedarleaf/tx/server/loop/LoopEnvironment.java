@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
@@ -47,6 +48,11 @@ public interface LoopEnvironment {
   /** See {@link StorageEnvironment#poisonsMemory}. */
   default boolean poisonsMemory() {
     return false;
+  }
+
+  /** See {@link StorageEnvironment#getMemoryBudget}. */
+  default NodeMemoryBudget getMemoryBudget() {
+    return NodeMemoryBudget.UNLIMITED;
   }
 
   /** Returns the pool of frames. sendToNode and sendToLoop take ownership of theirs. */

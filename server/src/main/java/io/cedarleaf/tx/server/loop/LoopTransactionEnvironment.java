@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.server.transport.RecordKind;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import org.agrona.MutableDirectBuffer;
@@ -52,6 +53,11 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public BufferPool getBufferPool() {
     return context.getBufferPool();
+  }
+
+  @Override
+  public NodeMemoryBudget getMemoryBudget() {
+    return context.getMemoryBudget();
   }
 
   @Override

@@ -13,6 +13,9 @@ import io.cedarleaf.tx.server.proto.DiskUsage;
 import io.cedarleaf.tx.server.proto.NodeReport;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -21,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,7 @@ public final class NodeMonitor {
 
   public NodeMonitor(
       RequestMetrics requests,
+      NodeMemoryBudget budget,
       Supplier<CompletableFuture<NodeStatus>> statusCollector,
       Path dataDirectory,
       PeerServer peers,
@@ -52,6 +57,7 @@ public final class NodeMonitor {
             ::get;
     JvmMetrics.builder().register(registry);
     requests.registerMetrics(registry);
+    registerBudgetMetrics(budget);
   }
 
   /** Adds /metrics and the status page. */
@@ -66,6 +72,25 @@ public final class NodeMonitor {
     return statusCollector
         .get()
         .thenApplyAsync(this::createReport, CommonPools.blockingTaskExecutor());
+  }
+
+  private void registerBudgetMetrics(NodeMemoryBudget budget) {
+    GaugeWithCallback.builder()
+        .name("cedartx_memory_budget_limit_bytes")
+        .help("The memory that clients can make the node hold")
+        .callback(gauge -> gauge.call((double) budget.getLimitBytes()))
+        .register(registry);
+    GaugeWithCallback.builder()
+        .name("cedartx_memory_budget_used_bytes")
+        .help("The charges to the memory budget")
+        .labelNames("use")
+        .callback(
+            gauge -> {
+              for (Use use : Use.values()) {
+                gauge.call((double) budget.getUsedBytes(use), use.name().toLowerCase(Locale.ROOT));
+              }
+            })
+        .register(registry);
   }
 
   private NodeReport createReport(NodeStatus status) {

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class PeerServer implements AutoCloseable {
   static final int MAX_HELLO_BYTES = 4 << 10;
 
+  private static final int MAX_HANDSHAKE_COUNT = 8_192;
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
 
   /** An event loop that takes frames. */
@@ -56,6 +57,10 @@ public final class PeerServer implements AutoCloseable {
 
   private final EventLoopGroup acceptor = Sockets.createEventLoop("peer-acceptor");
   private final ConcurrentHashMap<Source, Channel> channels = new ConcurrentHashMap<>();
+
+  /** Leaves room for the client port's connections, the peers' and the files. */
+  private final ConnectionLimit handshakeLimit =
+      new ConnectionLimit(Math.min(MAX_HANDSHAKE_COUNT, ConnectionLimit.getDescriptorLimit() / 8));
 
   private final PeerSecurity security;
   private volatile PeerDescription description;
@@ -83,6 +88,7 @@ public final class PeerServer implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     security.secureAccepted(channel);
+                    handshakeLimit.addChannel(channel);
                     channel.pipeline().addLast(new AcceptedConnection());
                   }
                 })
@@ -268,6 +274,7 @@ public final class PeerServer implements AutoCloseable {
       FrameReceiver target = receivers.get(Math.floorMod(newSource.loopIndex(), receivers.size()));
 
       source = newSource;
+      handshakeLimit.exemptChannel(getChannel());
       // A connection that the peer abandoned during a partition is otherwise never closed.
       Channel abandoned = channels.put(newSource, getChannel());
       if (abandoned != null) {

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -27,8 +28,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A real server with a fake executor, and a client that sends exactly the given bytes. */
 final class HttpFixture implements AutoCloseable {
-  static final int MAX_BUFFERED_BYTES = 1 << 20;
-
   record Reply(int status, String headers, String body) {
     JsonNode parseJson() {
       return JsonMapper.shared().readTree(body);
@@ -37,6 +36,8 @@ final class HttpFixture implements AutoCloseable {
 
   /** The requests that passed validation. */
   final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+
+  final NodeMemoryBudget budget = new NodeMemoryBudget(192 << 20);
 
   private final Server server;
   private volatile Consumer<Consumer<Response>> responder;
@@ -47,8 +48,8 @@ final class HttpFixture implements AutoCloseable {
         Server.builder()
             .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .service("/other", (_, _) -> HttpResponse.of("other"));
-    new HttpApi((request, _, callback) -> executeRequest(request, callback), MAX_BUFFERED_BYTES)
-        .registerRoutes(builder);
+    HttpApi.registerRoutes(
+        builder, (request, _, callback) -> executeRequest(request, callback), budget);
     server = builder.build();
     server.start().join();
   }
@@ -64,6 +65,19 @@ final class HttpFixture implements AutoCloseable {
 
   void setResponder(Consumer<Consumer<Response>> responder) {
     this.responder = responder;
+  }
+
+  /** Sends the head of a request with contentLength and then body, and reads nothing. */
+  Socket startRequest(String methodAndTarget, int contentLength, byte[] body) throws IOException {
+    var socket = new Socket();
+    socket.setReceiveBufferSize(4 << 10);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort()));
+    String head =
+        "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+            .formatted(methodAndTarget, contentLength);
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    socket.getOutputStream().write(body);
+    return socket;
   }
 
   /** Sends what curl -d sends. */

@@ -1,19 +1,20 @@
 package io.cedarleaf.tx.server.http;
 
+import static io.cedarleaf.tx.server.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.http.HttpFixture.Reply;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import java.io.IOException;
 import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,31 +200,46 @@ class HttpRefusalTest {
   }
 
   @Test
-  void boundsLargeBodiesInProgress() throws Exception {
-    byte[] largeBody =
-        (SCAN + " ".repeat(HttpFixture.MAX_BUFFERED_BYTES - SCAN.length())).getBytes(UTF_8);
-    var heldCallback = new CompletableFuture<Consumer<Response>>();
-    fixture.setResponder(heldCallback::complete);
-    var firstReply = new FutureTask<>(() -> fixture.sendRequest("POST /v1/scan", largeBody));
-    Thread.startVirtualThread(firstReply);
-    Consumer<Response> callback = heldCallback.get(30, SECONDS);
-    fixture.requests.clear();
+  void refusesLargeBodiesUntilStalledUploadIsAborted() throws Exception {
+    String largeBody = SCAN + " ".repeat(20 << 20);
     fixture.setResponse("read_result {}");
+    try (var _ = fixture.startRequest("POST /v1/scan", 32 << 20, new byte[8 << 20]);
+        var _ = fixture.startRequest("POST /v1/scan", 32 << 20, new byte[8 << 20]);
+        var _ = fixture.startRequest("POST /v1/scan", 32 << 20, new byte[8 << 20])) {
+      waitUntil(() -> fixture.budget.getUsedBytes(Use.REQUESTS) > 95 << 20);
 
-    assertRefused(
-        fixture.sendRequest("POST /v1/scan", SCAN + " ".repeat(1 << 16)),
-        429,
-        "OVERLOADED",
-        "request bodies in progress exceed the limit of 1048576 bytes");
-    assertThat(fixture.sendRequest("POST /v1/scan", SCAN).status()).isEqualTo(200);
-
-    callback.accept(Response.newBuilder().setReadResult(ReadResult.getDefaultInstance()).build());
-    assertThat(firstReply.get(30, SECONDS).status()).isEqualTo(200);
-    // The whole limit is available again, shortly after the replies have been written.
-    long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
-    while (fixture.sendRequest("POST /v1/scan", largeBody).status() != 200) {
-      assertThat(System.nanoTime() - deadlineNanos).isNegative();
+      assertRefused(
+          fixture.sendRequest("POST /v1/scan", largeBody),
+          429,
+          "OVERLOADED",
+          fixture.budget.describeShortage("the request"));
+      assertThat(fixture.sendRequest("POST /v1/scan", SCAN).status()).isEqualTo(200);
+      waitUntil(() -> fixture.sendRequest("POST /v1/scan", largeBody).status() == 200);
     }
+    waitUntil(() -> fixture.budget.getFreeBytes() == fixture.budget.getLimitBytes());
+  }
+
+  @Test
+  void refusesLargeResultsUntilSlowReaderIsDisconnected() throws Exception {
+    // Each byte takes 6 in JSON.
+    var record =
+        KeyRecord.newBuilder()
+            .setKind(RecordKind.VALUE)
+            .setValue(ByteString.copyFrom(new byte[8 << 20]));
+    Response large =
+        Response.newBuilder().setReadResult(ReadResult.newBuilder().addRecords(record)).build();
+    fixture.setResponder(callback -> callback.accept(large));
+    byte[] scan = SCAN.getBytes(UTF_8);
+    try (var _ = fixture.startRequest("POST /v1/scan", scan.length, scan);
+        var _ = fixture.startRequest("POST /v1/scan", scan.length, scan)) {
+      waitUntil(() -> fixture.budget.getUsedBytes(Use.RESPONSES) >= 96 << 20);
+
+      Reply refusal = fixture.sendRequest("POST /v1/scan", scan);
+      assertThat(refusal.status()).isEqualTo(429);
+      assertThat(refusal.body()).contains("no room for the result");
+      waitUntil(() -> fixture.sendRequest("POST /v1/scan", scan).status() == 200);
+    }
+    waitUntil(() -> fixture.budget.getFreeBytes() == fixture.budget.getLimitBytes());
   }
 
   private void assertRefused(

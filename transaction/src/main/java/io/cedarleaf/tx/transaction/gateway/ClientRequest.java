@@ -7,11 +7,13 @@ import io.cedarleaf.tx.api.wire.KeyView;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.api.wire.ViewList;
+import io.cedarleaf.tx.storage.LoadCharge;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's request on the node that received it, from admission to its one response. */
 final class ClientRequest {
@@ -51,6 +53,8 @@ final class ClientRequest {
 
   /** A copy of the content, in the form that a call sends. */
   private final Object body;
+
+  private @Nullable LoadCharge resultCharge;
 
   ClientRequest(LoopContext context, Gateway gateway, RequestView request, ResponseSink sink) {
     this.context = context;
@@ -117,6 +121,21 @@ final class ClientRequest {
   void releaseBody() {
     if (body instanceof EncodedCommit commit) {
       commit.release();
+    }
+  }
+
+  /** Charges sizeBytes more of a partial result until the response. Throws OVERLOADED. */
+  void chargeResult(int sizeBytes) {
+    if (resultCharge == null) {
+      resultCharge = new LoadCharge(context.environment.getMemoryBudget());
+    }
+    resultCharge.addBytes(sizeBytes);
+  }
+
+  void releaseResult() {
+    if (resultCharge != null) {
+      resultCharge.release();
+      resultCharge = null;
     }
   }
 

@@ -3,8 +3,10 @@ package io.cedarleaf.tx.transaction.gateway;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a client's keys from their shards at one snapshot. */
 final class DistributedRead implements TickWaiter {
+  /** The most that the uncharged parts of one result total. */
+  private static final int MAX_UNCHARGED_BYTES = 16 << 10;
+
   final ClientRequest client;
 
   private final ReadSender sender;
@@ -64,6 +69,7 @@ final class DistributedRead implements TickWaiter {
   private void readAt(long timestamp) {
     snapshot = timestamp;
     merger = null;
+    client.releaseResult();
     nextIndexes = sender.sendParts(this, snapshot);
   }
 
@@ -80,6 +86,15 @@ final class DistributedRead implements TickWaiter {
   }
 
   private void mergeResult(TransactionMessage reply, int firstIndex) {
+    try {
+      if (reply.getBodyLength() > MAX_UNCHARGED_BYTES / client.shards.length) {
+        client.chargeResult(reply.getBodyLength());
+      }
+    } catch (InvalidRequestException shortage) {
+      merger = null;
+      client.finish(Response.newBuilder().setRefusal(shortage.toRefusal()).build());
+      return;
+    }
     if (merger == null) {
       merger = sender.createMerger(requireNonNull(nextIndexes));
     }

@@ -130,6 +130,7 @@ public final class Gateway {
       response.setLeaderHint(client.shards[0], leaderId);
     }
     Response message = response.getMessage();
+    client.releaseResult();
     sendResponse(client.sink, response);
     admission.releaseRequest(client, message);
   }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
 import io.cedarleaf.tx.raft.memory.BufferPool;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import org.agrona.MutableDirectBuffer;
 
 /** The clock and network of one event loop. */
@@ -20,6 +21,9 @@ public interface Environment {
 
   /** Returns the pool that all replicas of the loop share. */
   BufferPool getBufferPool();
+
+  /** Returns the budget that all loops of the node share. */
+  NodeMemoryBudget getMemoryBudget();
 
   /** Returns a random number that differs between starts of the process. */
   long getIncarnation();

@@ -1,0 +1,38 @@
+package io.cedarleaf.tx.storage;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+
+/**
+ * The charge of one read's result, which grows as the result is loaded or merged. One thread at a
+ * time.
+ */
+public final class LoadCharge {
+  /** The records, and their serialized or merged form. */
+  private static final int COPY_COUNT = 2;
+
+  private final NodeMemoryBudget budget;
+  private long sizeBytes;
+  private long chargedBytes;
+
+  public LoadCharge(NodeMemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Throws OVERLOADED if the budget has no room for addedBytes more of the result. */
+  public void addBytes(long addedBytes) {
+    sizeBytes += addedBytes;
+    long totalBytes = budget.capCharge(COPY_COUNT * sizeBytes);
+    if (!budget.tryCharge(Use.LOADS, totalBytes - chargedBytes, totalBytes)) {
+      throw new InvalidRequestException(
+          RefusalCode.OVERLOADED, budget.describeShortage("the result"));
+    }
+    chargedBytes = totalBytes;
+  }
+
+  public void release() {
+    budget.release(Use.LOADS, chargedBytes);
+    chargedBytes = 0;
+  }
+}

@@ -25,16 +25,21 @@ public final class NodeMemoryBudget {
   /** Small requests spend an overload in a queue, where they exist once. */
   private static final int SINGLE_COPY_BYTES = 16 << 10;
 
+  /** Staging leaves the headroom of such a holder, so it is refused before saves are. */
+  private static final int STAGING_HOLDER_BYTES = 256 << 10;
+
   /** What a charge is for. */
   public enum Use {
     /** Requests from their first byte to their response. */
     REQUESTS(1),
     /** Responses until the socket has taken them. */
     RESPONSES(1),
-    /** Results that the store has read, or that wait for the parts from other shards. */
+    /** Values that a read or a commit of staged steps has loaded. */
     LOADS(1),
     /** The flow-control windows of streams that the node has stopped reading. */
-    PAUSED_INPUT(5);
+    PAUSED_INPUT(5),
+    /** The open transactions and staged intents of all replicas, which may last for hours. */
+    STAGED(3);
 
     /** This use may take at most the limit divided by this. */
     private final int shareDivisor;
@@ -80,6 +85,11 @@ public final class NodeMemoryBudget {
     }
     release(use, sizeBytes);
     return false;
+  }
+
+  /** Returns whether leaders may accept further steps, which replicas then charge by force. */
+  public boolean checkStagingRoom() {
+    return tryCharge(Use.STAGED, 0, STAGING_HOLDER_BYTES);
   }
 
   /** Returns whether a holder of holderBytes may leave only freeBytes; if not, counts a refusal. */

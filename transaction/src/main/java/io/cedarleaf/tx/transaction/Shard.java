@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -26,6 +27,7 @@ final class Shard implements GroupReplica {
   private final ShardStore store;
   private final ShardState state;
   private @Nullable ShardLeader leader;
+  private long stagedChargeBytes;
 
   Shard(
       int shard,
@@ -118,7 +120,20 @@ final class Shard implements GroupReplica {
   }
 
   @Override
+  public void releaseCharges() {
+    setStagedCharge(0);
+  }
+
+  private void setStagedCharge(long sizeBytes) {
+    if (sizeBytes != stagedChargeBytes) {
+      context.environment.getMemoryBudget().forceCharge(Use.STAGED, sizeBytes - stagedChargeBytes);
+      stagedChargeBytes = sizeBytes;
+    }
+  }
+
+  @Override
   public void tick() {
+    setStagedCharge(state.openRecords.getMemoryBytes() + state.stagedIntents.getMemoryBytes());
     if (leader != null) {
       leader.tick();
     }

@@ -121,6 +121,7 @@ final class ShardLeader {
 
   void stop() {
     leadership.stop();
+    coordinator.stop();
   }
 
   long getTerm() {
@@ -213,6 +214,7 @@ final class ShardLeader {
     releaseScratchMemory();
     if (serving) {
       records.checkDeadlines();
+      coordinator.tick();
       resolver.tick();
       validator.settler.tick();
       validator.reruns.tick();

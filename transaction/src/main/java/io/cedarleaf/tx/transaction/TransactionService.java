@@ -63,7 +63,10 @@ public final class TransactionService {
 
   /** Forgets the state machine of group, which must not be leading. */
   public void removeReplica(int group) {
-    replicas.remove(group);
+    GroupReplica removed = replicas.remove(group);
+    if (removed != null) {
+      removed.releaseCharges();
+    }
     groupsWithDataLoss.clear(group);
   }
 

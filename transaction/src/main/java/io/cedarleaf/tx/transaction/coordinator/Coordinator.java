@@ -42,6 +42,7 @@ public final class Coordinator {
   private final ClaimTable claims;
   private final ParticipantResolver resolver;
   private final CommitContext commitContext;
+  private final StagedValueCharges stagedValueCharges;
 
   private final StepReader stepReader = new StepReader();
 
@@ -59,6 +60,7 @@ public final class Coordinator {
     this.keys = keys;
     this.claims = claims;
     this.resolver = resolver;
+    this.stagedValueCharges = new StagedValueCharges(context.environment.getMemoryBudget());
     this.commitContext = new CommitContext(leadership.state.maintenance.getState().getBeginCount());
   }
 
@@ -83,6 +85,14 @@ public final class Coordinator {
     }
     request.fingerprint = context.digester.computeFingerprint(readSteps(commit));
     records.loadRecord(commit.idHigh, commit.idLow, request);
+  }
+
+  public void tick() {
+    stagedValueCharges.releaseFinished();
+  }
+
+  public void stop() {
+    stagedValueCharges.releaseAll();
   }
 
   public void releaseScratchMemory() {
@@ -140,7 +150,11 @@ public final class Coordinator {
       return false;
     }
     try {
-      StepGroups steps = groupSteps(request, records.findOpenRecord(status));
+      StagedTransaction open = records.findOpenRecord(status);
+      StepGroups steps = groupSteps(request, open);
+      if (open != null) {
+        stagedValueCharges.chargeCommit(status, open.getSizeBytes());
+      }
       request.started = true;
       records.startCommit(
           status,

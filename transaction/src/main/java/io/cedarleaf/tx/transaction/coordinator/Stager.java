@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -150,6 +151,11 @@ public final class Stager {
           RefusalCode.OVERLOADED,
           "shard %d has reached its limit of %d open transactions"
               .formatted(leadership.shard, MAX_OPEN_RECORD_COUNT));
+    }
+    NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();
+    if (!budget.checkStagingRoom()) {
+      throw new InvalidRequestException(
+          RefusalCode.OVERLOADED, budget.describeShortage("more open transactions"));
     }
     if (leadership.state.openRecords.isFull()) {
       throw new InvalidRequestException(

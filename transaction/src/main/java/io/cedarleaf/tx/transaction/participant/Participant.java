@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -207,6 +208,12 @@ public final class Participant {
           RefusalCode.OVERLOADED,
           "the staged intents of shard %d have reached their limit of %d bytes of digests"
               .formatted(leadership.shard, StagingTable.MAX_SERIALIZED_BYTES));
+      return;
+    }
+    NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();
+    if (!budget.checkStagingRoom()) {
+      leadership.sendRefusal(
+          responder, RefusalCode.OVERLOADED, budget.describeShortage("more staged steps"));
       return;
     }
     TransactionId id = stages.getFirst().getId();

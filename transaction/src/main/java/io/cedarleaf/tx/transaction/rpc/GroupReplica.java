@@ -12,4 +12,7 @@ public interface GroupReplica extends GroupStateMachine {
   void tick();
 
   void finishTurn();
+
+  /** Called when the replica is removed from its loop. */
+  default void releaseCharges() {}
 }

@@ -32,6 +32,8 @@ public final class StagedTransaction {
   /** Up to this number of steps are parsed on each use. */
   private static final int MAX_UNINDEXED_STEP_COUNT = 4;
 
+  private static final int ROW_OVERHEAD_BYTES = 192;
+  private static final int PARSED_STEP_OVERHEAD_BYTES = 256;
   private static final byte[] NO_STEPS = {};
 
   private final long idHigh;
@@ -95,6 +97,14 @@ public final class StagedTransaction {
   /** Returns the size of the steps without their content. */
   long getSerializedBytes() {
     return serializedBytes;
+  }
+
+  long estimateMemoryBytes() {
+    return ROW_OVERHEAD_BYTES
+        + encodedSteps.length
+        + (sortedSteps == null
+            ? 0
+            : serializedBytes + (long) stepCount * PARSED_STEP_OVERHEAD_BYTES);
   }
 
   /** Shares no memory with addition. */

@@ -16,6 +16,7 @@ public final class StagingTable {
 
   private final CheckpointTable<StagedTransaction> rows;
   private long serializedBytes;
+  private long memoryBytes;
   private int conditionCount;
 
   /** No row has an earlier deadline. */
@@ -39,6 +40,10 @@ public final class StagingTable {
 
   public int size() {
     return rows.size();
+  }
+
+  public long getMemoryBytes() {
+    return memoryBytes;
   }
 
   /** Returns whether a leader must refuse further steps. */
@@ -95,6 +100,7 @@ public final class StagingTable {
 
   private void countRow(StagedTransaction row, int sign) {
     serializedBytes += (long) sign * row.getSerializedBytes();
+    memoryBytes += sign * row.estimateMemoryBytes();
     conditionCount += row.getConditionSnapshot() == Steps.NO_SNAPSHOT ? 0 : sign;
     minDeadline = Math.min(minDeadline, row.getDeadline());
   }
@@ -106,6 +112,7 @@ public final class StagingTable {
   void restore(List<StateRow> storedRows) {
     rows.restore(storedRows);
     serializedBytes = 0;
+    memoryBytes = 0;
     conditionCount = 0;
     rows.copyRows().forEach(row -> countRow(row, 1));
   }

@@ -1,0 +1,55 @@
+package io.cedarleaf.tx.transaction.coordinator;
+
+import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Charges a home leader's running commits for the staged values that they load. Their requests hold
+ * only digests, so the client port cannot. A refusal here leaves the transaction open.
+ */
+final class StagedValueCharges {
+  private static final int MAX_UNCHARGED_BYTES = 16 << 10;
+
+  private record Charge(StatusRecord status, long sizeBytes) {}
+
+  private final NodeMemoryBudget budget;
+  private final List<Charge> charges = new ArrayList<>();
+
+  StagedValueCharges(NodeMemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Throws OVERLOADED unless the caller may start a commit of status with stagedBytes. */
+  void chargeCommit(StatusRecord status, long stagedBytes) {
+    if (stagedBytes <= MAX_UNCHARGED_BYTES) {
+      return;
+    }
+    releaseFinished();
+    long sizeBytes = budget.estimateCharge(stagedBytes);
+    if (!budget.tryCharge(Use.LOADS, sizeBytes, sizeBytes)) {
+      throw new InvalidRequestException(
+          RefusalCode.OVERLOADED, budget.describeShortage("the transaction's staged values"));
+    }
+    charges.add(new Charge(status, sizeBytes));
+  }
+
+  void releaseFinished() {
+    if (!charges.isEmpty()) {
+      releaseMatching(charge -> !charge.status.isBusy());
+    }
+  }
+
+  void releaseAll() {
+    releaseMatching(_ -> true);
+  }
+
+  private void releaseMatching(Predicate<Charge> filter) {
+    charges.stream().filter(filter).forEach(charge -> budget.release(Use.LOADS, charge.sizeBytes));
+    charges.removeIf(filter);
+  }
+}

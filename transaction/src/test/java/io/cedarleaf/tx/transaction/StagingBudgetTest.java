@@ -1,0 +1,82 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.proto.RefusalCode.OVERLOADED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Staged steps and the memory budgets of their nodes. */
+class StagingBudgetTest extends Scenario {
+  private static final Step LARGE_PUT = put(KEY, ByteString.copyFrom(new byte[1 << 20]), ANY);
+
+  @Test
+  void chargesEveryReplicaUntilTheTransactionEnds() {
+    Step step = stage(0, add(createKey(PARTICIPANT, "k".repeat(4_000)), 1));
+    cluster.advanceMillis(100);
+    assertThat(home.replicas)
+        .hasSizeGreaterThan(1)
+        .allMatch(replica -> replica.node.getMemoryBudget().getUsedBytes(Use.STAGED) > 4_000);
+    assertThat(participant.replicas)
+        .allMatch(replica -> replica.node.getMemoryBudget().getUsedBytes(Use.STAGED) > 0);
+
+    startCommit(id, step).awaitCommit();
+    cluster.advanceMillis(1_000);
+    assertReleased(Use.STAGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOME, PARTICIPANT})
+  void refusesStepsButCommitsWhileTheStagedShareIsFull(int shard) {
+    Step step = stage(0, add(KEY, 1));
+    NodeMemoryBudget budget = getLeaderBudget(shard);
+    budget.forceCharge(Use.STAGED, budget.getLimitBytes() / 3 + 1);
+
+    startStage(1, add(KEY, 2), 0).awaitRefusal(OVERLOADED);
+    startCommit(id, step, add(KEY, 4)).awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(5);
+  }
+
+  @Test
+  void refusesCommitOfLargeStagedValuesAndLeavesItOpen() {
+    Step step = stage(0, LARGE_PUT);
+    NodeMemoryBudget budget = getLeaderBudget(HOME);
+    long occupiedBytes = budget.getLimitBytes() - (8 << 20);
+    budget.forceCharge(Use.RESPONSES, occupiedBytes);
+    startCommit(id, step).awaitRefusal(OVERLOADED);
+
+    budget.release(Use.RESPONSES, occupiedBytes);
+    startCommit(id, step).awaitCommit();
+    cluster.advanceMillis(100);
+    assertReleased(Use.LOADS);
+  }
+
+  @Test
+  void releasesChargeOfRunningCommitWhenLeadershipEnds() {
+    Step step = stage(0, LARGE_PUT);
+    NodeMemoryBudget budget = getLeaderBudget(HOME);
+    holdValidatedReplies(PARTICIPANT);
+    startCommit(id, step);
+    cluster.advanceMillis(100);
+    assertThat(budget.getUsedBytes(Use.LOADS)).isGreaterThan(1 << 20);
+
+    home.replaceLeader();
+    assertThat(budget.getUsedBytes(Use.LOADS)).isZero();
+  }
+
+  private NodeMemoryBudget getLeaderBudget(int shard) {
+    return cluster.getGroup(shard).getLeader().node.getMemoryBudget();
+  }
+
+  private void assertReleased(Use use) {
+    assertThat(cluster.getNodes()).allMatch(node -> node.getMemoryBudget().getUsedBytes(use) == 0);
+  }
+}

@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
@@ -88,7 +89,9 @@ class LogLimitTest extends ScriptedTest {
     getLogFiles().openFile(name).read(0, ByteBuffer.wrap(content));
     int valuePosition = Bytes.indexOf(content, VALUE.toByteArray());
     getLogFiles().openFile(name).write(valuePosition + 2_000, ByteBuffer.allocate(1));
-    assertThat(readRecord(0, "note").getValue()).isEqualTo(VALUE);
+    // Unlike a read, a scan bypasses the value cache.
+    var scan = ScanRequest.newBuilder().setPartition(getKey(0, "").getPartition()).build();
+    assertThat(cluster.waitFor(client.scan(scan)).getRecords(0).getValue()).isEqualTo(VALUE);
     assertThat(cluster.getEventCounts()).containsEntry("replica_damaged", 1L);
     overwriteValues(1_000, _ -> 1);
 

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage;
 
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.index.MemoryBudget;
+import io.cedarleaf.tx.storage.index.ValueCache;
 import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
@@ -19,6 +20,7 @@ public final class LoopStore implements AutoCloseable {
   private final AsyncStore store;
   private final StorageEnvironment environment;
   private final MemoryBudget indexBudget;
+  private final ValueCache valueCache;
   private final Map<Integer, VersionedStore> replicasByGroup = new HashMap<>();
 
   /** Takes ownership of store: a RocksStore, or a MemoryStore in a simulation. */
@@ -29,6 +31,7 @@ public final class LoopStore implements AutoCloseable {
         .getBlobs()
         .setReferenceListener(references -> environment.execute(() -> updateBlobs(references)));
     this.indexBudget = new MemoryBudget(store::getRecordIndexBytes, environment.poisonsMemory());
+    this.valueCache = new ValueCache(store::getValueCacheBytes);
   }
 
   /** Blocks. From now on, rows refer to large values where log has written them. */
@@ -51,7 +54,7 @@ public final class LoopStore implements AutoCloseable {
 
   /** Returns the store of group. Use one instance per group at a time. */
   public ReplicaStore openReplica(int group) {
-    var replica = new VersionedStore(group, store, environment, indexBudget);
+    var replica = new VersionedStore(group, store, environment, indexBudget, valueCache);
     ReplicaStore previous = replicasByGroup.put(group, replica);
     if (previous != null) {
       previous.invalidateHeads();

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
@@ -28,6 +29,7 @@ import io.cedarleaf.tx.storage.blob.BlobStore;
 import io.cedarleaf.tx.storage.index.CachedRow;
 import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.index.RecordIndex;
+import io.cedarleaf.tx.storage.index.ValueCache;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
@@ -48,7 +50,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The multi-version store of one replica, as rows of its loop's key-value store. */
-final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader {
+final class VersionedStore implements ReplicaStore {
   private static final int MAX_POINT_READ_KEY_COUNT = 8;
 
   private static final int CHECKSUM_SCRATCH_BYTES = 2 << 10;
@@ -75,13 +77,17 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
   private boolean filterChanged;
 
   VersionedStore(
-      int group, AsyncStore store, StorageEnvironment environment, MemoryBudget indexBudget) {
+      int group,
+      AsyncStore store,
+      StorageEnvironment environment,
+      MemoryBudget indexBudget,
+      ValueCache valueCache) {
     checkArgument(group >= 0, "group=%s must not be negative", group);
     this.group = group;
     this.keys = new GroupKeys(group);
     this.store = store;
     this.environment = environment;
-    this.index = new RecordIndex(indexBudget, this);
+    this.index = new RecordIndex(indexBudget, valueCache);
     this.headLoader = new HeadLoader(index, this::readHead);
     this.rowKey = new RowKeyEncoder(group);
     this.collector = new GarbageCollector(keys, store, environment);
@@ -176,14 +182,16 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
           && head.kind() == RecordKind.VALUE
           && head.version() <= request.getSnapshot()) {
         loadResult(
-            /* isPoint= */ true, reader -> reader.readValue(request, head.version()), callback);
+            /* isPoint= */ true,
+            reader -> reader.readValue(request, head.version()),
+            cacheValues(callback));
         return;
       }
     }
     loadResult(
         request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT,
         reader -> reader.readRecords(request, reservedBytes),
-        callback);
+        cacheValues(callback));
   }
 
   @Override
@@ -381,9 +389,7 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
     index.updateBlob(
         recordKey.toEncodedKey(),
         recordKey.getTimestamp(row),
-        references.getBlobLocation(position),
-        references.getBlobLength(position),
-        references.getBlobChecksum(position));
+        references.getBlobLocation(position));
   }
 
   /** Writes the row of rowKey as a reference to the log's copy of value, if that is possible. */
@@ -405,7 +411,7 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
         .openWrites()
         .addReference(rowKey.getArray(), rowKey.getLength(), location, length, checksum);
     headLoader.observeWrite(key);
-    index.putBlob(key, timestamp, location, length, checksum);
+    index.putBlob(key, timestamp, value, location);
     return true;
   }
 
@@ -443,9 +449,12 @@ final class VersionedStore implements ReplicaStore, RecordIndex.LargeValueReader
     loadPoint(view -> new RecordReader(group, view).readHead(recordKey), callback);
   }
 
-  @Override
-  public boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view) {
-    return store.getBlobs().readCachedBlob(location, length, checksum, view);
+  private Consumer<Response> cacheValues(Consumer<Response> callback) {
+    Consumer<ReadResult> load = index.startValueLoad();
+    return response -> {
+      load.accept(response.getReadResult());
+      callback.accept(response);
+    };
   }
 
   private void putRow(Table table, byte[] key, ByteString value) {

@@ -17,7 +17,7 @@ final class IndexEntry {
   /** A counter's total, a block's address, or a blob's location. */
   private static final int CONTENT = 3;
 
-  /** A counter's unfolded count, or the length of a block or blob; above it, a blob's checksum. */
+  /** A counter's unfolded count, or the length of a block. */
   private static final int SIZE = 4;
 
   private static final long ATTRIBUTE_MASK = 0xFFFF;
@@ -96,10 +96,6 @@ final class IndexEntry {
     return (int) words[start + SIZE];
   }
 
-  int getChecksum() {
-    return (int) (words[start + SIZE] >>> Integer.SIZE);
-  }
-
   void setCounter(long total, int unfoldedCount) {
     setContent(0, total, unfoldedCount);
   }
@@ -116,8 +112,8 @@ final class IndexEntry {
     return hasFlag(HAS_BLOB);
   }
 
-  void setBlob(long location, int length, int checksum) {
-    setContent(HAS_BLOB, location, ((long) checksum << Integer.SIZE) | length);
+  void setBlob(long location) {
+    setContent(HAS_BLOB, location, 0);
   }
 
   boolean hasOlderLogEntry() {

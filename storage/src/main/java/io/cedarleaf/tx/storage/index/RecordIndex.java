@@ -2,11 +2,14 @@ package io.cedarleaf.tx.storage.index;
 
 import static io.cedarleaf.tx.storage.ValueSlice.NO_LOG_POSITION;
 
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ValueSlice;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,15 +20,13 @@ import org.jspecify.annotations.Nullable;
  * lack any key, but what it has is exact. Used on the loop alone.
  *
  * <p>A key is identified by 112 bits of its SHA-256 digest. An entry includes a small value, or a
- * log's newest entry if that is small. The most recently replaced versions stay too, because a read
- * that has waited for a write often has a snapshot just below it.
+ * log's newest entry if that is small. Larger values are in the loop's {@link ValueCache}. The most
+ * recently replaced versions stay too, because a read that has waited for a write often has a
+ * snapshot just below it.
  */
 public final class RecordIndex {
-  /** Reads a value that is too large for the index, without waiting for the disk. */
-  public interface LargeValueReader {
-    /** Makes view a view of the blob, or returns false. */
-    boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view);
-  }
+  /** A larger read would hold the loop, and evict the values of others. */
+  private static final int MAX_CACHED_LOAD_COUNT = 16;
 
   private static final int PREVIOUS_VERSION_COUNT = 256;
 
@@ -35,17 +36,20 @@ public final class RecordIndex {
   private static final int STEP_INDEX = 16;
   private static final int LOG_HEADER_BYTES = 20;
 
-  private final LargeValueReader largeValueReader;
+  private final ValueCache valueCache;
   private final EntryTable entries;
   private final ContentArena arena;
   private final KeyDigest digest = new KeyDigest();
   private final CachedRow row = new CachedRow();
-  private final DirectBuffer blobView = new UnsafeBuffer();
+  private final DirectBuffer valueView = new UnsafeBuffer();
 
   /** Direct-mapped by digest. A version here directly precedes the key's newest one. */
   private final long[] previousVersions = new long[PREVIOUS_VERSION_COUNT * IndexEntry.WORD_COUNT];
 
   private final IndexEntry previousVersion = new IndexEntry();
+
+  /** Changes with each clear, since the store may then hold other bytes for the same version. */
+  private long cacheNamespace;
 
   /** The store has no row of a key that has no entry. */
   private boolean complete;
@@ -53,8 +57,9 @@ public final class RecordIndex {
   /** An upper bound of the versions of the keys that have no entry. */
   private long maxMissingVersion = Long.MAX_VALUE;
 
-  public RecordIndex(MemoryBudget budget, LargeValueReader largeValueReader) {
-    this.largeValueReader = largeValueReader;
+  public RecordIndex(MemoryBudget budget, ValueCache valueCache) {
+    this.valueCache = valueCache;
+    cacheNamespace = valueCache.createNamespace();
     arena = new ContentArena(budget);
     entries =
         new EntryTable(
@@ -70,6 +75,7 @@ public final class RecordIndex {
   public void clear(boolean storeIsEmpty) {
     entries.clear();
     arena.clear();
+    cacheNamespace = valueCache.createNamespace();
     Arrays.fill(previousVersions, 0);
     complete = storeIsEmpty;
     maxMissingVersion = storeIsEmpty ? 0 : Long.MAX_VALUE;
@@ -81,12 +87,27 @@ public final class RecordIndex {
   }
 
   public void putValue(EncodedKey key, long timestamp, ValueSlice value) {
-    copyToBlock(replaceRecord(key, RecordKind.VALUE, timestamp), /* headerBytes= */ 0, value);
+    IndexEntry entry = replaceRecord(key, RecordKind.VALUE, timestamp);
+    copyToBlock(entry, /* headerBytes= */ 0, value);
+    if (!entry.hasBlock()) {
+      valueCache.putValue(cacheNamespace, digest, timestamp, value);
+    }
   }
 
-  /** Like putValue, for a value that is the given blob. */
-  public void putBlob(EncodedKey key, long timestamp, long location, int length, int checksum) {
-    replaceRecord(key, RecordKind.VALUE, timestamp).setBlob(location, length, checksum);
+  /** Like putValue, for a value that is the blob at location. */
+  public void putBlob(EncodedKey key, long timestamp, ValueSlice value, long location) {
+    replaceRecord(key, RecordKind.VALUE, timestamp).setBlob(location);
+    valueCache.putValue(cacheNamespace, digest, timestamp, value);
+  }
+
+  /** Returns an action that caches the values of a read from the store which starts now. */
+  public Consumer<ReadResult> startValueLoad() {
+    long startNamespace = cacheNamespace;
+    return result -> {
+      if (startNamespace == cacheNamespace && result.getRecordsCount() <= MAX_CACHED_LOAD_COUNT) {
+        result.getRecordsList().forEach(this::cacheLoadedValue);
+      }
+    };
   }
 
   /**
@@ -99,18 +120,16 @@ public final class RecordIndex {
   }
 
   /** Records where the value of version is, if that is still the key's newest one. */
-  public void updateBlob(EncodedKey key, long version, long location, int length, int checksum) {
-    IndexEntry entry = findEntry(key);
-    if (entry != null
-        && entry.getKind() == RecordKind.VALUE
-        && entry.getVersion() == version
-        && !entry.hasBlock()) {
-      entry.setBlob(location, length, checksum);
+  public void updateBlob(EncodedKey key, long version, long location) {
+    IndexEntry entry = findLargeValue(key, version);
+    if (entry != null) {
+      entry.setBlob(location);
     }
   }
 
   public void putTombstone(EncodedKey key, long timestamp) {
     replaceRecord(key, RecordKind.ABSENT, timestamp);
+    valueCache.removeValue(cacheNamespace, digest);
   }
 
   public void putDelta(EncodedKey key, long timestamp, long amount) {
@@ -213,10 +232,10 @@ public final class RecordIndex {
       row.total = entry.getContent();
       return true;
     }
-    if (entry.hasBlob()) {
-      row.value.wrap(blobView, 0, entry.getSize(), NO_LOG_POSITION);
-      return largeValueReader.readCachedBlob(
-          entry.getContent(), entry.getSize(), entry.getChecksum(), blobView);
+    if (row.kind == RecordKind.VALUE && !entry.hasBlock()) {
+      boolean isCached = valueCache.readValue(cacheNamespace, digest, row.timestamp, valueView);
+      row.value.wrap(valueView, 0, valueView.capacity(), NO_LOG_POSITION);
+      return isCached;
     }
     if (!entry.hasBlock()) {
       return false;
@@ -233,6 +252,30 @@ public final class RecordIndex {
     }
     row.value.wrap(chunk, offset + headerBytes, entry.getSize() - headerBytes, NO_LOG_POSITION);
     return true;
+  }
+
+  private void cacheLoadedValue(KeyRecord record) {
+    if (record.getKind() == RecordKind.VALUE
+        && record.getValue().size() <= ValueCache.MAX_VALUE_BYTES
+        && findLargeValue(EncodedKey.encodeKey(record.getKey()), record.getVersion().getTimestamp())
+            != null) {
+      valueCache.putValue(
+          cacheNamespace,
+          digest,
+          record.getVersion().getTimestamp(),
+          ValueSlice.copyOf(record.getValue()));
+    }
+  }
+
+  /** Returns the key's entry if it is a value of that version, and does not include the value. */
+  private @Nullable IndexEntry findLargeValue(EncodedKey key, long version) {
+    IndexEntry entry = findEntry(key);
+    return entry != null
+            && entry.getKind() == RecordKind.VALUE
+            && entry.getVersion() == version
+            && !entry.hasBlock()
+        ? entry
+        : null;
   }
 
   /** Also sets digest, which the other private methods use. */

@@ -117,6 +117,11 @@ public interface KeyValueStore extends AutoCloseable {
   /** Returns the memory limit of the record indexes of all groups together. */
   long getRecordIndexBytes();
 
+  /** Returns the memory limit of the cache of large values. Only the base store has one. */
+  default long getValueCacheBytes() {
+    return 0;
+  }
+
   BlobOptions getBlobOptions();
 
   /** Returns the budget that all background I/O of the node shares. */

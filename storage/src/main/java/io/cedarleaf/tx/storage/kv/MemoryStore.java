@@ -128,6 +128,12 @@ public final class MemoryStore implements KeyValueStore {
     return 16 << 10;
   }
 
+  /** Small, so that simulations evict values. */
+  @Override
+  public long getValueCacheBytes() {
+    return 10 << 10;
+  }
+
   /** Small, so that simulations write and collect many files. */
   @Override
   public BlobOptions getBlobOptions() {

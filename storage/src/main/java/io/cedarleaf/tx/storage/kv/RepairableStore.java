@@ -129,6 +129,11 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
+  public long getValueCacheBytes() {
+    return resources.getValueCacheBytes();
+  }
+
+  @Override
   public IoBudget getIoBudget() {
     return resources.ioBudget;
   }

@@ -106,6 +106,11 @@ public final class RocksResources implements AutoCloseable {
     return Math.min(memoryShareBytes, heapShareBytes) / Math.max(1, stores.size());
   }
 
+  /** Takes the place of the page cache, and so is in addition to the other shares. */
+  long getValueCacheBytes() {
+    return memoryBytes / Math.max(1, stores.size());
+  }
+
   long getRecordIndexBytes() {
     long totalBytes = Math.min(memoryBytes / 4, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
     return totalBytes / Math.max(1, stores.size());

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,10 +75,10 @@ class RecordIndexTest {
   void namesOnlyTheBlobOfTheReplacedVersion() {
     RecordIndex index = createIndex(1 << 20);
     EncodedKey key = createKey(0);
-    index.putBlob(key, 5, /* location= */ 100, 300, 0);
-    index.updateBlob(key, 5, /* location= */ 200, 300, 0);
-    index.updateBlob(key, 4, /* location= */ 300, 300, 0);
-    index.putBlob(key, 6, /* location= */ 400, 300, 0);
+    index.putBlob(key, 5, ValueSlice.copyOf(ByteString.EMPTY), /* location= */ 100);
+    index.updateBlob(key, 5, /* location= */ 200);
+    index.updateBlob(key, 4, /* location= */ 300);
+    index.putBlob(key, 6, ValueSlice.copyOf(ByteString.EMPTY), /* location= */ 400);
 
     assertThat(index.findReplacedBlob(5)).isEqualTo(200);
     assertThat(index.findReplacedBlob(4)).isZero();
@@ -154,16 +153,10 @@ class RecordIndexTest {
   }
 
   private static RecordIndex createIndex(long budgetBytes) {
-    var emptyCache =
-        new RecordIndex.LargeValueReader() {
-          @Override
-          public boolean readCachedBlob(
-              long location, int length, int checksum, DirectBuffer view) {
-            return false;
-          }
-        };
     var index =
-        new RecordIndex(new MemoryBudget(() -> budgetBytes, /* poisonsMemory= */ true), emptyCache);
+        new RecordIndex(
+            new MemoryBudget(() -> budgetBytes, /* poisonsMemory= */ true),
+            new ValueCache(() -> budgetBytes));
     index.clear(/* storeIsEmpty= */ true);
     return index;
   }

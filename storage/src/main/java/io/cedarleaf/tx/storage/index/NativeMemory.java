@@ -1,0 +1,50 @@
+package io.cedarleaf.tx.storage.index;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Memory from calloc. The JDK's allocators write every page at once, and count it toward the limit
+ * of the network's direct buffers.
+ */
+@SuppressWarnings("restricted") // The launcher enables native access, which RocksDB needs too.
+final class NativeMemory {
+  private static final MethodHandle CALLOC =
+      linkFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
+
+  private NativeMemory() {}
+
+  /** The result is freed once it is unreachable. */
+  static MemorySegment allocateZeros(long sizeBytes) {
+    MemorySegment memory;
+    try {
+      memory = (MemorySegment) CALLOC.invokeExact(sizeBytes, 1L);
+    } catch (Throwable error) {
+      throw new IllegalStateException("cannot call calloc for sizeBytes=" + sizeBytes, error);
+    }
+    if (memory.address() == 0) {
+      throw new OutOfMemoryError("calloc failed for sizeBytes=" + sizeBytes);
+    }
+    return memory.reinterpret(sizeBytes, Arena.ofAuto(), NativeMemory::freeMemory);
+  }
+
+  private static void freeMemory(MemorySegment memory) {
+    try {
+      FREE.invokeExact(memory);
+    } catch (Throwable error) {
+      throw new IllegalStateException("cannot call free for address=" + memory.address(), error);
+    }
+  }
+
+  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

@@ -1,0 +1,116 @@
+package io.cedarleaf.tx.storage.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.storage.ValueSlice;
+import java.util.HashMap;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Large values, as a record index serves them. */
+class ValueCacheTest {
+  private static final int CACHE_BYTES = 4 << 20;
+
+  private final Random random = new Random(1);
+  private final RecordIndex index =
+      new RecordIndex(
+          new MemoryBudget(() -> 64 << 20, /* poisonsMemory= */ true),
+          new ValueCache(() -> CACHE_BYTES));
+
+  @Test
+  void returnsOnlyTheNewestBytesAndStaysWithinItsLimit() {
+    var valuesByKey = new HashMap<Integer, ByteString>();
+    for (int version = 1; version <= 5_000; version++) {
+      int key = random.nextInt(1_000);
+      valuesByKey.put(key, putValue(key, version, 300 + random.nextInt(1 << random.nextInt(18))));
+    }
+
+    long cachedBytes = 0;
+    for (var entry : valuesByKey.entrySet()) {
+      ByteString value = findValue(entry.getKey());
+      assertThat(value).isIn(entry.getValue(), null);
+      cachedBytes += value == null ? 0 : value.size();
+    }
+    assertThat(cachedBytes).isBetween(CACHE_BYTES * 3L / 4, (long) CACHE_BYTES);
+  }
+
+  @Test
+  void keepsNearlyAllNotesThatFitHoweverOftenOthersAreOverwritten() {
+    int noteCount = CACHE_BYTES * 3 / 4 / 2_048;
+    IntStream.range(0, noteCount).forEach(key -> putValue(key, 1, 2_048));
+    IntStream.range(2, 20_000).forEach(version -> putValue(random.nextInt(100), version, 2_048));
+
+    assertThat(IntStream.range(0, noteCount).filter(key -> findValue(key) == null).count())
+        .isLessThan(noteCount / 100);
+  }
+
+  @Test
+  void forgetsAValueThatATooLargeOneOfTheSameVersionReplaces() {
+    putValue(0, 1, 2_000);
+    putValue(0, 1, ValueCache.MAX_VALUE_BYTES + 1);
+
+    assertThat(findValue(0)).isNull();
+  }
+
+  @Test
+  void forgetsTheValuesAndLoadsOfAStoreThatIsReplaced() {
+    ByteString value = putValue(0, 1, 2_000);
+    Consumer<ReadResult> earlierLoad = index.startValueLoad();
+    index.clear(/* storeIsEmpty= */ false);
+    index.addHead(EncodedKey.encodeKey(createKey(0)), new Head(RecordKind.VALUE, 1, 0, 0));
+    earlierLoad.accept(createResult(1, value));
+
+    assertThat(findValue(0)).isNull();
+    index.startValueLoad().accept(createResult(1, value));
+    assertThat(findValue(0)).isEqualTo(value);
+  }
+
+  @Test
+  void keepsTheNewestValueWhenAnOlderOneIsLoaded() {
+    ByteString oldValue = putValue(0, 1, 2_000);
+    ByteString newValue = putValue(0, 2, 2_000);
+    index.startValueLoad().accept(createResult(1, oldValue));
+
+    assertThat(findValue(0)).isEqualTo(newValue);
+    assertThat(index.findNewestRow(EncodedKey.encodeKey(createKey(0)), 1)).isNull();
+  }
+
+  private ByteString putValue(int key, long version, int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    ByteString value = ByteString.copyFrom(bytes);
+    index.putValue(EncodedKey.encodeKey(createKey(key)), version, ValueSlice.copyOf(value));
+    return value;
+  }
+
+  private ByteString findValue(int key) {
+    CachedRow row = index.findNewestRow(EncodedKey.encodeKey(createKey(key)), Long.MAX_VALUE);
+    return row == null ? null : row.getValue().toByteString();
+  }
+
+  private static ReadResult createResult(long version, ByteString value) {
+    return ReadResult.newBuilder()
+        .addRecords(
+            KeyRecord.newBuilder()
+                .setKey(createKey(0))
+                .setKind(RecordKind.VALUE)
+                .setVersion(Versions.ofTimestamp(version))
+                .setValue(value))
+        .build();
+  }
+
+  private static Key createKey(int number) {
+    return Steps.key("note/" + number, "");
+  }
+}

@@ -112,9 +112,10 @@ class FileScrubberTest {
   @Test
   void readsEachByteOnceWithinItsRate() throws IOException {
     long sizeBytes =
-        listFiles(".*[.](wal|sst|values)|MANIFEST.*").stream()
-            .mapToLong(file -> file.toFile().length())
-            .sum();
+        log.getSizeBytes()
+            + listFiles(".*[.](sst|values)|MANIFEST.*").stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
     long startNanos = environment.getNowNanos();
     scrubber.start();
 

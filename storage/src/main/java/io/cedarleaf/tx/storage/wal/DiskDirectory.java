@@ -47,6 +47,16 @@ public final class DiskDirectory implements LogDirectory {
   }
 
   @Override
+  public LogFile openDirectFile(String name) throws IOException {
+    return DirectFile.openFile(path.resolve(name), openFile(name));
+  }
+
+  @Override
+  public int getBlockBytes() {
+    return DirectFile.BLOCK_BYTES;
+  }
+
+  @Override
   public void moveFile(String name, LogDirectory target, String newName) throws IOException {
     Path newPath = ((DiskDirectory) target).path.resolve(newName);
     Files.move(path.resolve(name), newPath, StandardCopyOption.ATOMIC_MOVE);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads retained entries from their segments, on background threads. */
 final class EntryReader {
-  private static final int WORKER_COUNT = 2;
+  private static final int WORKER_COUNT = 4;
 
   private final LogIndex index;
   private final StorageEnvironment environment;

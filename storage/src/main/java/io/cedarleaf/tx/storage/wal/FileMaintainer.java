@@ -57,6 +57,7 @@ final class FileMaintainer {
       nextFileRequested = false;
       allocatorWorker.submitTask(allocator::storeMark);
       // Frees the unused space, and erases what a longer predecessor has left in a reused file.
+      // From then on, reads of the file use the page cache.
       cleaner.submitTask(() -> previous.getFile().truncate(previous.sizeBytes));
       cleaner.submitTask(files::measureAvailableBytes);
     }

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frame {
   private static final int MAX_REUSED_BUFFER_BYTES = 2 << 20;
-  private static final byte[] PAGE_OF_ZEROS = new byte[4096];
+  private static final int INITIAL_BUFFER_BYTES = 8 << 10;
 
-  private ByteBuffer reusedBuffer = ByteBuffer.allocate(2 * PAGE_OF_ZEROS.length);
+  private ByteBuffer reusedBuffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
 
   /** reusedBuffer, unless the frame is too large for it. Its position is the records' end. */
   private ByteBuffer buffer = reusedBuffer;
@@ -75,21 +75,16 @@ final class Frame {
     getSegment().sizeBytes += LogFormat.getFrameBytes(getPayloadBytes());
   }
 
-  /**
-   * Returns the bytes to write. Below recycledBytes, zeros complete the last page, whose old
-   * content the kernel might otherwise have to read.
-   */
-  ByteBuffer encodeFrame(long recycledBytes) {
+  /** Returns the bytes to write. */
+  ByteBuffer encodeFrame() {
     LogFormat.completeFrame(buffer, getSegment(), position, oldestSequence);
-    long end = position + buffer.position();
-    int paddingBytes = end < recycledBytes ? Math.floorMod(-end, PAGE_OF_ZEROS.length) : 0;
-    return buffer.put(PAGE_OF_ZEROS, 0, paddingBytes).flip();
+    return buffer.flip();
   }
 
   private int startRecord(int maxBodyBytes) {
     int start = buffer.position();
     int requiredBytes =
-        Math.addExact(start, RECORD_HEADER_BYTES + maxBodyBytes + PAGE_OF_ZEROS.length);
+        Math.addExact(start, RECORD_HEADER_BYTES + maxBodyBytes + LogFormat.FRAME_ALIGNMENT);
     if (requiredBytes > MAX_REUSED_BUFFER_BYTES && requiredBytes > buffer.capacity()) {
       buffer = ByteBuffer.allocate(Math.addExact(requiredBytes, start / 2)).put(buffer.flip());
     } else if (requiredBytes > buffer.capacity()) {

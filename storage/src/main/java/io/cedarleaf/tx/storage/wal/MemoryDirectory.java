@@ -99,6 +99,12 @@ public final class MemoryDirectory implements LogDirectory {
     return files.computeIfAbsent(name, _ -> new MemoryFile());
   }
 
+  /** A crash can tear a direct write within its block. */
+  @Override
+  public int getBlockBytes() {
+    return 2 * BLOCK_BYTES;
+  }
+
   @Override
   public void moveFile(String name, LogDirectory target, String newName) {
     ((MemoryDirectory) target).files.put(newName, Objects.requireNonNull(files.remove(name), name));

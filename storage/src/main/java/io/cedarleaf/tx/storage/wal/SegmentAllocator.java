@@ -81,7 +81,7 @@ final class SegmentAllocator {
     if (spareName != null) {
       directory.renameFile(spareName, name);
     }
-    LogFile file = files.openFile(name);
+    LogFile file = files.openDirectFile(name);
     directory.sync();
     return file;
   }

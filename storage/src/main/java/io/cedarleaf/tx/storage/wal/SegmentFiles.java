@@ -43,6 +43,12 @@ final class SegmentFiles {
     return file;
   }
 
+  LogFile openDirectFile(String name) throws IOException {
+    LogFile file = directory.openDirectFile(name);
+    openFiles.add(file);
+    return file;
+  }
+
   void closeFile(LogFile file) throws IOException {
     openFiles.remove(file);
     file.close();

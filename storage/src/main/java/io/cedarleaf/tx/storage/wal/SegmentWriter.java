@@ -2,13 +2,34 @@ package io.cedarleaf.tx.storage.wal;
 
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.agrona.BufferUtil;
 
-/** Writes frames to their segments' files. Used on the log's thread. */
+/**
+ * Writes frames to their segments' files, in whole blocks. Used on the log's thread.
+ *
+ * <p>Frames are not padded to a block, so a write repeats the bytes of earlier frames in its first
+ * block. They are the same before and after it, whichever sectors a torn write reaches.
+ */
 final class SegmentWriter {
-  private final SegmentAllocator allocator;
+  private static final int MAX_WRITE_BYTES = 1 << 20;
 
-  SegmentWriter(SegmentAllocator allocator) {
+  private final SegmentAllocator allocator;
+  private final int blockBytes;
+  private final byte[] zeros;
+
+  /** The unwritten bytes, or else those of the last block that is not full. */
+  private final ByteBuffer blocks;
+
+  /** The file position of the start of blocks. */
+  private long blocksPosition;
+
+  SegmentWriter(SegmentAllocator allocator, int blockBytes, long segmentBytes) {
     this.allocator = allocator;
+    this.blockBytes = blockBytes;
+    zeros = new byte[blockBytes];
+    int blockCount = Math.ceilDiv((int) Math.min(MAX_WRITE_BYTES, segmentBytes), blockBytes);
+    blocks = BufferUtil.allocateDirectAligned(blockCount * blockBytes, blockBytes);
   }
 
   /** Blocks until frame is durable. */
@@ -17,11 +38,27 @@ final class SegmentWriter {
     if (frame.getPosition() == LogFormat.SEGMENT_HEADER_BYTES) {
       segment.setFile(allocator.takeFile(segment.sequence));
       segment.allocatedBytes = segment.getFile().getSize();
-      segment.getFile().write(0, LogFormat.encodeSegmentHeader(segment));
+      blocksPosition = 0;
+      blocks.clear().put(LogFormat.encodeSegmentHeader(segment));
     }
     LogFile file = segment.getFile();
-    file.write(frame.getPosition(), frame.encodeFrame(segment.allocatedBytes));
+    for (ByteBuffer source = frame.encodeFrame(); source.hasRemaining(); ) {
+      int length = Math.min(source.remaining(), blocks.remaining());
+      blocks.put(blocks.position(), source, source.position(), length);
+      source.position(source.position() + length);
+      writeBlocks(file, blocks.position() + length);
+    }
     file.sync();
     allocator.reportStarted(segment.sequence);
+  }
+
+  /** Writes blocks up to end, and keeps the bytes of the last block unless it is full. */
+  private void writeBlocks(LogFile file, int end) throws IOException {
+    int paddingBytes = Math.floorMod(-end, blockBytes);
+    blocks.put(end, zeros, 0, paddingBytes).position(0).limit(end + paddingBytes);
+    file.write(blocksPosition, blocks);
+    int fullBytes = end - end % blockBytes;
+    blocks.limit(end).position(fullBytes).compact();
+    blocksPosition += fullBytes;
   }
 }

@@ -175,7 +175,7 @@ class WriteAheadLogTest {
       log.sync(() -> {});
       environment.runUntilIdle();
       LogDirectory.LogFile file = disk.openFile(listSegments(disk).getFirst());
-      file.write(file.getSize() / 512 * 512, ByteBuffer.allocate(512));
+      file.write(log.getSizeBytes() / 512 * 512, ByteBuffer.allocate(512));
       openLog(disk);
       assertThat(log.getRecoveryProblem()).as("dataBytes=%s", dataBytes).isEmpty();
     }

@@ -1,0 +1,134 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+
+/**
+ * A file that bypasses the page cache until it is truncated, which must follow its last write.
+ * Until then reads bypass it too: Linux does not promise that a page which is read ahead during a
+ * direct write is dropped.
+ */
+final class DirectFile implements LogFile {
+  static final int BLOCK_BYTES = 4096;
+
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private final LogFile bufferedFile;
+  private final FileChannel channel;
+
+  /** Keeps channel open during a read. */
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  private DirectFile(LogFile bufferedFile, FileChannel channel) {
+    this.bufferedFile = bufferedFile;
+    this.channel = channel;
+  }
+
+  /** Returns bufferedFile, which is open at path, if the file system has no direct I/O. */
+  static LogFile openFile(Path path, LogFile bufferedFile) {
+    try {
+      return BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0
+          ? new DirectFile(bufferedFile, FileChannel.open(path, READ, WRITE, findDirectOption()))
+          : bufferedFile;
+    } catch (IOException
+        | ReflectiveOperationException
+        | UnsupportedOperationException unsupported) {
+      return bufferedFile;
+    }
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    return bufferedFile.getSize();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer target) throws IOException {
+    closeLock.readLock().lock();
+    try {
+      if (channel.isOpen()) {
+        readBlocks(position, target);
+        return;
+      }
+    } finally {
+      closeLock.readLock().unlock();
+    }
+    bufferedFile.read(position, target);
+  }
+
+  @Override
+  public boolean readCachedBytes(long position, ByteBuffer target) {
+    return false;
+  }
+
+  /** position, and the address and length of source, must be multiples of BLOCK_BYTES. */
+  @Override
+  public void write(long position, ByteBuffer source) throws IOException {
+    while (source.hasRemaining()) {
+      position += channel.write(source, position);
+    }
+  }
+
+  @Override
+  public void allocateBytes(long sizeBytes) throws IOException {
+    bufferedFile.allocateBytes(sizeBytes);
+  }
+
+  @Override
+  public void truncate(long sizeBytes) throws IOException {
+    closeChannel();
+    bufferedFile.truncate(sizeBytes);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    channel.force(false);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (bufferedFile) {
+      closeChannel();
+    }
+  }
+
+  /** The compiler's warning about a direct reference to this class cannot be suppressed. */
+  private static OpenOption findDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  }
+
+  /** The JDK reads into an aligned buffer of its own, and copies that to a heap buffer. */
+  private void readBlocks(long position, ByteBuffer target) throws IOException {
+    while (target.hasRemaining()) {
+      int offset = (int) (position % BLOCK_BYTES);
+      int length = Math.min(target.remaining(), MAX_READ_BYTES - offset);
+      var blocks = ByteBuffer.allocate(Math.ceilDiv(offset + length, BLOCK_BYTES) * BLOCK_BYTES);
+      if (channel.read(blocks, position - offset) < offset + length) {
+        throw new EOFException("end of file before position " + (position + length));
+      }
+      target.put(blocks.array(), offset, length);
+      position += length;
+    }
+  }
+
+  private void closeChannel() throws IOException {
+    closeLock.writeLock().lock();
+    try {
+      channel.close();
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+}

@@ -177,11 +177,6 @@ final class BlobFile {
     return target.flip();
   }
 
-  /** Never blocks. The bytes must have been written. */
-  boolean readCachedBytes(int offset, ByteBuffer target) {
-    return getFile().readCachedBytes(offset, target);
-  }
-
   synchronized void readIndex(BlobIndexReader reader) throws IOException {
     if (deleted) {
       throw new CorruptBlobException(number, "is missing");

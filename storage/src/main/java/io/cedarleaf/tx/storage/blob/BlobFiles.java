@@ -100,14 +100,6 @@ final class BlobFiles {
     return content;
   }
 
-  /** Fills target with unverified bytes from location on. Returns false if that needs I/O. */
-  boolean readCachedBytes(long location, ByteBuffer target) {
-    BlobFile file = catalog.findFile(BlobReference.getFileNumber(location));
-    return file != null
-        && ((file.hasChunks() && copyFromChunk(file, (int) location, target))
-            || file.readCachedBytes((int) location, target));
-  }
-
   /** Makes all earlier blobs durable. */
   void sealFiles() throws IOException {
     synchronized (this) {

@@ -19,7 +19,6 @@ import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,7 +29,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  * only after a flush has made durable that no row refers to it.
  */
 public final class BlobStore implements KeyValueStore {
-  private static final int MAX_CACHED_READ_BYTES = 64 << 10;
   private static final int MAX_REUSED_BATCH_BYTES = 1 << 20;
 
   private final BlobOptions options;
@@ -61,9 +58,6 @@ public final class BlobStore implements KeyValueStore {
   private volatile Consumer<WriteBatch> referenceListener = _ -> {};
 
   private volatile Runnable relocationListener = () -> {};
-
-  /** Used on the loop. */
-  private ByteBuffer cachedBlob = ByteBuffer.allocateDirect(0);
 
   /** Held from the append of a blob to the write of its row. Guards the fields below. */
   private final Object writeLock = new Object();
@@ -165,22 +159,6 @@ public final class BlobStore implements KeyValueStore {
    */
   public long referToLog(byte[] key, int keyLength, long logPosition, int length, int checksum) {
     return segmentBlobs.addReference(key, keyLength, logPosition, length, checksum);
-  }
-
-  /**
-   * Makes view a view of the blob until the next call, if the blob is small, intact and in memory.
-   * Does no I/O. Called on the loop.
-   */
-  public boolean readCachedBlob(long location, int length, int checksum, DirectBuffer view) {
-    if (length > MAX_CACHED_READ_BYTES) {
-      return false;
-    }
-    if (length > cachedBlob.capacity()) {
-      cachedBlob = ByteBuffer.allocateDirect(2 * length);
-    }
-    view.wrap(cachedBlob, 0, length);
-    return files.readCachedBytes(location, cachedBlob.clear().limit(length))
-        && BlobReference.computeChecksum(cachedBlob.flip()) == checksum;
   }
 
   /** listener runs on the loop when the scrubber has asked the collector to empty a file. */

@@ -67,11 +67,6 @@ final class DirectFile implements LogFile {
     bufferedFile.read(position, target);
   }
 
-  @Override
-  public boolean readCachedBytes(long position, ByteBuffer target) {
-    return false;
-  }
-
   /** position, and the address and length of source, must be multiples of BLOCK_BYTES. */
   @Override
   public void write(long position, ByteBuffer source) throws IOException {

@@ -42,8 +42,7 @@ public final class DiskDirectory implements LogDirectory {
   @Override
   public LogFile openFile(String name) throws IOException {
     Path file = path.resolve(name);
-    return new DiskFile(
-        file, FileChannel.open(file, CREATE, READ, WRITE), new PageCacheReader(file));
+    return new DiskFile(file, FileChannel.open(file, CREATE, READ, WRITE));
   }
 
   @Override
@@ -113,8 +112,7 @@ public final class DiskDirectory implements LogDirectory {
     return buffer.slice(buffer.position(), Math.min(buffer.remaining(), maxBytes));
   }
 
-  private record DiskFile(Path path, FileChannel channel, PageCacheReader cacheReader)
-      implements LogFile {
+  private record DiskFile(Path path, FileChannel channel) implements LogFile {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -130,11 +128,6 @@ public final class DiskDirectory implements LogDirectory {
         target.position(target.position() + byteCount);
         position += byteCount;
       }
-    }
-
-    @Override
-    public boolean readCachedBytes(long position, ByteBuffer target) {
-      return cacheReader.readBytes(position, target);
     }
 
     @Override
@@ -163,7 +156,6 @@ public final class DiskDirectory implements LogDirectory {
 
     @Override
     public void close() throws IOException {
-      cacheReader.close();
       channel.close();
     }
   }

@@ -174,16 +174,6 @@ public final class MemoryDirectory implements LogDirectory {
       target.put(content, (int) position, target.remaining());
     }
 
-    /** Every other block counts as cached. */
-    @Override
-    public boolean readCachedBytes(long position, ByteBuffer target) {
-      boolean isCached = position / BLOCK_BYTES % 2 == 0 && position + target.remaining() <= size;
-      if (isCached) {
-        target.put(content, (int) position, target.remaining());
-      }
-      return isCached;
-    }
-
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
       if (full) {

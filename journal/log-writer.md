@@ -107,6 +107,20 @@ first sync and its mark, and that file is then lost, the log looks like an old c
 
 Spares used to stay for up to two hours, 16 per loop. They now follow the last 40 s of writes.
 
+### Direct I/O
+
+The first round rejected it because reads would miss the page cache; the [value cache](value-cache.md) removes that reason.
+
+- Padding each frame to 4 KiB would write about 2 KiB less per sync, by calculation. But at a low load it multiplies the log's size and
+  the garbage in blob files, and it changes the format. So a write repeats its first block, as the page cache did.
+- Linux drops pages that were read ahead during a direct write only as a best effort, and a stale page would count as damage.
+  So a segment is read directly until it ends, and through the page cache afterward, which a follower's catch-up needs.
+
+### One log per node
+
+The branch `one-log` has one thread write all loops' frames with one write and one sync. It has no recovery. A run at 3,000 saves/s with a
+failover verified, on a machine too busy for its timings to count. The probe above is the only evidence for its gain.
+
 ### Long tasks
 
 Releasing entries shifted arrays and counted references per entry, for up to 17 ms. The index now has chunks of

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.RecoveredLog;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -202,7 +203,8 @@ final class LoopDisk implements AutoCloseable {
     for (; reportedSyncCount < log.getSyncCount(); reportedSyncCount++) {
       context.countEvent(LoopEvent.LOG_SYNC);
     }
-    syncStartNanos.removeLong();
+    context.recordStage(
+        CommitStage.SYNC, context.getTaskStartNanos() - syncStartNanos.removeLong());
     for (int count = syncWriteCounts.removeInt(); count > 0; count--) {
       durabilityCallbacks.remove().run();
     }

@@ -191,7 +191,7 @@ public record ClusterConfig(
             chooseValue(random, 1_000, 16 << 20, 16 << 20),
             chooseValue(random, 0, 1_000, 2 << 20)),
         new WriteAheadLog.Options(
-            chooseValue(random, 4 << 10, 16 << 10, 64 << 10), chooseValue(random, 0, 0, 1_000_000)),
+            chooseValue(random, 4 << 10, 16 << 10, 64 << 10)),
         new LoopOptions.Retention(
             Duration.ofMillis(chooseValue(random, 250, 1_000, 30_000)),
             chooseValue(random, 4 << 10, 256 << 20),

@@ -109,7 +109,7 @@ class LogLimitTest extends ScriptedTest {
                 new LoopOptions(
                     defaults.transactions(),
                     defaults.raft(),
-                    new WriteAheadLog.Options(SEGMENT_BYTES, 0),
+                    new WriteAheadLog.Options(SEGMENT_BYTES),
                     new LoopOptions.Retention(
                         retention.flushInterval(),
                         retention.flushBytes(),

@@ -228,7 +228,7 @@ class NodeLoopTest {
         new LoopOptions(
             defaults.transactions(),
             defaults.raft(),
-            new WriteAheadLog.Options(SEGMENT_BYTES, 0),
+            new WriteAheadLog.Options(SEGMENT_BYTES),
             new Retention(
                 SECOND,
                 1 << 20,

@@ -42,7 +42,7 @@ abstract class BlobFixture {
 
   void attachLog(LogDirectory target) throws IOException {
     logEnvironment = new TestEnvironment(random);
-    log = WriteAheadLog.open(target, new WriteAheadLog.Options(16 << 10, 0), logEnvironment);
+    log = WriteAheadLog.open(target, new WriteAheadLog.Options(16 << 10), logEnvironment);
     log.resetGroup(0, lastRow, 1);
     store.attachLog(log);
   }

@@ -31,7 +31,7 @@ final class InProcessCluster implements AutoCloseable {
       new LoopOptions(
           LoopOptions.DEFAULT.transactions(),
           LoopOptions.DEFAULT.raft(),
-          new WriteAheadLog.Options(SEGMENT_BYTES, 0),
+          new WriteAheadLog.Options(SEGMENT_BYTES),
           new LoopOptions.Retention(
               Duration.ofMillis(750),
               1 << 20,

@@ -165,10 +165,7 @@ final class LoopDisk implements AutoCloseable {
     return store.getBacklogBytes() >= context.getOptions().maxStoreBacklogBytes();
   }
 
-  void tick(LoadGauge load) {
-    log.setSyncInterval(
-        load.computeIntervalNanos(
-            Duration.ofNanos(context.getOptions().log().minSyncIntervalNanos())));
+  void tick() {
     long nowNanos = context.getNowNanos();
     if (!isStoreBacklogFull()) {
       storeAvailableNanos = nowNanos;

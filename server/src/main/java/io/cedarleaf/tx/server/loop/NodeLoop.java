@@ -285,7 +285,7 @@ public final class NodeLoop implements AutoCloseable {
     load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
     environment.setTurnInterval(
         load.computeIntervalNanos(context.getOptions().batching().turnInterval()));
-    disk.tick(load);
+    disk.tick();
     compactor.tick(tickNumber);
     comparator.tick();
     balancer.tick(tickNumber);

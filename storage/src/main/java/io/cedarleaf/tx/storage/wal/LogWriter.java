@@ -20,7 +20,6 @@ final class LogWriter {
   private final SegmentWriter segmentWriter;
   private final FileMaintainer maintainer;
 
-  private final Runnable startBatchTask = this::startBatch;
   private final Runnable writeBatchTask;
   private final Runnable finishBatchTask = this::finishBatch;
   private final Queue<Runnable> syncCallbacks = new ArrayDeque<>();
@@ -37,11 +36,9 @@ final class LogWriter {
   /** How many of syncCallbacks the running batch completes. */
   private int batchCallbackCount;
 
-  /** Whether a batch is scheduled or being written. */
+  /** Whether a batch is being written. */
   private boolean syncing;
 
-  private long syncIntervalNanos;
-  private long nextSyncNanos;
   private long syncCount;
   private int writingBytes;
 
@@ -61,8 +58,6 @@ final class LogWriter {
     this.maintainer = maintainer;
     BackgroundTasks.Task write = this::writeBatch;
     writeBatchTask = () -> backgroundTasks.runTask(write);
-    syncIntervalNanos = options.minSyncIntervalNanos();
-    nextSyncNanos = environment.getNowNanos();
   }
 
   /** Blocks until the first segment of this process is durable. */
@@ -100,12 +95,8 @@ final class LogWriter {
   void sync(Runnable callback) {
     syncCallbacks.add(callback);
     if (!syncing) {
-      scheduleBatch();
+      startBatch();
     }
-  }
-
-  void setSyncInterval(long intervalNanos) {
-    syncIntervalNanos = intervalNanos;
   }
 
   long getSyncCount() {
@@ -140,23 +131,13 @@ final class LogWriter {
     index.forEachStateRecord(openFrame::addRecord);
   }
 
-  private void scheduleBatch() {
-    syncing = true;
-    long delayNanos = nextSyncNanos - environment.getNowNanos();
-    if (delayNanos > 0) {
-      environment.schedule(delayNanos, startBatchTask);
-    } else {
-      startBatch();
-    }
-  }
-
   private void startBatch() {
+    syncing = true;
     batchCallbackCount = syncCallbacks.size();
     if (!isFrameOpen) {
       environment.execute(finishBatchTask);
       return;
     }
-    nextSyncNanos = environment.getNowNanos() + syncIntervalNanos;
     segments.removeUnused(unusedSegments);
     closeFrame();
     syncCount++;
@@ -185,7 +166,7 @@ final class LogWriter {
     }
     syncing = false;
     if (!syncCallbacks.isEmpty()) {
-      scheduleBatch();
+      startBatch();
     }
   }
 

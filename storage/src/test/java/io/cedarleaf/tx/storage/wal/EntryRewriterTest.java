@@ -128,6 +128,6 @@ class EntryRewriterTest {
 
   private void openLog() throws IOException {
     environment = new TestEnvironment(random);
-    log = WriteAheadLog.open(directory, new WriteAheadLog.Options(256 << 10, 0), environment);
+    log = WriteAheadLog.open(directory, new WriteAheadLog.Options(256 << 10), environment);
   }
 }

@@ -32,7 +32,7 @@ class SegmentAllocationTest {
   @BeforeEach
   void openLog() throws IOException {
     environment = new TestEnvironment(new Random(1));
-    var options = new WriteAheadLog.Options(SEGMENT_BYTES, 0);
+    var options = new WriteAheadLog.Options(SEGMENT_BYTES);
     log = WriteAheadLog.open(new DiskDirectory(path), options, environment);
     log.saveHardState(0, HardState.newBuilder().setTerm(1).build());
   }

@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteAheadLogTest {
   private static final int GROUP_COUNT = 3;
   private static final int ENTRY_COUNT = 4;
-  private static final long MIN_SYNC_INTERVAL_NANOS = 1000;
 
   private record GroupState(long term, List<Entry> entries) {}
 
@@ -261,12 +260,6 @@ class WriteAheadLogTest {
     }
   }
 
-  @Test
-  void waitsForTheMinimumSyncInterval() throws IOException {
-    writeEntries(4);
-    assertThat(environment.getNowNanos()).isEqualTo(3 * MIN_SYNC_INTERVAL_NANOS);
-  }
-
   private GroupState changeGroup(int group, GroupState state) {
     var entries = new ArrayList<>(state.entries());
     int choice = random.nextInt(40);
@@ -405,7 +398,7 @@ class WriteAheadLogTest {
 
   private static WriteAheadLog openLog(LogDirectory logDirectory, TestEnvironment logEnvironment)
       throws IOException {
-    var options = new WriteAheadLog.Options(4096, MIN_SYNC_INTERVAL_NANOS);
+    var options = new WriteAheadLog.Options(4096);
     return WriteAheadLog.open(logDirectory, options, logEnvironment);
   }
 

@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
@@ -64,7 +65,8 @@ final class ClientServer implements AutoCloseable {
     ServerBuilder builder =
         Server.builder()
             .workerGroup(
-                new ClientPortThreads(threadCount, dispatcher::getUnansweredCount),
+                EventLoopGroups.newEventLoopGroup(
+                    threadCount, "client-port", /* useDaemonThreads= */ true),
                 /* shutdownOnStop= */ true)
             .childChannelPipelineCustomizer(
                 pipeline -> {

@@ -74,7 +74,6 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final LongAdder receivedFrameCount = new LongAdder();
   private final LongAdder receivedByteCount = new LongAdder();
   private @Nullable NodeLoop loop;
-  private long turnIntervalNanos;
   private volatile int publishedRequestCount;
   private volatile boolean stopped;
 
@@ -95,8 +94,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     this.stageMetrics = stageMetrics;
     this.budget = budget;
     this.fatalErrorHandler = fatalErrorHandler;
-    eventLoop =
-        Sockets.createTurnEventLoop("loop-" + identity.loopIndex(), () -> turnIntervalNanos);
+    eventLoop = Sockets.createTurnEventLoop("loop-" + identity.loopIndex());
     logThread =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("log-" + identity.loopIndex()).factory());
@@ -230,11 +228,6 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public void scheduleTurnEnd(Runnable task) {
     eventLoop.scheduleTurnEnd(() -> runGuarded(task));
-  }
-
-  @Override
-  public void setTurnInterval(long intervalNanos) {
-    turnIntervalNanos = intervalNanos;
   }
 
   @Override

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,6 @@ final class RequestDispatcher implements RequestExecutor {
 
   private final RequestMetrics metrics;
   private final NodeMemoryBudget budget;
-  private final LongAdder unansweredCount = new LongAdder();
   private volatile Routing currentRouting = new Routing(List.of(), 0);
 
   RequestDispatcher(RequestMetrics metrics, NodeMemoryBudget budget) {
@@ -78,10 +76,6 @@ final class RequestDispatcher implements RequestExecutor {
 
   NodeMemoryBudget getBudget() {
     return budget;
-  }
-
-  long getUnansweredCount() {
-    return unansweredCount.sum();
   }
 
   @Override
@@ -250,7 +244,6 @@ final class RequestDispatcher implements RequestExecutor {
     void enqueueRequests() {
       dispatch.buffer.retain();
       enqueueNanos = System.nanoTime();
-      unansweredCount.add(ranges.size() / 2);
       budget.forceCharge(Use.REQUESTS, smallChargeBytes + largeChargeBytes);
       queue.thread().runOnLoop(this::submitRequests);
     }
@@ -274,7 +267,6 @@ final class RequestDispatcher implements RequestExecutor {
 
     @Override
     public void acceptResponse(ClientResponse response) {
-      unansweredCount.decrement();
       if (--remainingCount <= chargedCount / 2) {
         releaseAnswered();
       }

@@ -190,8 +190,7 @@ public record ClusterConfig(
             chooseValue(random, 4_000, 4 << 20),
             chooseValue(random, 1_000, 16 << 20, 16 << 20),
             chooseValue(random, 0, 1_000, 2 << 20)),
-        new WriteAheadLog.Options(
-            chooseValue(random, 4 << 10, 16 << 10, 64 << 10)),
+        new WriteAheadLog.Options(chooseValue(random, 4 << 10, 16 << 10, 64 << 10)),
         new LoopOptions.Retention(
             Duration.ofMillis(chooseValue(random, 250, 1_000, 30_000)),
             chooseValue(random, 4 << 10, 256 << 20),
@@ -201,10 +200,7 @@ public record ClusterConfig(
         chooseValue(random, 500, 32 << 20, 32 << 20),
         chooseValue(random, 256, 4 << 10, 512 << 10),
         new LoopOptions.Batching(
-            chooseValue(random, 200, 1 << 20, 1 << 20),
-            LoopOptions.DEFAULT.batching().turnInterval(),
-            Duration.ofMillis(chooseValue(random, 0, 1, 1, 5)),
-            chooseValue(random, 100, 50_000, 50_000)),
+            chooseValue(random, 200, 1 << 20, 1 << 20), chooseValue(random, 100, 1_000, 50_000)),
         new ScrubOptions(
             Duration.ofMillis(chooseValue(random, 300, 2_000)),
             1 << 20,

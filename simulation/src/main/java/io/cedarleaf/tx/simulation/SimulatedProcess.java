@@ -140,8 +140,6 @@ final class SimulatedProcess {
   private final class Environment implements LoopEnvironment {
     private final RandomGenerator loopRandom;
     private long lastTaskNanos;
-    private long lastTurnNanos;
-    private long turnIntervalNanos;
     private int publishedRequestCount;
 
     Environment(RandomGenerator loopRandom) {
@@ -165,18 +163,7 @@ final class SimulatedProcess {
 
     @Override
     public void scheduleTurnEnd(Runnable task) {
-      long nowNanos = events.getNowNanos();
-      lastTurnNanos = Math.max(nowNanos, lastTurnNanos + turnIntervalNanos);
-      if (lastTurnNanos == nowNanos) {
-        execute(task);
-      } else {
-        schedule(lastTurnNanos - nowNanos, task);
-      }
-    }
-
-    @Override
-    public void setTurnInterval(long intervalNanos) {
-      turnIntervalNanos = intervalNanos;
+      execute(task);
     }
 
     @Override

@@ -30,8 +30,7 @@ final class LogLimits {
   /** Returns options with smaller segments if the file system is small. */
   WriteAheadLog.Options limitOptions(WriteAheadLog.Options options) {
     long segmentBytes = Math.max(MIN_SEGMENT_BYTES, capacityShareBytes / MIN_SEGMENT_COUNT);
-    return new WriteAheadLog.Options(
-        Math.min(options.segmentBytes(), segmentBytes));
+    return new WriteAheadLog.Options(Math.min(options.segmentBytes(), segmentBytes));
   }
 
   /** The logs together take at most half as much as the space that remains beside them. */

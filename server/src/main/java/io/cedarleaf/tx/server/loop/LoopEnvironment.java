@@ -25,9 +25,6 @@ public interface LoopEnvironment {
   /** Runs task after the tasks and network input that are ready now. At most one is pending. */
   void scheduleTurnEnd(Runnable task);
 
-  /** Lets the loop leave input waiting, so that its turns are at least intervalNanos apart. */
-  void setTurnInterval(long intervalNanos);
-
   /** Publishes this loop's requestCount, and returns the sum of the last counts of all loops. */
   int sumRequestCounts(int requestCount);
 

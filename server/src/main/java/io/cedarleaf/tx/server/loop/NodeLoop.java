@@ -92,7 +92,7 @@ public final class NodeLoop implements AutoCloseable {
     disk = new LoopDisk(context, logDirectory, store, markDirectory);
     frameBudget = new FrameBudget(context);
     outbox = new Outbox(context, environment, frameBudget);
-    var pacer = new ReplicationPacer(context, frameBudget, load);
+    var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
     var transactionEnvironment =
@@ -283,8 +283,6 @@ public final class NodeLoop implements AutoCloseable {
     transactions.tick();
     frameBudget.tick();
     load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
-    environment.setTurnInterval(
-        load.computeIntervalNanos(context.getOptions().batching().turnInterval()));
     disk.tick();
     compactor.tick(tickNumber);
     comparator.tick();

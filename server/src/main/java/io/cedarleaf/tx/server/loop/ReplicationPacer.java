@@ -2,7 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 /**
  * Limits how often the leaders of one loop replicate. A round costs packets, wake-ups and a log
- * sync on three machines whatever it carries, so a busy loop makes fewer, larger ones.
+ * sync on three machines whatever it carries, so a loop at its frame rate makes fewer, larger ones.
  */
 final class ReplicationPacer {
 
@@ -11,25 +11,20 @@ final class ReplicationPacer {
 
   private final LoopContext context;
   private final FrameBudget budget;
-  private final LoadGauge load;
   private long nextRoundNanos;
 
   private boolean turnScheduled;
 
-  ReplicationPacer(LoopContext context, FrameBudget budget, LoadGauge load) {
+  ReplicationPacer(LoopContext context, FrameBudget budget) {
     this.context = context;
     this.budget = budget;
-    this.load = load;
     this.nextRoundNanos = context.getNowNanos();
   }
 
   /** Returns whether a round may start now. If not, there is a turn when it may. */
   boolean tryStartRound() {
     long nowNanos = context.getTaskStartNanos();
-    long intervalNanos =
-        Math.max(
-            load.computeIntervalNanos(context.getOptions().batching().replicationInterval()),
-            budget.getIntervalNanos() / ROUNDS_PER_LINK_INTERVAL);
+    long intervalNanos = budget.getIntervalNanos() / ROUNDS_PER_LINK_INTERVAL;
     long waitNanos = nextRoundNanos - nowNanos;
     if (waitNanos <= 0) {
       // Turns are discrete, so a late round shortens the wait for the next.

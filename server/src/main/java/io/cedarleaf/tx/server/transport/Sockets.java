@@ -24,7 +24,6 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Creates Netty's event loops and sockets, with epoll where it is available. */
 public final class Sockets {
@@ -37,21 +36,20 @@ public final class Sockets {
         1, new DefaultThreadFactory(threadName, /* daemon= */ true), createIoHandlerFactory());
   }
 
-  public static TurnEventLoop createTurnEventLoop(
-      String threadName, LongSupplier turnIntervalNanos) {
+  public static TurnEventLoop createTurnEventLoop(String threadName) {
     var group =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(threadName, /* daemon= */ true), createIoHandlerFactory()) {
           @Override
           protected IoEventLoop newChild(
               Executor executor, IoHandlerFactory factory, Object... arguments) {
-            return new TurnEventLoop(this, executor, factory, turnIntervalNanos);
+            return new TurnEventLoop(this, executor, factory);
           }
         };
     return (TurnEventLoop) group.next();
   }
 
-  public static IoHandlerFactory createIoHandlerFactory() {
+  private static IoHandlerFactory createIoHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 

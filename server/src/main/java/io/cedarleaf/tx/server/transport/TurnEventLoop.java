@@ -7,8 +7,6 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,22 +17,9 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
   /** Tasks that add more tasks delay the sockets and the end of the turn by at most this long. */
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  /** The kernel's default timer slack. A shorter sleep would take this long too. */
-  private static final long MIN_SLEEP_NANOS = 50_000;
-
-  private final LongSupplier turnIntervalNanos;
   private @Nullable Runnable turnEndTask;
 
-  private long pollNanos = System.nanoTime();
-
-  /**
-   * turnIntervalNanos gives the least time between two polls. No input wakes the thread meanwhile.
-   */
-  public TurnEventLoop(
-      IoEventLoopGroup parent,
-      Executor executor,
-      IoHandlerFactory handlerFactory,
-      LongSupplier turnIntervalNanos) {
+  TurnEventLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlerFactory) {
     super(
         parent,
         executor,
@@ -42,7 +27,6 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
-    this.turnIntervalNanos = turnIntervalNanos;
   }
 
   /** Runs task before the next poll or, if called by such a task, after it. Not thread-safe. */
@@ -58,7 +42,6 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
       task.run();
       runAllTasks(MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS));
     }
-    waitForNextTurn();
     return super.runIo();
   }
 
@@ -66,15 +49,5 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
   @Override
   protected boolean hasTasks() {
     return turnEndTask != null || isShuttingDown() || super.hasTasks();
-  }
-
-  private void waitForNextTurn() {
-    long nowNanos = System.nanoTime();
-    long sleepNanos = pollNanos + turnIntervalNanos.getAsLong() - nowNanos;
-    pollNanos = nowNanos;
-    if (sleepNanos > MIN_SLEEP_NANOS) {
-      pollNanos += sleepNanos;
-      LockSupport.parkNanos(sleepNanos);
-    }
   }
 }

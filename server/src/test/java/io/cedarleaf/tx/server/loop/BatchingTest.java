@@ -34,7 +34,7 @@ final class BatchingTest {
   private final FrameBudget budget = new FrameBudget(context);
   private final Outbox outbox = new Outbox(context, environment, budget);
   private final LoadGauge load = new LoadGauge();
-  private final ReplicationPacer pacer = new ReplicationPacer(context, budget, load);
+  private final ReplicationPacer pacer = new ReplicationPacer(context, budget);
 
   @Test
   void sendsLazyMessageWithTheNextFrame() {
@@ -85,27 +85,26 @@ final class BatchingTest {
   }
 
   @Test
-  void neverDelaysTheRoundsOfALoneClient() {
-    sampleLoad(1);
+  void neverDelaysRoundsBelowFrameRate() {
     for (int roundCount = 0; roundCount < 1_000; roundCount++) {
-      nowNanos += 100_000;
-      context.runTask(() -> {});
       assertThat(pacer.tryStartRound()).isTrue();
     }
-    assertThat(load.isBusy()).isFalse();
   }
 
   @Test
-  void startsOneRoundPerIntervalUnderLoad() {
-    sampleLoad(1_000);
-    advanceTime(100);
+  void spacesRoundsAboveFrameRate() {
+    sendToAllPeers(1_000);
+    timerNanos.clear();
 
     assertThat(startRounds()).isEqualTo(2);
+    assertThat(timerNanos).containsExactly(nowNanos + budget.getIntervalNanos() / 4);
+  }
+
+  @Test
+  void loneClientDoesNotMakeNodeBusy() {
+    sampleLoad(1_000);
     assertThat(load.isBusy()).isTrue();
-    assertThat(timerNanos).containsExactly(MILLISECONDS.toNanos(101));
-    advanceTime(1);
-    assertThat(startRounds()).isEqualTo(1);
-    sampleLoad(0);
+    sampleLoad(1);
     assertThat(load.isBusy()).isFalse();
   }
 
@@ -163,9 +162,6 @@ final class BatchingTest {
 
     @Override
     public void scheduleTurnEnd(Runnable task) {}
-
-    @Override
-    public void setTurnInterval(long intervalNanos) {}
 
     @Override
     public int sumRequestCounts(int requestCount) {

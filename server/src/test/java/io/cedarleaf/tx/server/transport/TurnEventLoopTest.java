@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TurnEventLoopTest {
-  private final TurnEventLoop loop = Sockets.createTurnEventLoop("turns", () -> 200_000);
+  private final TurnEventLoop loop = Sockets.createTurnEventLoop("turns");
 
   @AfterEach
   void stopLoop() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.workload.history.FinalPhase;
 import io.cedarleaf.tx.workload.history.StrandedSaves;
@@ -91,7 +92,7 @@ class StrandedIntentsTest {
                     || message.hasType(MessageType.SETTLE));
     firstDeadlineNanos = getNowNanos() + STAGED_LIFETIME.toNanos();
     saves.sendSaves(client, STAGED_LIFETIME, cluster::waitFor);
-    lastDeadlineNanos = getNowNanos() + STAGED_LIFETIME.toNanos();
+    lastDeadlineNanos = getNowNanos() + Timestamps.addMargin(STAGED_LIFETIME).toNanos();
     MessageRule validations = dropMessages(message -> message.hasType(MessageType.VALIDATED));
     saves.startUndecidedSaves(client);
     cluster.runFor(Duration.ofSeconds(2));

@@ -47,6 +47,8 @@ and all charges but those of open transactions returned to 0.
 | 192 clients commit 4 MiB | 277 committed, 854 refused, 1 unknown | 9 of 9; earlier runs had 10 of 11 and 6 of 7 | 2,943 |
 | 800 staged notes of 1 MiB commit together | 37 committed, 28 `OVERLOADED`, 4 aborted, 731 HTTP 503 | 1,161 of 1,162 | 145, mostly while they were staged |
 | 99,900 transactions stage a key of 4,000 bytes | 27,181 staged, the others `OVERLOADED` | 159 of 159 | 598 |
+| 999,900 transactions stage a key of 16 bytes | 268,831 staged, the others `OVERLOADED` | 2,073 of 2,073 | 71 |
+| 4,200 idle connections to each node, which may open 4,096 descriptors | Each node then committed | 132 of 133; one connection was reset during the burst | 204 |
 
 **The goal of a p99 of 100 ms beside such loads is not shown.** These times include the machine's other work, but the budget also
 admits 57 MiB of large commits per node, and saves queue behind them in frames and in the log. That needs a bound on bytes in flight

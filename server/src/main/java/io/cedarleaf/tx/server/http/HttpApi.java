@@ -183,7 +183,7 @@ public final class HttpApi implements HttpService {
 
   private CompletableFuture<AggregatedHttpResponse> formatResponse(
       CallMemory memory, Route route, Response response) {
-    return response.hasReadResult() && response.getSerializedSize() > SMALL_BODY_BYTES
+    return response.getSerializedSize() > SMALL_BODY_BYTES
         ? CompletableFuture.supplyAsync(() -> formatLargeResult(memory, route, response), converter)
         : CompletableFuture.completedFuture(HttpResponses.createResponse(route, response));
   }
@@ -191,6 +191,10 @@ public final class HttpApi implements HttpService {
   /** Escapes can make the JSON six times the size of response, so it is charged as it grows. */
   private AggregatedHttpResponse formatLargeResult(
       CallMemory memory, Route route, Response response) {
+    if (!response.hasReadResult() && route != Route.INSPECT) {
+      // The request has taken effect, so its response cannot be refused.
+      return HttpResponses.createResponse(route, response);
+    }
     long estimateBytes = budget.estimateCharge(response.getSerializedSize());
     LongConsumer chargeJson =
         jsonBytes -> {

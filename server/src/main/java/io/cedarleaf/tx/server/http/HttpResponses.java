@@ -40,7 +40,9 @@ final class HttpResponses {
     return createJsonResponse(buildHeaders(status), body);
   }
 
-  /** Like createResponse, for a read result. Passes the body's size so far to sizeCheck. */
+  /**
+   * Like createResponse, for a read or an inspection. Passes the body's size so far to sizeCheck.
+   */
   static AggregatedHttpResponse createLargeResult(Response response, LongConsumer sizeCheck) {
     // Unlike an array, this grows without a copy.
     ByteBuf body = Unpooled.compositeBuffer(Integer.MAX_VALUE);

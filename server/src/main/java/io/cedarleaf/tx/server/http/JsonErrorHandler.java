@@ -36,7 +36,8 @@ final class JsonErrorHandler implements ServerErrorHandler {
           createError(
               status,
               "REQUEST_TIMEOUT",
-              "body was not received within %d ms".formatted(config.requestTimeoutMillis()));
+              "body was not received within %d ms, or stalled while the node was short of memory"
+                  .formatted(config.requestTimeoutMillis()));
       case 413 ->
           createError(
               status,

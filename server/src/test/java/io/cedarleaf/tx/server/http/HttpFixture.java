@@ -47,6 +47,8 @@ final class HttpFixture implements AutoCloseable {
     ServerBuilder builder =
         Server.builder()
             .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            // It would also disconnect a client that does not read.
+            .idleTimeoutMillis(0)
             .service("/other", (_, _) -> HttpResponse.of("other"));
     HttpApi.registerRoutes(
         builder, (request, _, callback) -> executeRequest(request, callback), budget);

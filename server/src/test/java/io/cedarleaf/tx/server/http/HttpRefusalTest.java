@@ -8,13 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Operation;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.StagedStep;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.server.http.HttpFixture.Reply;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,9 +236,11 @@ class HttpRefusalTest {
         Response.newBuilder().setReadResult(ReadResult.newBuilder().addRecords(record)).build();
     fixture.setResponder(callback -> callback.accept(large));
     byte[] scan = SCAN.getBytes(UTF_8);
-    try (var _ = fixture.startRequest("POST /v1/scan", scan.length, scan);
-        var _ = fixture.startRequest("POST /v1/scan", scan.length, scan)) {
-      waitUntil(() -> fixture.budget.getUsedBytes(Use.RESPONSES) >= 96 << 20);
+    try (var first = fixture.startRequest("POST /v1/scan", scan.length, scan);
+        var second = fixture.startRequest("POST /v1/scan", scan.length, scan)) {
+      for (var socket : List.of(first, second)) {
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+      }
 
       Reply refusal = fixture.sendRequest("POST /v1/scan", scan);
       assertThat(refusal.status()).isEqualTo(429);
@@ -240,6 +248,24 @@ class HttpRefusalTest {
       waitUntil(() -> fixture.sendRequest("POST /v1/scan", scan).status() == 200);
     }
     waitUntil(() -> fixture.budget.getFreeBytes() == fixture.budget.getLimitBytes());
+  }
+
+  @Test
+  void refusesInspectionWhoseJsonExceedsTheBudget() throws Exception {
+    var step =
+        Step.newBuilder()
+            .setOperation(Operation.PUT)
+            .setValue(ByteString.copyFrom(new byte[8 << 20]));
+    var outcome =
+        Outcome.newBuilder()
+            .setStatus(TransactionStatus.OPEN)
+            .addAllStagedSteps(
+                Collections.nCopies(4, StagedStep.newBuilder().setStep(step).build()));
+    fixture.setResponder(
+        callback -> callback.accept(Response.newBuilder().setOutcome(outcome).build()));
+
+    assertThat(fixture.sendRequest("GET /v1/transactions/id?include_steps=true", "").status())
+        .isEqualTo(429);
   }
 
   private void assertRefused(

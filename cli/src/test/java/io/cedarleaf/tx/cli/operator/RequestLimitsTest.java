@@ -53,7 +53,7 @@ class RequestLimitsTest {
 
   /** The heap of an idle node with one loop, as docs/sizing.md computes it. */
   private static final long IDLE_HEAP_BUDGET_BYTES =
-      (32L + 48 + SHARD_COUNT / 2 + STORE_MEMORY_MIB * 3 / 4) << 20;
+      (32L + 48 + SHARD_COUNT / 2 + STORE_MEMORY_MIB / 3 + STORE_MEMORY_MIB / 4) << 20;
 
   private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[MAX_VALUE_BYTES]);
 

@@ -49,8 +49,9 @@ async-profiler's allocation samples. Each row adds to the one above.
 
 The last column varies by about 1,000 between runs, so it does not show what the fourth change costs: it parses a staged step more often.
 
-**The target of 5 KB is missed.** After 105 s of load, the command's own counter gave 10.6 KB per save over 60 s, with no failed save.
-A profile of such a run had 7.7 KB on the loop and port threads, and 7.5 KB on the disk threads. Of the latter, the scrubber made 3.9 KB
+**The target of 5 KB is missed.** After 105 s of load, the command's own counter gave 10.6 KB per save over 60 s, against 13.8 KB before these
+changes. That is one run each, with no failed save in those 60 s, and other commits lie between the two.
+A profile of a similar run had 7.7 KB on the loop and port threads, and 7.5 KB on the disk threads. Of the latter, the scrubber made 3.9 KB
 by reading each piece of a file into a new array. Work that follows the clock weighs five times less at 40,000 saves/s, which was not run here.
 
 A commit's steps are shared by reference count, because the gateway and the coordinator of one loop end at different times. A path that

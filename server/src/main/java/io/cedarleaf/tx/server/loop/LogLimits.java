@@ -24,7 +24,10 @@ final class LogLimits {
     this.loopCount = loopCount;
     capacityShareBytes =
         capacityBytes == 0 ? Long.MAX_VALUE : capacityBytes / CAPACITY_DIVISOR / loopCount;
-    this.maxBytes = Math.min(maxBytes, capacityShareBytes);
+    // The newest file and the next are allocated before they are filled.
+    long segmentBytes = WriteAheadLog.Options.DEFAULT.segmentBytes();
+    long allocatedBytes = 2 * Math.min(segmentBytes, capacityShareBytes / MIN_SEGMENT_COUNT);
+    this.maxBytes = Math.min(maxBytes, capacityShareBytes - allocatedBytes);
   }
 
   /** Returns options with smaller segments if the file system is small. */

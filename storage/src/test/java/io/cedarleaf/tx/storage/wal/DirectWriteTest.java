@@ -91,7 +91,7 @@ class DirectWriteTest {
   private WriteAheadLog openLog(LogDirectory directory) throws IOException {
     environment = new TestEnvironment(random);
     long segmentBytes = directory instanceof MemoryDirectory ? 16 << 10 : 2 << 20;
-    return WriteAheadLog.open(directory, new WriteAheadLog.Options(segmentBytes, 0), environment);
+    return WriteAheadLog.open(directory, new WriteAheadLog.Options(segmentBytes), environment);
   }
 
   private Entry appendEntry(WriteAheadLog log, int dataBytes) {

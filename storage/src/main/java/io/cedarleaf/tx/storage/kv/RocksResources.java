@@ -10,9 +10,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.Cache;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** The memory and the settings that all RocksDB instances of a node share. Close it after them. */
 public final class RocksResources implements AutoCloseable {
@@ -46,6 +49,12 @@ public final class RocksResources implements AutoCloseable {
   private static final long REFILL_PERIOD_MICROS = 4_000;
 
   private static final long RATE_UPDATE_PERIOD_MILLIS = 250;
+
+  private static final long DELETED_BYTES_PER_SECOND = 128 << 20;
+  private static final long DELETION_STEP_BYTES = 4 << 20;
+
+  /** Files are deleted at once while those that wait exceed this share of a database. */
+  private static final double MAX_TRASH_RATIO = 1;
 
   final Semaphore drainPermits = new Semaphore(BACKGROUND_THREAD_COUNT, /* fair= */ true);
   final Cache cache;
@@ -92,6 +101,12 @@ public final class RocksResources implements AutoCloseable {
             RATE_UPDATE_PERIOD_MILLIS,
             RATE_UPDATE_PERIOD_MILLIS,
             TimeUnit.MILLISECONDS);
+  }
+
+  /** Deletes one database's table files in steps, since discarding a large file delays syncs. */
+  static SstFileManager createFileManager() throws RocksDBException {
+    return new SstFileManager(
+        Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_STEP_BYTES);
   }
 
   /** Returns the size limit of a table file, and so of a flush, on a disk of capacityBytes. */

@@ -68,7 +68,7 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public void deleteFile(String name) throws IOException {
-    Files.delete(path.resolve(name));
+    SpaceReleaser.deleteFile(path.resolve(name));
   }
 
   @Override
@@ -101,7 +101,7 @@ public final class DiskDirectory implements LogDirectory {
     }
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
+  static void syncDirectory(Path directory) throws IOException {
     try (var channel = FileChannel.open(directory, READ)) {
       channel.force(true);
     }
@@ -146,7 +146,7 @@ public final class DiskDirectory implements LogDirectory {
 
     @Override
     public void truncate(long sizeBytes) throws IOException {
-      channel.truncate(sizeBytes);
+      SpaceReleaser.truncateFile(channel, sizeBytes);
     }
 
     @Override

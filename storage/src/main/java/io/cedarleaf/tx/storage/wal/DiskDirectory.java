@@ -72,6 +72,11 @@ public final class DiskDirectory implements LogDirectory {
   }
 
   @Override
+  public void unlinkFile(String name) throws IOException {
+    Files.delete(path.resolve(name));
+  }
+
+  @Override
   public void sync() throws IOException {
     syncDirectory(path);
   }

@@ -81,8 +81,11 @@ final class SegmentFiles {
     boolean isReused = isLastOwner && isReusable && !segment.recovered && hasSpaceForSpare();
     if (isReused) {
       ownerDirectory.moveFile(name, directory, segment.getSpareName());
-    } else {
+    } else if (isLastOwner) {
       ownerDirectory.deleteFile(name);
+    } else {
+      // The link count is no proof of the other owner, whose name may have been deleted.
+      ownerDirectory.unlinkFile(name);
     }
     ownerDirectory.sync();
     if (isReused) {

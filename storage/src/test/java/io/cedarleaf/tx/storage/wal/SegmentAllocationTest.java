@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.wal;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.HardState;
@@ -8,6 +9,7 @@ import io.cedarleaf.tx.storage.TestEnvironment;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -102,6 +104,30 @@ class SegmentAllocationTest {
     }
 
     assertThat(listFiles("").stream().mapToLong(File::length).sum()).isLessThan(10_000);
+  }
+
+  /** The other owner then still copies the blobs through the open descriptor. */
+  @Test
+  void keepsTheContentOfASharedSegmentWhoseLinkWasDeleted(@TempDir Path storePath)
+      throws IOException {
+    byte[] data = new byte[2 * SpaceReleaser.STEP_BYTES];
+    new Random(1).nextBytes(data);
+    log.appendEntry(0, ++lastIndex, 1, new UnsafeBuffer(data), 0, data.length);
+    log.sync(() -> {});
+    environment.runUntilIdle();
+    long position = log.findDataPosition(0, lastIndex, 1);
+    SharedSegment shared = requireNonNull(log.shareSegment(position, data.length));
+    shared.linkFile(new DiskDirectory(storePath), "link");
+    Files.delete(storePath.resolve("link"));
+
+    log.releaseEntries(0, lastIndex);
+    environment.runUntilIdle();
+
+    assertThat(shared.hasOtherOwner()).isFalse();
+    assertThat(shared.getFile().getSize()).isGreaterThan(data.length);
+    var content = ByteBuffer.allocate(data.length);
+    shared.getFile().read(shared.findDurableOffset(position, data.length), content);
+    assertThat(content.array()).isEqualTo(data);
   }
 
   private void appendEntries(int count) {

@@ -34,3 +34,9 @@ Blocks of an unsynced write may be lost in any order, so a valid *record* after 
 nothing. One *frame* per sync does: a frame is written only after the previous one is durable, so a
 valid frame header after an invalid frame proves corruption. The price is that recovery searches the
 rest of the last segment for such a header.
+
+## A torn frame that looked like one wrong byte
+
+Seed 103 of the crash test tore a frame of 1,141 bytes, whose checksum then matched a single wrong byte by chance. The odds are
+255 times the length in 2^32, or 1 in 15,000 for that frame. Recovery reported damage, which is safe but costs a repair. It now
+applies the correction to a copy, and accepts it only if every record's own checksum holds.

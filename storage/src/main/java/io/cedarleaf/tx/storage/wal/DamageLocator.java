@@ -61,10 +61,23 @@ final class DamageLocator {
             register < 0 ? ((register ^ REFLECTED_CRC32C_POLYNOMIAL) << 1) | 1 : register << 1;
       }
       if (register >>> Byte.SIZE == 0 && (acceptsAnyByte || Integer.bitCount(register) == 1)) {
-        return isSectorWritten(payload, filePosition, index);
+        return isSectorWritten(payload, filePosition, index)
+            && hasValidRecords(payload, index, register);
       }
     }
     return false;
+  }
+
+  /** A torn frame's checksum can match one wrong byte by chance, but its records' then do not. */
+  private static boolean hasValidRecords(ByteBuffer payload, int errorIndex, int errorMask) {
+    ByteBuffer corrected = ByteBuffer.allocate(payload.limit()).put(payload.duplicate()).flip();
+    corrected.put(errorIndex, (byte) (corrected.get(errorIndex) ^ errorMask));
+    while (corrected.hasRemaining()) {
+      if (LogFormat.decodeRecord(corrected) == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

@@ -47,7 +47,8 @@ final class DamageLocator {
    * Returns whether one wrong byte, which no torn write explains, is why payload lacks
    * expectedChecksum. Above 16 KiB only one wrong bit counts, and above 512 KiB nothing does.
    */
-  static boolean hasSingleByteError(ByteBuffer payload, long filePosition, int expectedChecksum) {
+  static boolean hasSingleByteError(ByteBuffer payload, long filePosition, int expectedChecksum)
+      throws IOException {
     long length = payload.remaining();
     boolean acceptsAnyByte = 0xFF * length <= MAX_ERROR_PATTERN_COUNT;
     if (Byte.SIZE * length > MAX_ERROR_PATTERN_COUNT) {
@@ -69,7 +70,8 @@ final class DamageLocator {
   }
 
   /** A torn frame's checksum can match one wrong byte by chance, but its records' then do not. */
-  private static boolean hasValidRecords(ByteBuffer payload, int errorIndex, int errorMask) {
+  private static boolean hasValidRecords(ByteBuffer payload, int errorIndex, int errorMask)
+      throws IOException {
     ByteBuffer corrected = ByteBuffer.allocate(payload.limit()).put(payload.duplicate()).flip();
     corrected.put(errorIndex, (byte) (corrected.get(errorIndex) ^ errorMask));
     while (corrected.hasRemaining()) {

@@ -109,6 +109,8 @@ commits, wrong answers and released data that no longer opens. The code was read
 | Simulation: lost disks | After a long fault, in up to a fifth of the seeds, five voters lose one disk at a time and not two. No copy of a disk starts between a trust and the recovery of all replicas. Both are the documented bounds |
 | `StagingTest`: lifetimes | An abort may come 2 s and 1% later. In return the transaction must stay open for that long |
 | `WriteAheadLogTest`: erasure | Spare files are deleted within 60 idle seconds, and not by the second expiry |
+| `StrandedIntentsTest` | The latest expiry has the same margin |
+| `ByteFlipTest`, `DamagedBlockTest` | Unchanged, but a running node now answers most reads from its value cache, so the scrubber finds more of the damage. The stored replicas are still verified |
 | `BlobStoreTest` | The store now refers to the log while space is low, so that assertion is inverted |
 
 ## As strict
@@ -123,13 +125,21 @@ commits, wrong answers and released data that no longer opens. The code was read
 | Simulation: membership and disk faults | The operator no longer accepts data loss for a new replica. Two kinds of fault were added, which makes each other kind rarer |
 | Raft simulation | The two earlier variants keep their faults; a third was added |
 | Seed 64,792 | New faults change its trace. `DataLossTest` scripts the same case, and has a patch |
+| `LogLimitTest`, `FileScrubberTest`, `WriteAheadLogTest` | A scan bypasses the value cache, and the log's size replaces that of its padded files. The same assertions |
+| `BatchingTest`, the simulation's intervals | The intervals of turns and syncs left the product |
 | `HttpRefusalTest` | The limit on bodies became the node's budget. It must also return to zero |
 
-## The defect
+## Defects
 
 A rewrite of log entries that is abandoned, because the entries changed, leaves its copies in the log. If damage then took exactly the
 first step of the next rewrite, recovery joined the stale copies to the rest, and the next append of the same term cleared the report of
 the gap. The replica held entries that a leader had replaced. A gap now discards unfinished copies (`LogIndexTest`, which failed before).
+
+| Defect | Fix | Test that failed before |
+|---|---|---|
+| Freeing files in steps truncates a file whose link count is one. If a blob file's name had been deleted, the log erased blobs that the collector could still have copied | Only a segment's last owner frees its content | `SegmentAllocationTest#keepsTheContentOfASharedSegmentWhoseLinkWasDeleted` |
+| RocksDB's `*.trash` files of a replaced first generation kept deleted values for good | They count as database files | `RepairErasureTest#repairDeletesTheFilesThatRocksDbHadYetToFree` |
+| A torn frame of 1,141 bytes matched the checksum of a one-byte error by chance, and counted as damage | The correction must also satisfy each record's checksum | Seed 102 of `WriteAheadLogTest#recoversEverySyncedChangeAfterCrashes` |
 
 ## Suspected, and sound
 
@@ -145,4 +155,6 @@ the gap. The replica held entries that a leader had replaced. A gap now discards
 | The mark of the newest segment now follows its first commits by some milliseconds. After a crash in that window, a lost or zeroed file looks like one that never started | Waiting puts a directory sync back into a commit. The result is an old disk, which a group tolerates |
 | A cluster that 0.2.0 restored aborts, after the upgrade, most staged `check_range` steps from before it | Their snapshots have no residue. The abort is `SNAPSHOT_EXPIRED`, and loses nothing |
 | The TypeScript client's `stage()` is one HTTP body, so text that JSON escapes heavily can exceed 48 MiB | A commit of the same steps always had that limit. Several calls of `stage()` avoid it |
+| A repair in place frees the old table files at 128 MiB/s, and a faster copy needs space for the difference | Not measured |
+| A segment from before a restart has two independent owners, so only its link count protects it from truncation | That fails only if a name is deleted, or the file system misreports the count |
 | The oracle's gain rounds to zero while it reads its clock more often than every 100 µs | Ticks then lag the wall clock for longer, which only lengthens outcome retention |

@@ -6,6 +6,9 @@ import json
 from collections import defaultdict
 from typing import NamedTuple
 
+from lifetimes import generate_expiries
+from staging_checks import find_staging_violations
+
 WRITE_KINDS = {"put": "value", "add": "counter", "append": "log", "delete": "absent"}
 EXPIRED_OUTCOMES = {("ABORTED", "SNAPSHOT_EXPIRED"), ("ABORTED", "TIMED_OUT")}
 
@@ -58,6 +61,9 @@ class Checker:
                 self.requests[event["id"]].append(event)
         for transaction_id, events in self.requests.items():
             self.check_outcomes(transaction_id, events)
+            commit = self.commits.get(transaction_id)
+            for promise, example in find_staging_violations(events, commit):
+                self.violations[promise].append(example)
         commits = sorted(self.commits.values())
         for commit in commits:
             self.apply_commit(commit)
@@ -76,6 +82,15 @@ class Checker:
             if event.get("code") in ((500,) if event.get("may_be_invalid") else (400, 500)):
                 self.violations["unexpected error"].append(event)
         self.check_real_time_order()
+        self.lifetime_margins = {}
+        self.check_lifetimes()
+
+    def check_lifetimes(self):
+        fresh_reads = filter(is_fresh_read, self.history)
+        for promise, event, margin in generate_expiries(self.history, self.requests, fresh_reads):
+            self.lifetime_margins[promise] = min(margin, self.lifetime_margins.get(promise, margin))
+            if margin < 0:
+                self.violations[promise].append((margin, event))
 
     def check_outcomes(self, transaction_id, events):
         outcomes = set(map(get_outcome, events)) - {None}

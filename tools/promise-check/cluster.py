@@ -37,6 +37,16 @@ def send_request(port, method, path, body=None, timeout_seconds=3.0, host=HOST):
         connection.close()
 
 
+def wait_until(predicate, description, timeout_seconds=180):
+    """Returns the first true result of predicate."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := predicate()):
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"timeout_seconds={timeout_seconds} passed before {description}")
+        time.sleep(1)
+    return result
+
+
 class Cluster:
     """Node i serves clients on base_port + i. Its proxy and its peer port follow in blocks."""
 
@@ -81,11 +91,29 @@ class Cluster:
         _, cluster_map = send_request(self.base_port + self.members[0], "GET", "/v1/cluster")
         return cluster_map["metadata"]["node_ids"]
 
+    def get_groups(self):
+        """Returns what `cedartx status` reports of each shard and of the metadata group."""
+        status = json.loads(self.run_command("status", "--json", expected_exit_codes=(0, 1)))
+        return [*status["shards"], status["metadata"]]
+
+    def get_metrics(self, node):
+        return send_request(self.base_port + node, "GET", "/metrics")[1].get("text", "")
+
+    def find_oracle_leader(self):
+        sample = f'cedartx_replica_serving{{group="{self.node_options["shards"]}"}} 1'
+        return wait_until(
+            lambda: [node for node in self.members if sample in self.get_metrics(node)],
+            "the election of an oracle",
+        )[0]
+
+    def get_event_counts(self, node):
+        samples = EVENT_PATTERN.findall(self.get_metrics(node))
+        return Counter({name: int(float(count)) for name, count in samples})
+
     def sample_event_counts(self):
         for node in self.members:
-            text = send_request(self.base_port + node, "GET", "/metrics")[1].get("text", "")
-            samples = EVENT_PATTERN.findall(text)
-            self.event_counts |= {(node, name): int(float(count)) for name, count in samples}
+            counts = self.get_event_counts(node)
+            self.event_counts |= {(node, name): count for name, count in counts.items()}
 
     def found_cluster(self):
         command = [CEDARTX, "node", "init", f"--data-directory={self.get_data_directory(0)}"]
@@ -135,6 +163,12 @@ class Cluster:
             if exit_code not in (-signal.SIGKILL, allowed_exit_code):
                 raise RuntimeError(f"node={node} crashed: exit_code={exit_code}")
 
+    def stop_node(self, node, signal_number):
+        self.signal_nodes(signal_number, node)
+        exit_code = self.processes[node].wait(timeout=60)
+        if exit_code not in (0, -signal_number, 128 + signal_number):
+            raise RuntimeError(f"node={node} crashed: exit_code={exit_code}")
+
     def replace_disk(self, node, replacement=None):
         shutil.rmtree(self.get_data_directory(node))
         if replacement:
@@ -154,9 +188,10 @@ class Cluster:
                     raise RuntimeError(f"node={node} is not ready: exit_code={exit_code}")
                 time.sleep(0.2)
 
-    def run_command(self, *arguments):
+    def run_command(self, *arguments, expected_exit_codes=(0,)):
         endpoints = ",".join(self.get_address(0, node) for node in self.members)
         command = [CEDARTX, *map(str, arguments), "--endpoints", endpoints]
         result = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
-        if result.returncode != 0:
+        if result.returncode not in expected_exit_codes:
             raise RuntimeError(f"command={arguments} failed: {result.stderr}")
+        return result.stdout

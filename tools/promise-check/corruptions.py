@@ -1,6 +1,7 @@
 """Corrupts one part of a valid history at a time, to show that the checker can fail."""
 
 import copy
+import itertools
 
 from checker import Checker, get_outcome, is_fresh_read, is_read
 from concurrency import start_tasks
@@ -75,6 +76,40 @@ def generate_corruptions(history):
     )
     interval = {"kind": "no_majority", "start": 0, "end": acknowledgment["end"] + 1}
     yield "minority commit", "no service without majority", [*events, interval]
+    yield from generate_staging_corruptions(checker)
+
+
+def generate_staging_corruptions(checker):
+    """These checks need only the events of one transaction, or of one snapshot."""
+    request, inspection, events = next(
+        (request, inspection, events)
+        for events in checker.requests.values()
+        for request, inspection in itertools.product(events, events)
+        if (request["kind"], request["code"]) == ("stage_steps", 200)
+        and (inspection["kind"], inspection["reply"].get("status")) == ("inspect_steps", "OPEN")
+        and request["end"] < inspection["start"]
+        and len(request["body"]["steps"]) > 1
+    )
+
+    def replace_reply(event, **reply):
+        return [*events, event | {"reply": reply}]
+
+    first_step = {"step_index": request["body"]["first_index"], "step": request["body"]["steps"][0]}
+    partial = inspection | {"reply": {"status": "OPEN", "staged_steps": [first_step]}}
+    promise = "staging applies whole or not at all"
+    yield "partly staged request", promise, [request, partial]
+    refused = [e | {"code": 422} if e["kind"] == "stage_steps" else e for e in events]
+    yield "staged although refused", promise, refused
+    lost = replace_reply(inspection, status="NOT_FOUND")
+    yield "lost staged steps", "acknowledged steps stay staged", lost
+    end = request["start"] + request["lifetime_seconds"] - 1
+    timed_out = replace_reply(inspection | {"end": end}, status="ABORTED", reason="TIMED_OUT")
+    yield "steps expire 1 s early", "staging lifetime", [request, timed_out[-1]]
+    read = next(filter(is_fresh_read, checker.history))
+    body = read["body"] | {"snapshot": read["reply"]["snapshot"]}
+    refusal = read | {"body": body, "end": read["start"] + 59, "code": 410}
+    refusal["reply"] = {"error": "SNAPSHOT_EXPIRED"}
+    yield "snapshot expires 1 s early", "snapshot lifetime", [read, refusal]
 
 
 def check_corruptions(history):

@@ -7,10 +7,11 @@ import shutil
 import signal
 import time
 
+from blob_faults import delete_blob_files, truncate_blob_files, unlink_open_blob_files
 from cluster import SUPERSEDED_EXIT_CODE
 from damage import flip_random_bytes, flip_value_bytes
 from proxy import TWIN
-from workload import ARCHIVE_KEYS, ARCHIVE_PARTITIONS, NOTES, create_id, create_put, retry_request
+from workload import ARCHIVE_KEYS, ARCHIVE_PARTITIONS, NOTES
 
 
 @contextlib.contextmanager
@@ -157,16 +158,58 @@ def split_before_twin_starts(cluster, _workload, node):
     run_twin(cluster, node, is_admitted=False)
 
 
+def require_service(workload):
+    start = time.monotonic()
+    workload.read_all_keys()
+    workload.overwrite_keys(NOTES)
+    print(f"  all keys served after seconds={time.monotonic() - start:.1f}", flush=True)
+
+
 def restart_during_outage(cluster, workload, node):
-    """Once node is demoted, the shards must serve after a restart of another, even a wiped one."""
+    """Once node is demoted, the shards must serve after a restart of another."""
     other = random.choice([member for member in cluster.members if member != node])
     cluster.kill_nodes(node)
     time.sleep(30)
-    random.choice([kill_node, wipe_disk])(cluster, workload, other)
-    workload.read_all_keys()
-    steps = [create_put(note, "any") for note in NOTES]
-    retry_request(lambda: workload.send_commit(create_id(), steps))
+    kill_node(cluster, workload, other)
+    require_service(workload)
     cluster.start_nodes(node)
+
+
+def wipe_during_outage(cluster, workload, node):
+    """A group of the demoted node and the wiped one must wait, and serve once node returns."""
+    other = random.choice([member for member in cluster.members if member != node])
+    voters = set(cluster.get_oracle_nodes())
+    must_oracle_wait = len(voters) == 3 and {node, other} <= voters
+    cluster.kill_nodes(node)
+    time.sleep(30)
+    wipe_disk(cluster, workload, other)
+    with record_interval(workload, "no_majority" if must_oracle_wait else "partial_outage"):
+        cluster.wait_until_ready([other], "/livez")
+        time.sleep(5)
+    cluster.start_nodes(node)
+    require_service(workload)
+
+
+def stop_node_behind_cut_link(cluster, workload, _node):
+    """The link is cut for longer than the demotion delay. The group must survive either end."""
+    node = cluster.find_oracle_leader()
+    other = random.choice([voter for voter in cluster.get_oracle_nodes() if voter != node])
+    cluster.proxies.block_links([(node, other), (other, node)])
+    time.sleep(32)
+    cluster.stop_node(node, random.choice([signal.SIGTERM, signal.SIGKILL]))
+    require_service(workload)
+    cluster.start_nodes(node)
+
+
+def fail_over_oracle(cluster, _workload, _node):
+    """No new leader's ticks may shorten a lifetime. Each pause exceeds the election timeout."""
+    for _ in range(12):
+        leader = cluster.find_oracle_leader()
+        cluster.signal_nodes(signal.SIGSTOP, leader)
+        time.sleep(1.2)
+        cluster.signal_nodes(signal.SIGCONT, leader)
+        time.sleep(1)
+    time.sleep(20)  # Lifetimes that began before the pauses end meanwhile.
 
 
 def damage_files(cluster, workload, node):
@@ -228,14 +271,27 @@ REPEATED_FAULTS = [
     split_after_twin_starts,
     split_before_twin_starts,
     restart_during_outage,
+    wipe_during_outage,
+    stop_node_behind_cut_link,
+    fail_over_oracle,
 ]
 # Damage can stay undetected, so repeating it could reach every replica of a shard.
 SINGLE_FAULTS = [take_backup, replace_node, damage_files, damage_values]
+BLOB_FAULTS = [delete_blob_files, truncate_blob_files, unlink_open_blob_files]
+FAULTS = {fault.__name__: fault for fault in REPEATED_FAULTS + SINGLE_FAULTS + BLOB_FAULTS}
 
 
-def inject_faults(cluster, workload, round_count):
+def create_schedule(round_count):
     faults = [*REPEATED_FAULTS * round_count, *SINGLE_FAULTS]
     random.shuffle(faults)
+    # A lost blob file and undetected damage together could leave a shard no intact replica.
+    first_damage_index = min(map(faults.index, (damage_files, damage_values)))
+    for fault in BLOB_FAULTS:
+        faults.insert(random.randint(0, first_damage_index), fault)
+    return faults
+
+
+def inject_faults(cluster, workload, faults):
     for fault in faults:
         time.sleep(2)
         cluster.sample_event_counts()

@@ -16,8 +16,9 @@ from checker import Checker, get_outcome
 from cluster import CEDARTX, MAX_NODE_COUNT, PORT_COUNT, Cluster
 from concurrency import start_tasks
 from corruptions import check_corruptions
-from faults import inject_faults
-from workload import Workload, retry_request
+from faults import FAULTS, create_schedule, inject_faults
+from staging_clients import run_lifetime_client, run_staging_client
+from workload import COLD_KEYS, Workload, retry_request
 
 PROCESS_COUNT = 4
 
@@ -48,7 +49,7 @@ def report_coverage(cluster):
     counts["blob_files"] = len(list(cluster.directory.rglob("*.values*")))
     counts["sst_files"] = len(list(cluster.directory.rglob("*.sst")))
     print(json.dumps({"server_events": +counts}, sort_keys=True), flush=True)
-    for name in ("counter_folded", "blob_files", "sst_files"):
+    for name in ("counter_folded", "snapshot_expired", "staged_expired", "blob_files", "sst_files"):
         if not counts[name]:
             raise RuntimeError(f"the run did not cover event={name}")
 
@@ -82,13 +83,17 @@ def record_history(directory, arguments, history):
         cluster.found_cluster()
         cluster.wait_until_ready()
         workload = Workload(cluster, history)
+        workload.overwrite_keys(COLD_KEYS, [2000])
         clients = [workload.run_client] * arguments.clients
         clients += [workload.run_hot_client] * arguments.hot_clients
         clients += [workload.run_visibility_client] * 4 + [workload.run_archive_client] * 2
         clients += [workload.run_stalling_client] * 16
+        clients += [lambda: run_staging_client(workload)] * 4
+        clients += [lambda: run_lifetime_client(workload)] * 24
+        faults = [FAULTS[name] for name in arguments.faults] or create_schedule(arguments.rounds)
         wait_for_clients = start_recording(workload, lambda run_client: run_client(), clients)
         try:
-            inject_faults(cluster, workload, arguments.rounds)
+            inject_faults(cluster, workload, faults)
         finally:
             workload.stopped.set()
             wait_for_clients()
@@ -97,6 +102,8 @@ def record_history(directory, arguments, history):
         cluster.sample_event_counts()
         cluster.kill_nodes(*cluster.members)
     report_coverage(cluster)
+    if not (cluster.directory / "backup").exists():  # Possible with --faults.
+        return
     restored_port = arguments.base_port + PORT_COUNT
     with Cluster(directory / "restored", restored_port, 3, {"shards": 7}) as restored:
         restored.found_cluster()
@@ -121,6 +128,7 @@ def report_history(history):
         for outcome in set(map(get_outcome, events)) - {None}
     )
     print(json.dumps({"events": replies, "outcomes": outcomes}, sort_keys=True))
+    print(json.dumps({"min_seconds_beyond_lifetime": checker.lifetime_margins}))
     for promise, examples in checker.violations.items():
         print(f"VIOLATION {promise}: count={len(examples)} first={str(examples[0])[:2000]}")
     if not checker.violations:
@@ -141,6 +149,9 @@ def main():
     parser.add_argument("--shards", type=int, default=60)
     parser.add_argument("--clients", type=int, default=32)
     parser.add_argument("--rounds", type=int, default=1, help="repetitions of each node fault")
+    parser.add_argument(
+        "--faults", nargs="+", default=[], choices=FAULTS, metavar="NAME", help="only these faults"
+    )
     parser.add_argument("--history", type=Path, help="only check this recorded history.jsonl")
     arguments = parser.parse_args()
     gc.disable()  # The history is large and acyclic; collections would pause the clients.

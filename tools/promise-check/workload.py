@@ -32,6 +32,8 @@ VALUE_SIZES = [50, 255, 256, 257, 2000, 2000, 9000, 70_000]
 ARCHIVE_PARTITIONS = ["archive/966", "archive/4211", "archive/2388"]
 ARCHIVE_KEYS = [{"partition": p, "item": f"i{i}"} for p in ARCHIVE_PARTITIONS for i in range(30)]
 ARCHIVE_VALUE_SIZES = [300, 2000, 2000, 9000, 65_536, 65_537, 300_000, 1_200_000]
+# Written once, so that after a flush only blob files hold their values.
+COLD_KEYS = create_keys("cold", 300)
 LONG_STALL_SECONDS = 75  # A snapshot lasts 60 s.
 
 
@@ -148,7 +150,12 @@ class Workload:
     def read_all_keys(self, **fields):
         for index in range(0, len(ARCHIVE_KEYS), 10):
             self.read_with_retry(ARCHIVE_KEYS[index : index + 10], **fields)
+        self.read_with_retry(COLD_KEYS, **fields)
         self.read_with_retry(ALL_KEYS, **fields)
+
+    def overwrite_keys(self, keys, sizes=VALUE_SIZES):
+        steps = [create_put(key, "any") | {"value": create_value(sizes)} for key in keys]
+        retry_request(lambda: self.send_commit(create_id(), steps))
 
     def commit_with_retry(self, steps, transaction_id=None, wire_steps=None):
         transaction_id = transaction_id or create_id()
@@ -201,7 +208,8 @@ class Workload:
         for index in range(random.randint(1, 3)):
             path = f"/v1/transactions/{transaction_id}/steps/{index}"
             path += f"?lifetime_seconds={lifetime_seconds}"
-            code, reply = self.record_request("stage", "PUT", path, steps[index], id=transaction_id)
+            fields = {"id": transaction_id, "lifetime_seconds": lifetime_seconds}
+            code, reply = self.record_request("stage", "PUT", path, steps[index], **fields)
             if code == 200:
                 wire_steps[index] = {"staged": reply["digest"]}
         self.stopped.wait(random.choice([0, 0, 0.1, 1, 3]))
@@ -316,7 +324,8 @@ class Workload:
             range_check["snapshot"] = versions[0].removeprefix("absent@")
             step = random.choice([create_put(key, versions[0]), range_check])
             path = f"/v1/transactions/{transaction_id}/steps/0"
-            code, reply = self.record_request("stage", "PUT", path, step, id=transaction_id)
+            fields = {"id": transaction_id, "lifetime_seconds": 600}  # The default.
+            code, reply = self.record_request("stage", "PUT", path, step, **fields)
             if code != 200:
                 continue
             if random.random() < 0.5:

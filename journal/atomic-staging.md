@@ -65,3 +65,11 @@ from a further step. They work as before, including the first failure.
 The simulation is still weak on the last rule; the scripted test covers it. With all rules, 500 seeds
 of the final workload passed. The 12 client tests of 0.2.0's TypeScript client pass against these nodes,
 and a transaction staged on 0.2.0 took further steps and committed after the upgrade.
+
+## A lost write that only 100,000 seeds found
+
+A settle request for an intent of a proposed commit waited for the record's *next change*, and took that for the record's application.
+Atomic staging added another change: the end of a staging request that was still writing its intents. The request was then answered
+"dead", and the participant dropped a committed write. Six of 100,000 seeds showed it (10783, 34199, 47968, 62869, 66729, 82575); the seeds of
+development and a review by reading did not. No release has the defect. The request now waits again while the record is proposed.
+The other four waiters already examined the state each time.

@@ -42,6 +42,21 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  void stagingThatTimesOutDoesNotSettleIntentOfProposedCommit() {
+    network.hold(isCall(STAGE, OTHER));
+    var request = Steps.createStageRequest(0, List.of(add(OTHER_KEY, 1))).setId(id);
+    submit(Request.newBuilder().setStage(request).setTimeoutMillis(200));
+    home.holdCommits();
+    PendingResponse write = startCommit(id, add(KEY, 1));
+    PendingResponse read = startRead(KEY);
+    cluster.advanceMillis(300);
+    home.releaseCommits();
+
+    write.awaitCommit();
+    assertThat(read.awaitRecord().getCounter()).isOne();
+  }
+
+  @Test
   void everyStepRecordsThatItsIndexWasInferred() {
     var request = Steps.createStageRequest(0, steps).setId(id).setIndexInferred(true);
     awaitReferences(submit(Request.newBuilder().setStage(request)));

@@ -97,7 +97,7 @@ public final class SettleRequestHandler {
   }
 
   /** A query for an intent that a proposed COMMITTED record names. */
-  private static final class WaitingQuery extends RecordRequest {
+  private final class WaitingQuery extends RecordRequest {
     private final Answer answer;
     private final int queryIndex;
 
@@ -107,10 +107,14 @@ public final class SettleRequestHandler {
       this.queryIndex = queryIndex;
     }
 
-    /** A proposed record next changes when it is applied, or rejected because its ID expired. */
+    /** The end of a staging request resumes this too, while the record is still only proposed. */
     @Override
     void resume(StatusRecord status) {
-      answer.setResult(queryIndex, status.commitTimestamp);
+      if (status.state == StatusRecord.State.PROPOSED) {
+        records.waitForChange(status, this);
+      } else {
+        answer.setResult(queryIndex, status.commitTimestamp);
+      }
     }
   }
 }

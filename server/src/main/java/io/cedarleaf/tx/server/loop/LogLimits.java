@@ -24,9 +24,10 @@ final class LogLimits {
     this.loopCount = loopCount;
     capacityShareBytes =
         capacityBytes == 0 ? Long.MAX_VALUE : capacityBytes / CAPACITY_DIVISOR / loopCount;
-    // The newest file and the next are allocated before they are filled.
+    // The newest file and the next are allocated before they are filled. The previous one keeps
+    // its unused space until it has been truncated.
     long segmentBytes = WriteAheadLog.Options.DEFAULT.segmentBytes();
-    long allocatedBytes = 2 * Math.min(segmentBytes, capacityShareBytes / MIN_SEGMENT_COUNT);
+    long allocatedBytes = 3 * Math.min(segmentBytes, capacityShareBytes / MIN_SEGMENT_COUNT);
     this.maxBytes = Math.min(maxBytes, capacityShareBytes - allocatedBytes);
   }
 

@@ -51,7 +51,7 @@ public final class RocksResources implements AutoCloseable {
   private static final long RATE_UPDATE_PERIOD_MILLIS = 250;
 
   private static final long DELETED_BYTES_PER_SECOND = 128 << 20;
-  private static final long DELETION_STEP_BYTES = 4 << 20;
+  private static final long DELETION_STEP_BYTES = 1 << 20;
 
   /** Files are deleted at once while those that wait exceed this share of a database. */
   private static final double MAX_TRASH_RATIO = 1;

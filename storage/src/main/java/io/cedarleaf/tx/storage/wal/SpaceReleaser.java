@@ -15,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
  * journal/save-latency.md.
  */
 final class SpaceReleaser {
-  static final int STEP_BYTES = 4 << 20;
+  static final int STEP_BYTES = 1 << 20;
   private static final long STEP_DELAY_NANOS = 4_000_000;
 
   private SpaceReleaser() {}

@@ -25,7 +25,7 @@ store's threads also copy every value here, which a node does not. No compaction
 
 **Memtables alone lose,** although they delete about 800 lines. Unsorted insertion into one large skip list is slow, and it is on the path
 that loads wait behind; both runs stalled the writer. The hoped-for shorter pauses did not appear. The buffers are a few arrays of primitives, which G1 does not copy.
-The prototype had memtable Bloom filters, an insertion hint for final records and refreshed iterators. It is the commit "Prototype: write straight to RocksDB's memtables" of the branch `kv-alternative`.
+The prototype had memtable Bloom filters, an insertion hint for final records and refreshed iterators. It is commit cbea326, reverted.
 
 **The sorted memtable costs 12 to 15 µs more than ingestion.** It was chosen because latency comes first: nothing is read back, the checksum is
 computed while writing, RocksDB's rate limiter applies, and the three defects are gone. A repair still ingests, by copying.
@@ -57,7 +57,7 @@ probably because a buffer had 85 MiB, not 128.
 | Not built | Evidence |
 |---|---|
 | Direct I/O for flushes and compactions | The flush thread's `write` and `sync_file_range` are 0.5% of a node's CPU. [An earlier trial](storage-speed.md) gained no CPU, and made loads take up to 12 s |
-| Paced deletion of table files | On ext4 with `discard`, unlinking 1 GiB raised the slowest of 5 s of syncs to 16-22 ms, from 2-14. Truncating in steps gave 6-16. One slow sync per compaction does not reach a p99 |
+| Paced deletion of table files | On ext4 with `discard`, unlinking 1 GiB raised the slowest of 5 s of syncs to 16-22 ms, from 2-14. Truncating in steps gave 6-16. [On the benchmark machine](save-latency.md#the-long-stalls-are-the-disks) it mattered, and was built |
 | Staggered flushes | A node's loops take turns at the budget. Nodes still flush at about the same time |
 
 ## The CPU of the disk threads

@@ -23,3 +23,5 @@ rate had 61 ms at 30,000, so the hosts' noise is as large as that difference.
 **The cost on a large machine is open.** With three nodes on 24 cores, commit `7e58cf3` with ZGC and four loops had a p99 of 14, 23, 80
 and 100 ms at 5,000 to 20,000 saves/s. Commit `e44edf2` with G1 and two loops had 30, 57 and 44 ms, and 8% failures at 20,000. These are
 single runs that differ in collector, loops and everything between the commits, so the cause is not known.
+
+The comparison on an idle machine, which replaced the pause target with a fixed young generation, is in [save-latency.md](save-latency.md#the-collector).

@@ -46,3 +46,8 @@ rewritten, and the node caught up. The ranges cover both survivors, sampled ever
 | 210 to 600 | 1,193-1,305 | 102-138 | 74-94 |
 
 Disk use levels off where the blob collector begins to work, not where the log does.
+
+## Three allocated files
+
+The ten-minute drill then failed at second 191, with 207 MiB of segments against a bound of 198. At a change of segment, the previous file keeps its
+unused space until it is truncated, while the next is already being allocated. The limit now leaves room for three files.

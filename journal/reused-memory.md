@@ -29,7 +29,7 @@ and shrank all the time, for about 1.1 KB per save.
 
 **Open.** 120 partitions of 2,000 keys of 4,000 bytes, put and deleted, now leave 150 to 160 MB of live heap. But each process ended with
 14 to 17 GB resident, and had 4.3 GB after a restart. The largest native allocation site is RocksDB's `PartitionedIndexBuilder`;
-its pinned top-level index is a suspect that was not confirmed. In a shorter run, `System.trim_native_heap` freed 1.3 of 3.4 GB.
+its pinned top-level index is a suspect that was not confirmed. Index partitions of 64 KiB instead of 4 lowered that to 9 to 11 GB, and 3 GB after a restart, so most of it is still unexplained. In a shorter run, `System.trim_native_heap` freed 1.3 of 3.4 GB.
 
 ## Allocation
 

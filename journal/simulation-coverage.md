@@ -156,3 +156,8 @@ of every fifth seed, and replaces nothing. Those seeds then lose at most one dis
 With these changes, about 12,700 cluster seeds passed: 1 to about 7,300, 3,200 multiples of 20, 1,000 of 35 and 1,200 of 12. So did
 24,000 seeds of one group with trust and demotions, and 12,000 more in all three variants. Seeds 1 to 840 took 518 s of CPU time,
 against 450 s at fa1cb96, in one run each on a loaded machine; that includes the other changes since.
+
+## 100,000 seeds with trust, long faults and lost files
+
+Six failed at 35a58e2, all through [one lost write](atomic-staging.md#a-lost-write-that-only-100000-seeds-found). All pass at 6000309, with no check relaxed.
+The removal of the fixed intervals changed one choice: a third of the seeds now have a frame rate of 1,000, so that rounds are still delayed in two thirds.

@@ -63,3 +63,7 @@ The gain of pacing is within the noise here. Neither it nor its cost in latency 
 - **Each loop keeps its thread.** The prototype lent a node's event loops to one thread, as it might do at low load. It saved
   30% of the loops' CPU, but that thread was already 65 to 80% busy at 5,000 saves/s.
 - What lowers the fixed cost is [fewer loops](loop-count.md).
+
+## Removed
+
+On an idle machine these intervals saved about a tenth of the CPU and no latency, and were deleted: [save-latency.md](save-latency.md#fixed-delays-and-loops).

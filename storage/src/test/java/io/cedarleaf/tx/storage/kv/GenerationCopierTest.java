@@ -79,6 +79,10 @@ class GenerationCopierTest {
     try (var store = new RepairableStore(directory, RESOURCES, GROUPS)) {
       writeGroups(store, GROUPS, /* rowStride= */ 7_919);
     }
+    // Files that await their deletion would be free space for the repair.
+    for (File trash : directory.toFile().listFiles((_, name) -> name.endsWith(".trash"))) {
+      assertThat(trash.delete()).isTrue();
+    }
     StoreGeneration.createDirectory(directory, 1, GROUPS);
   }
 

@@ -51,3 +51,4 @@ Disk use levels off where the blob collector begins to work, not where the log d
 
 The ten-minute drill then failed at second 191, with 207 MiB of segments against a bound of 198. At a change of segment, the previous file keeps its
 unused space until it is truncated, while the next is already being allocated. The limit now leaves room for three files.
+Both reruns passed, on 8-core machines: no save failed, the disk stayed near 1,200 of 1,536 MiB and the heap near 55 MiB, and the node caught up.

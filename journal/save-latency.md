@@ -38,7 +38,7 @@ A C probe ran nine `O_DIRECT` writers at 400 MB/s for 24 to 60 s. Times are from
 The file system is ext4 with `discard`, on a virtual disk with one queue. An earlier probe of 5 s without deletions could not see this, and one on a
 development machine had found only 16 to 22 ms. `SpaceReleaser` and RocksDB's `SstFileManager` now free all large files in steps. In the product, one run
 with steps of 4 MiB and one without could not be told apart (p99 59 and 49 ms): it reuses most segments. The steps stay on the probe's evidence.
-They cost two defects, which a review found: truncating a segment that a blob file still used, and `*.trash` files that outlived a repair.
+They cost three defects, which a review found: truncating a segment that a blob file still used, `*.trash` files that outlived a repair, and a repair in place that got its space too late.
 
 Stalls of 0.2 to 1 s remain in about half of the runs. The probe's single 237 ms window suggests the host's own writeback of new blocks; that is not confirmed.
 

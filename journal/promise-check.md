@@ -171,3 +171,60 @@ The machine was less loaded, so the reproduction is the evidence for the fix, an
 
 Still not covered: power loss, clock jumps, founding without `node init`, damage to the manifest or to several replicas of
 one shard, full disks, and rates at which pooled buffers run out.
+
+## Repeat for release 0.3.0
+
+The promises were listed again from the requirements, the manual and the changelog. These were new, and visible to a client:
+
+| Promise | Added |
+|---|---|
+| A staging request applies whole or not at all | Two to four handlers stage overlapping indexes, with equal, different or expired steps, while another inspects or commits. Each inspection must be a union of whole requests that were not refused, and must hold every acknowledged one, as must the commit |
+| `resume` works during a commit | An inspection is never refused with `STEP_MISSING` |
+| Snapshots and staged steps last their lifetime | Twelve pauses of the oracle's leader, and clients that poll both across the 60th second. Every `SNAPSHOT_EXPIRED` and `TIMED_OUT` in the history must come late enough |
+| A lost blob file is repaired for every group | All blob files of one node after another are deleted, truncated, or unlinked while it runs. The next turn starts once `status` shows every replica as healthy. 300 values that were written only once must then be intact |
+| One cut link demotes no voter | A link of the oracle's leader is cut for 32 s, and that node is then stopped. Every key must be served |
+
+One promise of 0.2.0 was withdrawn: a group with a demoted replica that is down no longer recovers unaided from a wiped disk.
+`restart_during_outage` chose between a restart and a wipe, and required service after both. It now always restarts. The new
+`wipe_during_outage` requires that nothing is served until the demoted node returns, where the two are among three oracle voters, and service afterward.
+
+### The additions can fail
+
+| Server | Fault | Result |
+|---|---|---|
+| 0.2.0 | Cut link | No read for the 60 s that the tool waits |
+| 0.2.0 | Deleted blob files | Not ready for 120 s after the third node's turn |
+| 0.2.0 | Oracle failovers | 279 refusals of live snapshots, up to 11.4 s early |
+| Without `transaction-stage-overlap` | The first seconds of a run | 3 inspections of mixed requests and 4 losses of acknowledged steps, before two nodes crashed |
+
+A first run of the failovers on 0.2.0 gave no result: one node shut down cleanly on a signal of unknown origin. Truncated and unlinked
+files were not tried on 0.2.0. The checker also detects five more corruptions of its own history, 17 in all.
+
+### Results
+
+| Seed | Server | Nodes | Shards | Faults | Reads checked | Committed | Aborted | Staging requests | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | fd5335c | 3 | 6 | 3 | 23,754 | 13,829 | 5,248 | 8,029 | 0 |
+| 1 | fd5335c | 3 | 6 | 3 | 88,532 | 49,734 | 7,506 | 18,176 | 0 |
+| 2 | 66f66e2 | 5 | 10 | 24 | 280,865 | 193,349 | 30,546 | 44,918 | 0 |
+| 1 | **6000309** | 3 | 60 | 24 | 365,789 | 395,568 | 106,506 | 32,424 | 0 |
+
+The first two were development runs of the new faults, and only the first ran its corruptions. The third detected all 17.
+The last is the one run after the round's last changes; its corruptions had not finished when this was recorded. Its earliest expiry
+came 2.3 s after a snapshot's 60 s, and 2.0 s after a staged step's lifetime. `curl-check` passed its 79 requests at that commit.
+Later commits, among them changes to the freeing of files and to the log's share of the disk, were not checked.
+
+### Released clients, and a defect that they found
+
+| Client of | Test | At fd5335c | At 6000309 |
+|---|---|---|---|
+| 0.1.0 and 0.2.0, Java | The example, and 15 s each of the `random` and `cedarleaf` profiles | Passed | Passed |
+| 0.1.0, TypeScript | Its own client tests, with TLS | 17 of 17 | **16 of 17** |
+| 0.2.0, TypeScript | The same | 25 of 25 | **24 of 25** |
+
+At 6000309, a large result over HTTP/1.1 with TLS ended after its headers. With curl, a scan of 40 kB passed, and all nine of 133 kB or
+more failed; all passed over HTTP/2. The node logged `IllegalReferenceCountException` where Armeria splits the body, which
+`HttpResponses.createLargeResult` builds in a composite buffer. `run.py` and `curl-check` use no TLS, and so could not see it.
+
+Still not covered: TLS under faults, the memory budget, `trust-disk`, replicas without a majority, a founder's list of peers, snapshots
+of a restored cluster's source, and the items of the previous section.

@@ -54,3 +54,9 @@ and all charges but those of open transactions returned to 0.
 admits 57 MiB of large commits per node, and saves queue behind them in frames and in the log. That needs a bound on bytes in flight
 between nodes. The cause of the 503s was not traced. Probably the gateway resent commits after 400 ms, which turns a later refusal into
 an unknown outcome.
+
+## Large results over HTTPS
+
+The promise check found that a result above 64 KiB was cut off after its headers over TLS with HTTP/1.1. Armeria splits such a body
+into records, and found the composite buffer already released. The buffer is unpooled heap memory, so it is now exempt from
+reference counting. The TypeScript test of a scan over several pages fails without that. No release has the defect.

@@ -44,8 +44,9 @@ final class HttpResponses {
    * Like createResponse, for a read or an inspection. Passes the body's size so far to sizeCheck.
    */
   static AggregatedHttpResponse createLargeResult(Response response, LongConsumer sizeCheck) {
-    // Unlike an array, this grows without a copy.
-    ByteBuf body = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+    // Unlike an array, this grows without a copy. The garbage collector frees it: with TLS and
+    // HTTP/1.1, a reference-counted body is released before its parts are written.
+    ByteBuf body = Unpooled.unreleasableBuffer(Unpooled.compositeBuffer(Integer.MAX_VALUE));
     JsonResponses.writeResponse(
         new ByteBufOutputStream(body) {
           @Override

@@ -34,20 +34,15 @@ its longest pause was 19 ms.
 
 ## The first full comparison
 
-[performance.md](../docs/performance.md#headline) has the runs of aa8d444 against 4b2d922. Three of each were planned. The third of 4b2d922
+In two runs each, aa8d444 completed 36,000 to 38,000 saves/s and failed 0.42 million, and 4b2d922 32,000 to 33,000 and 1.5 to 1.7 million. Three of each were planned. The third of 4b2d922
 ended when no node served the metadata group at the leader lookup, and the machine failed during the third of aa8d444.
 
 The short runs had been too optimistic. With full phases and the default heap, saves failed with all nodes up, and each wrote 14 KB instead of
 9.8. The nodes kept only 10 to 11 of 18 cores busy and the median was 19 ms, which suggests stalls and not a lack of CPU. Three results are
 worse than at 4b2d922 and unexplained: disk use (1.5 times), a gap of 5.4 s in one run, and the generator's lag (28 to 57 ms against 6 to 12).
 
-## What remains
+## After that comparison
 
-There is no new roofline yet. These are the leads, none of them confirmed by an experiment:
-
-- **Blob collection.** The three nodes share a disk of about 80 GB. Below 25% of free space, the collector relocates files until 80% is
-  live, and log segments are no longer shared. The failures with a node down came late in the runs, which fits. In a local profile,
-  the collector had 17% of the CPU.
-- Turn pacing and the sync interval of 4 ms trade latency for CPU, and were tuned for CPU alone.
-- New page-cache pages for the log, the write buffer and its drains, and counter deltas that reach RocksDB before they are folded.
-- G1's pauses exceed the goal of 5 ms.
+The cliff of the blob collector, the bursts of drains, the fixed delays and the pauses each have an entry: [blob collector](blob-collector.md),
+[background I/O](background-io.md), [log writer](log-writer.md), [value cache](value-cache.md), [reused memory](reused-memory.md), and
+[where a save waits](save-latency.md), which lists what remains.

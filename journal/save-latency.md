@@ -22,7 +22,7 @@ client's batch delay, its threads and the sockets are not stages. With a node do
 
 ## The long stalls are the disk's
 
-In nearly every slow second with all nodes up, `sync` had a p99 above 100 ms, I/O wait was 3 to 6 cores, and the host withheld little CPU. **The guesses of fresh memory
+Whenever the all-up p99 exceeded 150 ms, that of `sync` was 85 ms or more. The worst seconds mostly had 2 to 6 cores of I/O wait, and little withheld CPU. **The guesses of fresh memory
 pages and of the compiler were wrong** as first causes; the compiler becomes busy only after a backlog has formed.
 
 A C probe ran nine `O_DIRECT` writers at 400 MB/s for 24 to 60 s. Times are from a byte's arrival until it is durable, in a typical 2 s window:
@@ -40,7 +40,7 @@ development machine had found only 16 to 22 ms. `SpaceReleaser` and RocksDB's `S
 with steps of 4 MiB and one without could not be told apart (p99 59 and 49 ms): it reuses most segments. The steps stay on the probe's evidence.
 They cost three defects, which a review found: truncating a segment that a blob file still used, `*.trash` files that outlived a repair, and a repair in place that got its space too late.
 
-Stalls of 0.2 to 1 s remain in about half of the runs. The probe's single 237 ms window suggests the host's own writeback of new blocks; that is not confirmed.
+Stalls of 0.2 to 2 s remain, in all three [final runs](../docs/performance.md#headline). The probe's single 237 ms window suggests the host's own writeback of new blocks; that is not confirmed.
 
 ## Fixed delays and loops
 
@@ -77,7 +77,7 @@ The concurrent collectors meet the pause goal, but with a node down the loops ar
 take 0.1 to 0.2% of the time. Without survivor space, it stops recopying pooled arrays ([reused-memory.md](reused-memory.md)).
 
 **A process with many small pages dies slowly.** Its sockets close only after its memory is freed, so its peers wait for the election timeout instead of seeing a
-refused connection. All seven ZGC runs, whose heap has small pages, had gaps of 1.0 to 1.4 s. The value cache brought the same gaps to G1 (four runs, 1.0 to 1.3 s), and now asks for huge pages.
+refused connection. All seven ZGC runs, whose heap has small pages, had gaps of 1.0 to 1.4 s. The value cache brought the same gaps to G1 (four runs, 1.0 to 1.3 s), and now asks for huge pages, with gaps of 0.6 s.
 
 ## Tried without a gain
 
@@ -91,3 +91,25 @@ refused connection. All seven ZGC runs, whose heap has small pages, had gaps of 
 
 Admission allowed a queue delay of 3 s only after it had seen a shard without progress for 300 ms. Elections had become faster than that, so their backlog met the limit of 500 ms.
 Every change of leader now counts. Before, 6 of 8 runs failed 800 to 12,000 saves after the kill; afterward, 1 of 14 did, which had two loops.
+
+## What remains
+
+The three final runs at 0cfac0a, in µs of CPU per save:
+
+| Threads | All up | One down |
+|---|---:|---:|
+| Event loops | 193-196 | 121-122 |
+| Disk threads: write buffer, drains, garbage and blob collection, scrubbing | 62 | 50-52 |
+| Client port | 28-29 | 16-17 |
+| Logs (goal: 15) | 23-27 | 16 |
+| RocksDB's flushes and compactions | 12 | 27-30 |
+| Compiler and collector | 4-5 | 4 |
+
+With no fixed intervals, spare time turns into smaller batches, so CPU per save overstates the need: two loops did the same work for 239 µs in all. The floor of a commit
+is two syncs, about 4 ms at p99 on reused files. The next steps, in the order of their likely gain:
+
+1. **Disk stalls with all nodes up.** The store still grows during that phase, so the log writes new blocks, at 480 MB/s for the three nodes with the table files. Run the probe for the
+   same three minutes and rate, to learn whether the machine can meet the goal at all. Then write less: 12 KB per save, for 6 KB of notes on three replicas.
+2. **The loops with a node down.** Their profile is flat. The value cache's chains are its largest item, at 4% of all CPU. The blob collector takes 9%, and compactions start in that phase.
+3. **One log per node** (470ccca) has not run on the benchmark machine. Neither have paced flushes, direct writes or the value cache alone.
+4. The scrubber allocates an array for each piece of a file, about 4 KB per save at 8,000 saves/s. `headline` counts a hard-linked segment twice.

@@ -47,7 +47,7 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public LogFile openDirectFile(String name) throws IOException {
-    return NodeLogPrototype.openFile(path.resolve(name));
+    return DirectFile.openFile(path.resolve(name), openFile(name));
   }
 
   @Override

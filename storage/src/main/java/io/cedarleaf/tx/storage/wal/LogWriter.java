@@ -160,7 +160,7 @@ final class LogWriter {
     segments.removeUnused(unusedSegments);
     closeFrame();
     syncCount++;
-    NodeLogPrototype.batches.add(new NodeLogPrototype.Batch(writeBatchTask, () -> environment.execute(finishBatchTask)));
+    environment.executeOnLogThread(writeBatchTask);
   }
 
   private void closeFrame() {
@@ -175,6 +175,7 @@ final class LogWriter {
   /** Runs on the log thread. */
   private void writeBatch() throws IOException {
     segmentWriter.writeFrame(writingFrame);
+    environment.execute(finishBatchTask);
   }
 
   private void finishBatch() {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +69,11 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
-  public synchronized void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
-    changeRows(rows -> rows.writeSorted(table, writes, addresses));
+  public void flush(Runnable beforeWrite) {
+    // Without the lock, so that writes continue meanwhile.
+    try (var view = new GenerationView(null)) {
+      view.generation.getRows().flush(beforeWrite);
+    }
   }
 
   @Override

@@ -1,14 +1,36 @@
 package io.cedarleaf.tx.storage.kv;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** Flushes the memtables of a base store when they are full, and after their blobs. */
+/**
+ * Collects writes in a {@link WriteBuffer}, and drains each full buffer to a base store in key
+ * order, in which a memtable takes writes cheaply. Reads merge the buffers with the base store.
+ *
+ * <p>A drain ends with a flush. If a crash keeps only a part of it, then the metadata table is at
+ * the point before the drain, and each key prefix of the other tables is at the point before or
+ * after it. Replay from the checkpoints completes them.
+ */
 public final class BufferedStore implements KeyValueStore {
-  private static final int MEMTABLE_BYTES_PER_ROW = 16;
+  private static final double MIN_UNPACED_FILL = 0.125;
+  private static final double MAX_PACED_FILL = 0.75;
+
+  /** The writes of buffer below limit. */
+  private record Layer(WriteBuffer buffer, int limit) {}
 
   private final KeyValueStore base;
   private final Executor backgroundExecutor;
@@ -19,8 +41,11 @@ public final class BufferedStore implements KeyValueStore {
   /** Held while the base store is written. Acquired before this, which guards the fields below. */
   private final Object drainLock = new Object();
 
-  private final AtomicLong activeBytes = new AtomicLong();
-  private volatile boolean flushing;
+  private WriteBuffer active = new WriteBuffer();
+  private @Nullable WriteBuffer frozen;
+  private @Nullable WriteBuffer drained;
+  private DoubleSupplier drainProgress = () -> 0;
+  private volatile long activeBytes;
 
   /** Takes ownership of base. beforeDrain runs after a buffer's last write and before its drain. */
   public BufferedStore(KeyValueStore base, Executor backgroundExecutor, Runnable beforeDrain) {
@@ -38,40 +63,18 @@ public final class BufferedStore implements KeyValueStore {
   public void write(WriteBatch batch) {
     if (batch.hasRangeDeletion()) {
       try (var _ = getIoBudget().suspendPacing()) {
-        changeBase(
-            () -> {
-              beforeDrain.run();
-              base.write(batch);
-              base.flush();
-            });
+        changeBase(() -> deleteRanges(batch));
       }
-      return;
-    }
-    base.write(batch);
-    long batchBytes = batch.getSizeBytes();
-    for (int next = 0; next < batch.getSizeBytes(); next = batch.getNextPosition(next)) {
-      batchBytes += MEMTABLE_BYTES_PER_ROW;
-    }
-    long sizeBytes = activeBytes.addAndGet(batchBytes);
-    long limitBytes = getWriteBufferBytes();
-    drainSuspension.setBehind(flushing && sizeBytes >= limitBytes / 4 * 3);
-    if (sizeBytes >= 2 * limitBytes) {
-      flush();
-    } else if (sizeBytes >= limitBytes && sizeBytes - batchBytes < limitBytes) {
-      backgroundExecutor.execute(this::flush);
+    } else if (addWrites(batch) >= getWriteBufferBytes()) {
+      freezeActiveBuffer();
+      backgroundExecutor.execute(this::drainFrozenBuffer);
     }
   }
 
   @Override
   public void flush() {
-    changeBase(
-        () -> {
-          activeBytes.set(0);
-          flushing = true;
-          base.flush(beforeDrain);
-          flushing = false;
-          drainSuspension.setBehind(false);
-        });
+    freezeActiveBuffer();
+    drainFrozenBuffer();
   }
 
   @Override
@@ -81,7 +84,7 @@ public final class BufferedStore implements KeyValueStore {
 
   /** Takes no lock, so a loop may call it. */
   public boolean isAlmostFull() {
-    return activeBytes.get() >= getWriteBufferBytes() / 8 * 7;
+    return activeBytes >= getWriteBufferBytes() / 8 * 7;
   }
 
   @Override
@@ -116,12 +119,14 @@ public final class BufferedStore implements KeyValueStore {
 
   @Override
   public View openPrefixView() {
-    return base.openPrefixView();
+    return new MergedView(base.openPrefixView(), null);
   }
 
   @Override
-  public View openSnapshot(byte[] endKey) {
-    return base.openSnapshot(endKey);
+  public synchronized View openSnapshot(byte[] endKey) {
+    var view = new MergedView(base.openSnapshot(endKey), endKey);
+    view.retainLayers();
+    return view;
   }
 
   @Override
@@ -130,9 +135,194 @@ public final class BufferedStore implements KeyValueStore {
     base.close();
   }
 
+  /** Returns the memory of the buffers, without those that only a view still holds. */
+  synchronized long getCapacityBytes() {
+    return Stream.of(active, frozen, drained)
+        .filter(Objects::nonNull)
+        .mapToLong(WriteBuffer::getCapacityBytes)
+        .sum();
+  }
+
+  private synchronized long addWrites(WriteBatch batch) {
+    active.addWrites(batch);
+    active.trimCapacity(getWriteBufferBytes());
+    activeBytes = active.getSizeBytes();
+    // Once the active buffer fills faster than the paced drain proceeds, writes would have to wait.
+    if (frozen != null
+        && (double) activeBytes / getWriteBufferBytes()
+            >= Math.min(MAX_PACED_FILL, MIN_UNPACED_FILL + drainProgress.getAsDouble())) {
+      drainSuspension.setBehind(true);
+    }
+    return activeBytes;
+  }
+
+  /** Drains no active buffer, which would block the writes of all groups for too long. */
+  private void deleteRanges(WriteBatch ranges) {
+    while (!tryDeleteBufferedRows(ranges)) {
+      writeFrozenBuffer();
+    }
+    base.write(ranges);
+    base.flush();
+  }
+
+  private synchronized boolean tryDeleteBufferedRows(WriteBatch ranges) {
+    if (frozen != null) {
+      return false;
+    }
+    var deletes = new WriteBatch();
+    for (int range = 0; range < ranges.getSizeBytes(); range = ranges.getNextPosition(range)) {
+      Operation operation = ranges.getOperation(range);
+      checkArgument(
+          operation == Operation.DELETE_RANGE,
+          "operation=%s shares a batch with a range deletion",
+          operation);
+      Table table = ranges.getTable(range);
+      byte[] endKey = ranges.copyValue(range);
+      WriteBuffer.Cursor cursor = active.openOrderedCursor(table, active.getLimit());
+      byte[] key = cursor.seek(ranges.copyKey(range));
+      for (; key != null && Arrays.compareUnsigned(key, endKey) < 0; key = cursor.next()) {
+        deletes.addDelete(table, key);
+      }
+    }
+    active.addWrites(deletes);
+    return true;
+  }
+
+  private void freezeActiveBuffer() {
+    while (!tryFreezeActiveBuffer()) {
+      drainFrozenBuffer();
+    }
+  }
+
+  private synchronized boolean tryFreezeActiveBuffer() {
+    if (frozen != null) {
+      return false;
+    }
+    if (!active.isEmpty()) {
+      frozen = active;
+      drainProgress = getIoBudget().estimateProgress(activeBytes);
+      active = drained != null && drained.readerCount == 0 ? drained : new WriteBuffer();
+      active.clear();
+      activeBytes = 0;
+      drained = null;
+    }
+    return true;
+  }
+
+  /** Any thread that needs the drain runs it, so none waits for a task that has not started. */
+  private void drainFrozenBuffer() {
+    changeBase(this::writeFrozenBuffer);
+  }
+
   private void changeBase(FailureLatch.Operation<RuntimeException> change) {
     synchronized (drainLock) {
       failureLatch.runOperation(change);
+    }
+  }
+
+  private void writeFrozenBuffer() {
+    WriteBuffer buffer;
+    synchronized (this) {
+      buffer = frozen;
+    }
+    if (buffer == null) {
+      return;
+    }
+    beforeDrain.run();
+    for (Table table : Table.values()) {
+      if (table != Table.METADATA) {
+        drainTable(buffer, table);
+      }
+    }
+    drainTable(buffer, Table.METADATA);
+    base.flush();
+    synchronized (this) {
+      frozen = null;
+      drainSuspension.setBehind(false);
+      // A large batch can leave a buffer far above its limit.
+      drained = buffer.getSizeBytes() <= getWriteBufferBytes() / 8 * 9 ? buffer : null;
+    }
+  }
+
+  private void drainTable(WriteBuffer buffer, Table table) {
+    IntArrayList addresses = buffer.listAddresses(table);
+    if (!addresses.isEmpty()) {
+      base.writeSorted(table, buffer.getWrites(), addresses);
+    }
+  }
+
+  /** A snapshot if it has an endKey, and otherwise a prefix view. */
+  private final class MergedView implements View {
+    private final View baseView;
+    private final byte @Nullable [] endKey;
+    private final Map<Table, Cursor> cursors = new EnumMap<>(Table.class);
+    private final List<Layer> retainedLayers = new ArrayList<>();
+
+    /** The oldest first. */
+    private List<Layer> layers = List.of();
+
+    MergedView(View baseView, byte @Nullable [] endKey) {
+      this.baseView = baseView;
+      this.endKey = endKey;
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+      if (layers.isEmpty()) {
+        retainLayers();
+      }
+      for (Layer layer : layers.reversed()) {
+        WriteBuffer.Cursor cursor = layer.buffer().openPrefixCursor(table, layer.limit());
+        if (Arrays.equals(cursor.seek(key), key)) {
+          return cursor.isDelete() ? null : cursor.getValue();
+        }
+      }
+      return baseView.getValue(table, key);
+    }
+
+    @Override
+    public Cursor getCursor(Table table) {
+      return cursors.computeIfAbsent(table, this::openCursor);
+    }
+
+    @Override
+    public void close() {
+      baseView.close();
+      synchronized (BufferedStore.this) {
+        retainedLayers.forEach(layer -> layer.buffer().readerCount--);
+      }
+      retainedLayers.clear();
+    }
+
+    void retainLayers() {
+      synchronized (BufferedStore.this) {
+        var newest = new Layer(active, active.getLimit());
+        layers =
+            frozen == null
+                ? List.of(newest)
+                : List.of(new Layer(frozen, frozen.getLimit()), newest);
+        layers.forEach(layer -> layer.buffer().readerCount++);
+      }
+      retainedLayers.addAll(layers);
+    }
+
+    private Cursor openCursor(Table table) {
+      Cursor cursor;
+      // The base cursor must not see a drain of writes that are newer than the layers.
+      synchronized (BufferedStore.this) {
+        cursor = baseView.getCursor(table);
+        if (endKey == null) {
+          retainLayers();
+        }
+      }
+      for (Layer layer : layers) {
+        WriteBuffer.Cursor newer =
+            endKey == null
+                ? layer.buffer().openPrefixCursor(table, layer.limit())
+                : layer.buffer().openOrderedCursor(table, layer.limit());
+        cursor = new MergedCursor(newer, cursor, endKey);
+      }
+      return cursor;
     }
   }
 }

@@ -28,16 +28,6 @@ final class IteratorPool {
   }
 
   Lease acquireIterator() {
-    Lease lease = pollLease();
-    try {
-      lease.iterator().refresh();
-    } catch (org.rocksdb.RocksDBException error) {
-      throw new IllegalStateException(error);
-    }
-    return lease;
-  }
-
-  private Lease pollLease() {
     long startGeneration;
     synchronized (this) {
       if (!idleLeases.isEmpty()) {

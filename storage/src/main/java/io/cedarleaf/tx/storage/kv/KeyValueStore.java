@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.kv;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.List;
 import java.util.Set;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,19 @@ public interface KeyValueStore extends AutoCloseable {
   /** Applies batch atomically. One call at a time. The caller may then reuse it. */
   void write(WriteBatch batch);
 
+  /**
+   * Like write, for the puts and deletes at addresses, which have ascending keys of table. Of equal
+   * keys, the first counts. It is atomic for the metadata table, and otherwise for each key prefix.
+   */
+  default void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
+    var batch = new WriteBatch();
+    for (int end = addresses.size(); end > 0; end--) {
+      int address = addresses.getInt(end - 1);
+      batch.addWrite(writes.getChunk(address), WriteArena.getPosition(address));
+    }
+    write(batch);
+  }
+
   /** Deletes a key range from all tables, as one call of write. */
   default void deleteRows(byte[] startKey, byte[] endKey) {
     // Every iterator pays for range tombstones, so a table without such rows gets none.
@@ -83,12 +97,6 @@ public interface KeyValueStore extends AutoCloseable {
   }
 
   void flush();
-
-  /** Like flush. Runs beforeWrite after the last batch that it covers, and before it writes. */
-  default void flush(Runnable beforeWrite) {
-    beforeWrite.run();
-    flush();
-  }
 
   /** Returns a check of each file in use. A check's repair may call requestRepairFiles. */
   default List<FileCheck> listFileChecks(Runnable requestRepairFiles) {

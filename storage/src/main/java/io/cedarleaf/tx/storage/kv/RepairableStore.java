@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,11 +70,8 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
-  public void flush(Runnable beforeWrite) {
-    // Without the lock, so that writes continue meanwhile.
-    try (var view = new GenerationView(null)) {
-      view.generation.getRows().flush(beforeWrite);
-    }
+  public synchronized void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
+    changeRows(rows -> rows.writeSorted(table, writes, addresses));
   }
 
   @Override

@@ -5,7 +5,13 @@ import static io.cedarleaf.tx.storage.kv.IoBudget.UNPACED_BYTES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class IoBudgetTest {
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -49,6 +55,14 @@ class IoBudgetTest {
   }
 
   @Test
+  void estimatesTheProgressOfADrainFromTheRate() {
+    var progress = budget.estimateProgress(4 * MIN_BYTES_PER_SECOND);
+    nowNanos += 2 * SECOND_NANOS;
+
+    assertThat(progress.getAsDouble()).isCloseTo(0.25, withinPercentage(1));
+  }
+
+  @Test
   void hasNoLimitUntilTheLastSuspensionEnds() {
     try (var _ = budget.suspendPacing()) {
       budget.suspendPacing().close();
@@ -58,9 +72,34 @@ class IoBudgetTest {
     assertThat(databaseRate).isEqualTo(MIN_BYTES_PER_SECOND);
   }
 
+  @Test
+  void pacesADrainUntilTheOtherBufferFills(@TempDir Path directory) throws IOException {
+    var drains = new ArrayDeque<Runnable>();
+    try (var resources = new RocksResources(16 << 20);
+        var store =
+            new BufferedStore(RocksStore.open(directory, resources), drains::add, () -> {})) {
+      int bufferBytes = (int) store.getWriteBufferBytes();
+      store.write(createPut(1, bufferBytes));
+      store.write(createPut(2, bufferBytes / 16));
+      assertThat(resources.rateLimiter.getBytesPerSecond()).isEqualTo(MIN_BYTES_PER_SECOND);
+
+      store.write(createPut(3, bufferBytes / 4 * 3));
+      assertThat(resources.rateLimiter.getBytesPerSecond()).isEqualTo(UNPACED_BYTES_PER_SECOND);
+
+      drains.remove().run();
+      assertThat(resources.rateLimiter.getBytesPerSecond()).isEqualTo(MIN_BYTES_PER_SECOND);
+      assertThat(resources.rateLimiter.getTotalBytesThrough()).isGreaterThan(bufferBytes);
+    }
+  }
+
   private void advanceSecond(long writtenBytes) {
     nowNanos += SECOND_NANOS;
     databaseBytes += writtenBytes;
     budget.updateRates(databaseBytes);
+  }
+
+  private static WriteBatch createPut(long key, int valueBytes) {
+    return new WriteBatch()
+        .addPut(Table.DATA, Longs.toByteArray(key), ByteString.copyFrom(new byte[valueBytes]));
   }
 }

@@ -51,8 +51,10 @@ final class Admission {
   private long requestBytes;
   private long overloadEndNanos;
 
-  /** When a shard was last seen without progress. */
+  /** When a shard was last seen without progress, or with a new leader. */
   private long lastStallNanos;
+
+  private long knownLeaderChangeCount;
 
   /** Each request that is given to starter must be given to {@link #releaseRequest} later. */
   Admission(LoopContext context, Consumer<ClientRequest> starter) {
@@ -112,7 +114,12 @@ final class Admission {
     startRequests();
   }
 
-  void tick() {
+  void tick(long leaderChangeCount) {
+    // An election can be over before its shard is suspected.
+    if (leaderChangeCount != knownLeaderChangeCount) {
+      knownLeaderChangeCount = leaderChangeCount;
+      lastStallNanos = context.getNowNanos();
+    }
     limit.tick();
     for (int shard = 0; shard < requestCounts.length && limit.getCost() > 0; shard++) {
       if (hasNoProgress(shard, FAILOVER_SUSPICION_NANOS)) {

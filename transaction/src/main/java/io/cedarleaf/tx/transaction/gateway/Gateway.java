@@ -148,7 +148,7 @@ public final class Gateway {
   }
 
   public void tick() {
-    admission.tick();
+    admission.tick(router.getLeaderChangeCount());
     if (!context.hasPassed(earliestDeadlineNanos)) {
       return;
     }

@@ -86,6 +86,7 @@ public final class Router {
 
   private final long probeCallId;
   private long tickCount;
+  private long leaderChangeCount;
 
   public Router(LoopContext context, Messenger messenger) {
     this.context = context;
@@ -101,6 +102,11 @@ public final class Router {
 
   public int getLeaderId(int shard) {
     return routes.get(shard).leaderId;
+  }
+
+  /** Returns how often this loop has learned of a shard's new leader. */
+  public long getLeaderChangeCount() {
+    return leaderChangeCount;
   }
 
   /** Starts to search for the next leader of each shard that nodeId led. */
@@ -215,6 +221,9 @@ public final class Router {
   /** Queues the calls that no leader has, and after a change of leader all others too. */
   private void setLeader(Route route, int leaderId, long term) {
     boolean changed = leaderId != route.leaderId || (term != route.term && route.term != 0);
+    if (changed) {
+      leaderChangeCount++;
+    }
     route.leaderId = leaderId;
     route.term = term;
     route.serving = true;

@@ -188,7 +188,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   @Override
   public void adoptChannel(int nodeId, FrameChannel channel) {
-    if (nodeId < maps.getMap().getNodesCount()) {
+    if ((nodeId & 0xFFFF) < maps.getMap().getNodesCount()) {
       links.computeIfAbsent(nodeId, linkFactory).adoptChannel(channel);
     }
   }
@@ -294,7 +294,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public void sendToNode(int nodeId, ByteBuf frame) {
     int sizeBytes = frame.readableBytes();
-    if (nodeId >= maps.getMap().getNodesCount()) {
+    if ((nodeId & 0xFFFF) >= maps.getMap().getNodesCount()) {
       // A node that joined after the stored map has no known address yet.
       dropFrame(frame);
     } else if (links.computeIfAbsent(nodeId, linkFactory).sendFrame(frame)) {
@@ -359,13 +359,14 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     }
   }
 
-  private PeerLink createLink(int nodeId) {
+  private PeerLink createLink(int linkId) {
+    int nodeId = linkId & 0xFFFF;
     ClusterMap map = maps.getMap();
     Hello hello =
         Hello.newBuilder()
             .setClusterId(map.getClusterId())
             .setSourceNodeId(identity.nodeId())
-            .setSourceLoopIndex(identity.loopIndex())
+            .setSourceLoopIndex(identity.loopIndex() | (linkId & ~0xFFFF))
             .setTargetNodeId(nodeId)
             .build();
     return new PeerLink(

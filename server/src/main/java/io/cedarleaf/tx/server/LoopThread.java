@@ -188,7 +188,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   @Override
   public void adoptChannel(int nodeId, FrameChannel channel) {
-    if ((nodeId & 0xFFFF) < maps.getMap().getNodesCount()) {
+    if (nodeId < maps.getMap().getNodesCount()) {
       links.computeIfAbsent(nodeId, linkFactory).adoptChannel(channel);
     }
   }
@@ -294,7 +294,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public void sendToNode(int nodeId, ByteBuf frame) {
     int sizeBytes = frame.readableBytes();
-    if ((nodeId & 0xFFFF) >= maps.getMap().getNodesCount()) {
+    if (nodeId >= maps.getMap().getNodesCount()) {
       // A node that joined after the stored map has no known address yet.
       dropFrame(frame);
     } else if (links.computeIfAbsent(nodeId, linkFactory).sendFrame(frame)) {
@@ -359,14 +359,13 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     }
   }
 
-  private PeerLink createLink(int linkId) {
-    int nodeId = linkId & 0xFFFF;
+  private PeerLink createLink(int nodeId) {
     ClusterMap map = maps.getMap();
     Hello hello =
         Hello.newBuilder()
             .setClusterId(map.getClusterId())
             .setSourceNodeId(identity.nodeId())
-            .setSourceLoopIndex(identity.loopIndex() | (linkId & ~0xFFFF))
+            .setSourceLoopIndex(identity.loopIndex())
             .setTargetNodeId(nodeId)
             .build();
     return new PeerLink(

@@ -265,7 +265,7 @@ public final class PeerServer implements AutoCloseable {
     }
 
     private void moveToLoop(Source newSource) {
-      FrameReceiver target = receivers.get(Math.floorMod((newSource.loopIndex() & 0xFFFF) + (newSource.loopIndex() >> 16), receivers.size()));
+      FrameReceiver target = receivers.get(Math.floorMod(newSource.loopIndex(), receivers.size()));
 
       source = newSource;
       // A connection that the peer abandoned during a partition is otherwise never closed.
@@ -287,8 +287,8 @@ public final class PeerServer implements AutoCloseable {
     private void finishHandshake(FrameReceiver target, Source peer) {
       writeMessage(HelloReply.getDefaultInstance());
       startFrames(target);
-      if ((peer.loopIndex() & 0xFFFF) < receivers.size()) {
-        target.adoptChannel(peer.nodeId() | Math.floorMod(-(peer.loopIndex() >> 16), receivers.size()) << 16, this);
+      if (peer.loopIndex() < receivers.size()) {
+        target.adoptChannel(peer.nodeId(), this);
       }
     }
   }

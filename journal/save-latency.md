@@ -44,7 +44,7 @@ Stalls of 0.2 to 2 s remain, in all three [final runs](../docs/performance.md#he
 
 ## Fixed delays and loops
 
-At b4ccefa, which is fa1cb96 with switches; 1 million notes, phases of 30 s, G1 with a young generation of 1.5 GiB:
+At fa1cb96 with a switch for each interval; 1 million notes, phases of 30 s, G1 with a young generation of 1.5 GiB:
 
 | Variant | p50, ms | Typical p99, ms | CPU per save, µs |
 |---|---|---|---|

@@ -228,3 +228,8 @@ more failed; all passed over HTTP/2. The node logged `IllegalReferenceCountExcep
 
 Still not covered: TLS under faults, the memory budget, `trust-disk`, replicas without a majority, a founder's list of peers, snapshots
 of a restored cluster's source, and the items of the previous section.
+
+### After the last fixes
+
+At 3fd5ac4, which has the last change to the server, `run.py --nodes 3 --shards 10 --clients 4 --seed 3` found no violation in 379,513 commits under 24 faults,
+and detected its own corruptions. Both releases' Java clients pass there, and so do their TypeScript clients, 17 of 17 and 25 of 25.

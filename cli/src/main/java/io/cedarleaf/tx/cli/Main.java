@@ -40,7 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "cedartx",
     description = "All-or-nothing updates over sharded, replicated data.",
-    version = "cedartx 0.3.0",
+    version = "cedartx 0.4.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,

@@ -57,6 +57,7 @@ public final class SimulatedNetwork {
   private final List<MessageRule> rules = new ArrayList<>();
   private final long[][] lastArrivalNanos;
   private final int[][] blockCounts;
+  private final long[][] extraDelayNanos;
   private FrameObserver frameObserver = (_, _) -> {};
   private Conditions conditions = Conditions.RELIABLE;
 
@@ -70,6 +71,7 @@ public final class SimulatedNetwork {
     int hostCount = nodeCount + MAX_CLIENT_COUNT;
     lastArrivalNanos = new long[hostCount][hostCount];
     blockCounts = new int[hostCount][hostCount];
+    extraDelayNanos = new long[hostCount][hostCount];
   }
 
   /** Gives every later packet the longest delay instead of a random one, for measurements. */
@@ -79,6 +81,11 @@ public final class SimulatedNetwork {
 
   public void setConditions(Conditions replacement) {
     conditions = replacement;
+  }
+
+  /** Adds delay to what sourceId sends to targetId from now on, in place of any earlier one. */
+  public void setExtraDelay(int sourceId, int targetId, Duration delay) {
+    extraDelayNanos[sourceId][targetId] = delay.toNanos();
   }
 
   /** Loses what sourceId sends to targetId, until each such call has been undone. */
@@ -239,7 +246,9 @@ public final class SimulatedNetwork {
     long arrivalNanos =
         Math.max(
             lastArrivalNanos[sourceId][targetId],
-            events.getNowNanos() + random.nextLong(minLatencyNanos, latencyNanos));
+            events.getNowNanos()
+                + extraDelayNanos[sourceId][targetId]
+                + random.nextLong(minLatencyNanos, latencyNanos));
     lastArrivalNanos[sourceId][targetId] = arrivalNanos;
     return arrivalNanos - events.getNowNanos();
   }

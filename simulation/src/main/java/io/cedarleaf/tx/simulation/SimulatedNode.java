@@ -41,6 +41,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private Runnable exitListener = () -> {};
   private long clockOffsetMicros;
+  private double cpuCostFactor;
   private boolean diskStalled;
   private boolean diskFull;
   private boolean destroyed;
@@ -194,6 +195,22 @@ public final class SimulatedNode {
     clockOffsetMicros += offset.toNanos() / 1_000;
   }
 
+  /**
+   * Makes each task, frame and message occupy its event loop for factor times the cost in {@link
+   * SimulatedCpu}. At the default of 0, they take no time.
+   */
+  public void setCpuCostFactor(double factor) {
+    cpuCostFactor = factor;
+  }
+
+  /** Returns the time for which the loops of the running process have been occupied, in total. */
+  public long getBusyNanos() {
+    SimulatedProcess current = process;
+    return current == null
+        ? 0
+        : current.getLoops().stream().mapToLong(loop -> current.getCpu(loop).getBusyNanos()).sum();
+  }
+
   /** While stalled is true, no storage task completes. */
   public void setDiskStalled(boolean stalled) {
     diskStalled = stalled;
@@ -345,10 +362,7 @@ public final class SimulatedNode {
   }
 
   void receiveFrame(FrameCopy frame) {
-    runOnProcess(
-        current ->
-            SimulatedProcess.deliverFrame(
-                chooseLoop(current), frame.encodeFrame(PoisoningAllocator.INSTANCE)));
+    runOnProcess(current -> current.receiveFrame(chooseLoop(current), frame));
   }
 
   void submitRequest(Request request, Consumer<Response> callback) {
@@ -360,10 +374,26 @@ public final class SimulatedNode {
               random.nextInt(4) == 0
                   ? chooseLoop(current)
                   : current.getLoopOf(view.getPreferredGroup(cluster.getConfig().shardCount()));
-          loop.submit(view, response -> callback.accept(response.decode()));
-          // Exposes a later use of the bytes, which a server reuses.
-          Arrays.fill(view.getBytes().getArray(), (byte) 0xDB);
+          SimulatedCpu cpu = current.getCpu(loop);
+          cpu.submitTask(() -> runRequest(loop, cpu, view, callback));
         });
+  }
+
+  private static void runRequest(
+      NodeLoop loop, SimulatedCpu cpu, RequestView view, Consumer<Response> callback) {
+    cpu.chargeNanos(SimulatedCpu.REQUEST_NANOS);
+    loop.submit(
+        view,
+        response -> {
+          cpu.chargeNanos(SimulatedCpu.RESPONSE_NANOS);
+          callback.accept(response.decode());
+        });
+    // Exposes a later use of the bytes, which a server reuses.
+    Arrays.fill(view.getBytes().getArray(), (byte) 0xDB);
+  }
+
+  double getCpuCostFactor() {
+    return cpuCostFactor;
   }
 
   long getEpochMicros() {

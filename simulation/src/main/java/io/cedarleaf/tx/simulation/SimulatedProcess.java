@@ -67,7 +67,24 @@ final class SimulatedProcess {
     return loops.get(group % loops.size());
   }
 
-  static void deliverFrame(NodeLoop loop, ByteBuf frame) {
+  SimulatedCpu getCpu(NodeLoop loop) {
+    return environments.get(loops.indexOf(loop)).cpu;
+  }
+
+  void receiveFrame(NodeLoop loop, FrameCopy frame) {
+    SimulatedCpu cpu = getCpu(loop);
+    cpu.submitFrame(
+        () -> {
+          cpu.chargeFrame();
+          deliverFrame(loop, frame.encodeFrame(PoisoningAllocator.INSTANCE));
+        });
+  }
+
+  private void deliverFrame(NodeLoop loop, ByteBuf frame) {
+    SimulatedCpu cpu = getCpu(loop);
+    if (cpu.isMetered()) {
+      cpu.chargeMessages(FrameCopy.decodeFrame(frame).records().size(), frame.readableBytes());
+    }
     loop.receive(frame);
     frame.release();
   }
@@ -139,6 +156,10 @@ final class SimulatedProcess {
 
   private final class Environment implements LoopEnvironment {
     private final RandomGenerator loopRandom;
+    private final SimulatedCpu cpu =
+        new SimulatedCpu(
+            (task, delayNanos) -> events.schedule(delayNanos, () -> runTask(task)),
+            node::getCpuCostFactor);
     private long lastTaskNanos;
     private int publishedRequestCount;
 
@@ -163,7 +184,11 @@ final class SimulatedProcess {
 
     @Override
     public void scheduleTurnEnd(Runnable task) {
-      execute(task);
+      if (cpu.isMetered()) {
+        cpu.submitTurnEnd(task);
+      } else {
+        execute(task);
+      }
     }
 
     @Override
@@ -191,7 +216,7 @@ final class SimulatedProcess {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-      events.schedule(delayNanos, () -> runTask(task));
+      events.schedule(delayNanos, () -> runTask(() -> cpu.submitTask(task)));
     }
 
     @Override
@@ -206,6 +231,7 @@ final class SimulatedProcess {
 
     @Override
     public void sendToNode(int nodeId, ByteBuf frame) {
+      cpu.chargeFrame();
       // A node knows only the addresses in its stored map.
       if (!ended && nodeId < node.getStoredMap().getNodesCount()) {
         node.sendPacket(nodeId, FrameCopy.decodeFrame(frame));

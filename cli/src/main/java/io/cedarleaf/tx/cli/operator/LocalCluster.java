@@ -203,17 +203,9 @@ public final class LocalCluster {
     List<String> jvmOptions = new ArrayList<>();
     // The node derives its default loop count, and the JVM its thread counts, from this.
     jvmOptions.add("-XX:ActiveProcessorCount=" + coreCount);
+    // The nodes share the machine, so each heap grows only on demand.
     jvmOptions.add("-Xmx" + Math.clamp(memoryBytes / 4, 512 * MIB, 4096 * MIB) / MIB + "m");
-    jvmOptions.add("-XX:+ExitOnOutOfMemoryError");
-    if (settings.jvmOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
-      jvmOptions.add("-XX:+UseG1GC");
-    }
-    jvmOptions.add("-XX:MaxGCPauseMillis=10");
-    jvmOptions.add("-XX:+UseCompactObjectHeaders");
-    if (System.getProperty("os.name").equals("Linux")) {
-      jvmOptions.add("-XX:+UseTransparentHugePages");
-    }
-    jvmOptions.addAll(settings.jvmOptions());
+    jvmOptions.addAll(NodeJvmOptions.mergeWithDefaults(settings.jvmOptions()));
 
     List<String> options = new ArrayList<>();
     options.add("--client-address=" + getEndpoints().get(nodeId));

@@ -1,0 +1,8 @@
+# The JVM options of every node, except for its heap size. See journal/save-latency.md.
+# bin/cedartx sources this file, and LocalCluster loads it as Java properties.
+node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError"
+node_linux_options="-XX:+UseTransparentHugePages"
+# Half of the heap is young. What survives one collection is long-lived, and is copied once.
+node_collector_options="-XX:+UseG1GC -XX:NewRatio=1 -XX:MaxTenuringThreshold=0"
+# A user's option that matches this pattern replaces node_collector_options.
+other_collector_pattern="-XX:[+]Use(Z|Shenandoah|Serial|Parallel)GC"

@@ -291,3 +291,22 @@ tests:
         eval_time: 30m
         exp_samples:
           - { labels: '{alertname="CedartxScrubOverdue"}', value: 1 }
+  - name: one node is slow for five minutes, and another for one scrape
+    interval: 1m
+    input_series:
+      - {
+          series: 'cedartx_node_slow{resource="disk",job="cedartx",instance="a"}',
+          values: 0x30 1x4 0x30,
+        }
+      - {
+          series: 'cedartx_node_slow{resource="cpu",job="cedartx",instance="b"}',
+          values: 0x32 1 0x30,
+        }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 36m
+        exp_samples:
+          - { labels: '{alertname="CedartxNodeSlow",instance="a"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: []

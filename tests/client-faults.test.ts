@@ -190,3 +190,32 @@ for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
     );
   });
 }
+
+test("a node that reports being slow gets no requests until it has recovered", async () => {
+  const key = createKey();
+  let slowOrigin: string | undefined;
+  let hasRecovered = false;
+  let slowSendCount = 0;
+  const observedClient = createClient({
+    fetch: async (url, request) => {
+      const { origin, pathname } = new URL(url instanceof Request ? url.url : url);
+      slowOrigin ??= origin;
+      const response = await fetch(url, request);
+      if (origin !== slowOrigin) return response;
+      if (pathname !== "/livez") slowSendCount++;
+      const headers = new Headers(response.headers);
+      if (!hasRecovered) headers.set("cedartx-slow-resource", "disk");
+      return new Response(await response.text(), { status: response.status, headers });
+    },
+  });
+  const sendReads = async () => {
+    slowSendCount = 0;
+    for (let count = 0; count < 12; count++) await observedClient.read([key]);
+    return slowSendCount;
+  };
+  await sendReads();
+  assert.equal(await sendReads(), 0);
+
+  hasRecovered = true;
+  await waitUntil("the node gets requests", async () => (await sendReads()) > 0);
+});

@@ -74,6 +74,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: CedartxNodeSlow
+        # Without leaders a slow node may seem healthy for a while.
+        expr: max_over_time(cedartx_node_slow[10m]) > 0 and avg_over_time(cedartx_node_slow[30m]) > 0.05
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.resource }} of {{ $labels.instance }} is far slower than on its peers"}
       - alert: CedartxNodeRestarting
         expr: changes(process_start_time_seconds{job=~"cedartx.*"}[30m]) >= 3
         labels: {severity: warning}

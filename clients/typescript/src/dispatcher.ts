@@ -114,7 +114,10 @@ export class Dispatcher {
     }
   }
 
-  /** Returns the next available endpoint after previous, or undefined if none is by deadlineMillis. */
+  /**
+   * Returns the next available endpoint after previous, or undefined if none is by deadlineMillis. A slow endpoint is
+   * chosen only if no other is available, or only previous is, which has just failed.
+   */
   async #waitForEndpoint(
     previous: Endpoint | undefined,
     deadlineMillis: number,
@@ -126,12 +129,14 @@ export class Dispatcher {
     const candidates = [...endpoints.slice(startIndex), ...endpoints.slice(0, startIndex)];
     for (;;) {
       candidates
-        .filter((endpoint) => !endpoint.available)
+        .filter((endpoint) => !endpoint.available || endpoint.slow)
         .forEach((endpoint) => void endpoint.sendProbe());
       const available =
         this.#binding.tryBind() === undefined
           ? undefined
-          : candidates.find((endpoint) => endpoint.available);
+          : (candidates.find(
+              (endpoint) => endpoint.available && !endpoint.slow && endpoint !== previous,
+            ) ?? candidates.find((endpoint) => endpoint.available));
       if (available || performance.now() >= deadlineMillis) return available;
       if (candidates.every((endpoint) => endpoint.clusterError)) return undefined;
       await sleep(AVAILABILITY_POLL_MILLIS);

@@ -1,6 +1,7 @@
 import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
 import type { RefusalError } from "./errors.js";
 
+const SLOW_RESOURCE_HEADER = "cedartx-slow-resource";
 const PROBE_INTERVAL_MILLIS = 200;
 export const PROBE_TIMEOUT_MILLIS = 600;
 const CONNECT_TIMEOUT_MILLIS = 5000;
@@ -12,6 +13,8 @@ const CONNECT_TIMEOUT_MILLIS = 5000;
 export class Endpoint {
   /** True from a response of the client's cluster until a failure. Only an available node receives requests. */
   available = false;
+  /** True while the node reports that it is far slower than its peers. */
+  slow = false;
   lastFailure = "no response";
   /** Set if the last node that answered here belongs to another cluster. */
   clusterError: RefusalError | undefined;
@@ -84,6 +87,7 @@ export class Endpoint {
     const response = await this.#fetch(this.#origin + path, { ...init, redirect: "error" });
     const text = await response.text();
     this.#recordClusterId(response.headers.get(CLUSTER_ID_HEADER));
+    this.slow = response.headers.has(SLOW_RESOURCE_HEADER);
     this.#lastResponseMillis = performance.now();
     return { code: response.status, text };
   }

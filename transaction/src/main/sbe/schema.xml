@@ -165,6 +165,7 @@
     <field name="nonce" id="1" type="int64" description="Identifies the replying process."/>
     <field name="tick" id="2" type="int64" description="0 unless the replica leads and can issue one."/>
     <field name="quorumSize" id="3" type="int32"/>
+    <field name="slow" id="6" type="int8" description="1 if the replying loop is far slower than its peers."/>
     <group name="voters" id="4" description="With a tick: the processes that can confirm it.">
       <field name="nonce" id="5" type="int64"/>
     </group>

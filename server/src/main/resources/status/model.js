@@ -68,6 +68,7 @@ function summarizeNode(descriptor, report, replicas) {
   else if (countRole("recovering") > 0) state = "recovering";
   else if (descriptor.state === "DECOMMISSIONING") state = "decommissioning";
   else if (report.status.draining) state = "draining";
+  else if (report.status.slowness) state = "slow";
   return {
     ...descriptor,
     state,

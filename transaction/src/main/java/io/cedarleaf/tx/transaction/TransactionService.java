@@ -41,11 +41,13 @@ public final class TransactionService {
   private final UnsafeBuffer receivedBytes = BufferViews.createView();
   private final TransactionMessage receivedMessage = new TransactionMessage();
   private final BitSet groupsWithDataLoss = new BitSet();
+  private final int[] callCountsByGroup;
 
   public TransactionService(Environment environment, ClusterMap map, TransactionOptions options) {
     this.context = new LoopContext(environment, map, options);
     this.messenger =
         new Messenger(context, message -> handleMessage(environment.getNodeId(), message));
+    this.callCountsByGroup = new int[Sharding.getMetadataGroup(map) + 1];
     this.router = new Router(context, messenger);
     this.ticks = new TickClient(context, messenger);
     this.gateway = new Gateway(context, router, ticks);
@@ -122,10 +124,14 @@ public final class TransactionService {
       responder.sendReply(Reply.newBuilder().setDataLoss(Empty.getDefaultInstance()));
     }
     if (message.getType() == MessageType.RELAY_TICK) {
-      ticks.relayTick(message, responder);
+      // The requester's timeout moves it to another relay, and its probes keep it there.
+      if (sourceNodeId == context.environment.getNodeId() || !context.environment.isSlow()) {
+        ticks.relayTick(message, responder);
+      }
     } else if (replica == null) {
       responder.sendNotLeader(-1);
     } else {
+      callCountsByGroup[message.getGroup()]++;
       replica.handleCall(message, responder);
     }
   }
@@ -141,6 +147,13 @@ public final class TransactionService {
   /** Returns the number of client requests that have started and have no response yet. */
   public int getRequestCount() {
     return gateway.getRequestCount();
+  }
+
+  /** Returns the number of calls that the replica of group has received since the last poll. */
+  public int pollCallCount(int group) {
+    int count = callCountsByGroup[group];
+    callCountsByGroup[group] = 0;
+    return count;
   }
 
   /** Must be called every TICK_INTERVAL_NANOS. */

@@ -28,6 +28,12 @@ final class ClusterProblems {
         case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
         case RECOVERING ->
             problems.add(subject + "is recovering, and does not vote until it has caught up.");
+        case SLOW ->
+            problems.add(
+                subject
+                    + "is far slower than its peers, and hands over its leaderships. Check its %s."
+                        .formatted(node.slowResource())
+                    + " Stop no other node meanwhile.");
         case UP, DRAINING, DECOMMISSIONING, DECOMMISSIONED -> {}
       }
     }
@@ -36,7 +42,7 @@ final class ClusterProblems {
       int omittedCount = omitted.size();
       omitted.clear();
       problems.add(
-          "%d more nodes are down, starting or recovering; 'cedartx status --nodes' lists them."
+          "%d more nodes are down, starting, recovering or slow; 'cedartx status --nodes' lists them."
               .formatted(omittedCount));
     }
     groups.stream()

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -46,12 +47,18 @@ public record ClusterStatus(
     RECOVERING,
     STARTING,
     DOWN,
+    SLOW,
     DRAINING,
     DECOMMISSIONING,
     DECOMMISSIONED
   }
 
-  /** maxLag is the most entries by which one of the node's replicas trails its leader. */
+  /**
+   * One node.
+   *
+   * @param maxLag the most entries by which one of the node's replicas trails its leader
+   * @param slowResource cpu, disk or network, if that is far slower than on the node's peers
+   */
   public record NodeSummary(
       int nodeId,
       String address,
@@ -60,14 +67,16 @@ public record ClusterStatus(
       NodeState state,
       int replicaCount,
       int leaderCount,
-      long maxLag) {}
+      long maxLag,
+      @Nullable String slowResource) {}
 
   /**
    * One Raft group. The counts are those of its serving leader, and 0 if it has none.
    *
    * @param nodeIds the voters according to the leader, or else to the map
    * @param targetNodeIds the voters after the running move; empty if none runs
-   * @param healthyNodeIds the replicas that have recovered, keep up, and are not about to stop
+   * @param healthyNodeIds the replicas that have recovered, keep up, and are neither slow nor about
+   *     to stop
    * @param damagedNodeIds the replicas that have lost data or are damaged, and await their repair
    * @param restoring a restore from a backup has begun on this shard and has not finished
    * @param inconsistent the replicas have different data, and no majority agrees
@@ -153,10 +162,11 @@ public record ClusterStatus(
             status
                 .getReplicasList()
                 .forEach(r -> replicasByGroup.get(r.getGroup()).put(nodeId, r)));
-    Set<Integer> drainingIds = Maps.filterValues(statuses, NodeStatus::getDraining).keySet();
+    Set<Integer> excludedIds =
+        Maps.filterValues(statuses, s -> s.getDraining() || s.hasSlowness()).keySet();
     List<GroupSummary> groups =
         IntStream.range(0, replicasByGroup.size())
-            .mapToObj(group -> summarizeGroup(map, group, replicasByGroup.get(group), drainingIds))
+            .mapToObj(group -> summarizeGroup(map, group, replicasByGroup.get(group), excludedIds))
             .toList();
     List<NodeSummary> nodes =
         map.getNodesList().stream()
@@ -177,7 +187,7 @@ public record ClusterStatus(
   }
 
   private static GroupSummary summarizeGroup(
-      ClusterMap map, int group, Map<Integer, ReplicaStatus> replicas, Set<Integer> drainingIds) {
+      ClusterMap map, int group, Map<Integer, ReplicaStatus> replicas, Set<Integer> excludedIds) {
     GroupPlacement placement = Sharding.getPlacement(map, group);
     // A leader that was cut off may not have noticed yet that a later term has begun.
     Optional<Map.Entry<Integer, ReplicaStatus>> leader =
@@ -204,7 +214,7 @@ public record ClusterStatus(
         placement.getMove().getTargetNodeIdsList(),
         replicas.entrySet().stream()
             .filter(
-                entry -> healthy.test(entry.getValue()) && !drainingIds.contains(entry.getKey()))
+                entry -> healthy.test(entry.getValue()) && !excludedIds.contains(entry.getKey()))
             .map(Map.Entry::getKey)
             .filter(id -> !status.getDemotedIdsList().contains(id))
             .toList(),
@@ -251,8 +261,10 @@ public record ClusterStatus(
       state = NodeState.RECOVERING;
     } else if (node.getState() == MemberState.DECOMMISSIONING) {
       state = NodeState.DECOMMISSIONING;
+    } else if (status.getDraining()) {
+      state = NodeState.DRAINING;
     } else {
-      state = status.getDraining() ? NodeState.DRAINING : NodeState.UP;
+      state = status.hasSlowness() ? NodeState.SLOW : NodeState.UP;
     }
     return new NodeSummary(
         node.getNodeId(),
@@ -264,6 +276,9 @@ public record ClusterStatus(
         (int) allReplicas.stream().filter(ReplicaStatus::getServing).count(),
         replicas.stream()
             .mapToLong(r -> groups.get(r.getGroup()).commitIndex() - r.getAppliedIndex())
-            .reduce(0, Math::max));
+            .reduce(0, Math::max),
+        status != null && status.hasSlowness()
+            ? status.getSlowness().getResource().name().toLowerCase(Locale.ROOT)
+            : null);
   }
 }

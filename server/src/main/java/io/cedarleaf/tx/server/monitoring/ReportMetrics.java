@@ -3,6 +3,8 @@ package io.cedarleaf.tx.server.monitoring;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Slowness;
+import io.cedarleaf.tx.api.proto.Slowness.Resource;
 import io.cedarleaf.tx.server.proto.DiskUsage;
 import io.cedarleaf.tx.server.proto.NodeReport;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -10,6 +12,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,7 @@ final class ReportMetrics {
     metrics.addReplicas(report.getStatus().getReplicasList());
     metrics.addDisk(report.getDisk());
     metrics.addScrubProgress(report.getStatus());
+    metrics.addSlowness(report.getStatus().getSlowness());
     Gauge connections =
         metrics.createGauge("peer_connections", "Open connections that carry frames", "direction");
     connections.labelValues("inbound").set(report.getStatus().getInboundConnectionCount());
@@ -129,6 +133,17 @@ final class ReportMetrics {
             .labelValues(Integer.toString(replica.getGroup()))
             .set(type.accessor().applyAsDouble(replica));
       }
+    }
+  }
+
+  private void addSlowness(Slowness slowness) {
+    Gauge gauge =
+        createGauge(
+            "node_slow", "1 if the resource is far slower than on the node's peers", "resource");
+    for (Resource resource : List.of(Resource.CPU, Resource.DISK, Resource.NETWORK)) {
+      gauge
+          .labelValues(resource.name().toLowerCase(Locale.ROOT))
+          .set(toBit(slowness.getResource() == resource));
     }
   }
 

@@ -141,6 +141,7 @@ public final class Oracle implements GroupReplica {
             .nonce(log.getNonce())
             .tick(tick)
             .quorumSize(log.getQuorumSize())
+            .slow((byte) (context.environment.isSlow() ? 1 : 0))
             .votersCount(voterNonces.size());
     for (long nonce : voterNonces) {
       voters.next().nonce(nonce);

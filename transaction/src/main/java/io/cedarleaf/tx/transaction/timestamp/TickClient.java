@@ -186,7 +186,11 @@ public final class TickClient {
       round.quorum.addReply(sourceNodeId, reply);
       if (round.quorum.findConfirmingNodes(confirmingIds)) {
         context.countEvent(Event.TICK_FETCHED);
-        sender.recordConfirmation(confirmingIds);
+        if (round.quorum.hasSlowReply()) {
+          sender.selectAllReplicas();
+        } else {
+          sender.recordConfirmation(confirmingIds);
+        }
         finishRounds(round, round.quorum.getTick());
       }
     }

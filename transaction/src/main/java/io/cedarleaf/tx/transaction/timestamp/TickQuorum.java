@@ -20,18 +20,21 @@ final class TickQuorum {
   private long leaderTerm;
   private int leaderId;
   private int quorumSize;
+  private boolean hasSlowReply;
 
   void clear() {
     nonces.clear();
     nodeIds.clear();
     terms.clear();
     tick = 0;
+    hasSlowReply = false;
   }
 
   /** Adds a TICK message. */
   void addReply(int sourceNodeId, TransactionMessage message) {
     TickReplyDecoder reply =
         decoder.wrap(message.getBuffer(), message.getBodyOffset(), decoder.sbeBlockLength(), 0);
+    hasSlowReply |= reply.slow() != 0;
     int index = nonces.indexOf(reply.nonce());
     if (index < 0) {
       nonces.addLong(reply.nonce());
@@ -69,6 +72,10 @@ final class TickQuorum {
       output.addInt(leaderId);
     }
     return true;
+  }
+
+  boolean hasSlowReply() {
+    return hasSlowReply;
   }
 
   long getTick() {

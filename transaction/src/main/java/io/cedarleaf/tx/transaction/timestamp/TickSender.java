@@ -101,7 +101,8 @@ final class TickSender {
     readCeiling = Math.max(readCeiling, minReadCeiling);
   }
 
-  private void selectAllReplicas() {
+  /** Sends later requests to all of the oracle's replicas, until a quorum is recorded. */
+  void selectAllReplicas() {
     responsiveIds.clear();
     responsiveIds.addAll(Sharding.getReplicaNodes(context.map, group));
   }

@@ -134,6 +134,20 @@ test("a scan spans pages and shows the transaction's own writes", async () => {
   );
 });
 
+test("a scan continues past a page of deleted items", async () => {
+  const { partition } = createKey();
+  await client.run((transaction) => {
+    transaction.put({ partition, item: "z" }, "last", "absent");
+    for (let index = 0; index < 2500; index++)
+      transaction.put({ partition, item: `n${index}` }, "old", "absent");
+  });
+  await client.run((transaction) => {
+    for (let index = 0; index < 2500; index++)
+      transaction.delete({ partition, item: `n${index}` }, "any");
+  });
+  assert.deepEqual((await client.scan(partition, { limit: 1 })).records.map(getValue), ["last"]);
+});
+
 test("another client resumes a staged transaction, unless a step is missing", async () => {
   const [note, counter] = [createKey(), createKey()];
   const transaction = client.begin();

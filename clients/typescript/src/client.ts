@@ -223,13 +223,17 @@ export class CedartxClient {
     return this.#dispatcher.executeRequest({ method: "POST", path: "/v1/read", body });
   }
 
-  /** Returns one page of the items of partition. */
+  /** Returns one page of the items of partition. Only the last page can be empty. */
   async scan(partition: string, options: ScanOptions = {}): Promise<ReadResult> {
-    return this.#dispatcher.executeRequest({
-      method: "POST",
-      path: "/v1/scan",
-      body: { ...options, partition },
-    });
+    for (let body = { ...options, partition }; ; ) {
+      const page: ReadResult = await this.#dispatcher.executeRequest({
+        method: "POST",
+        path: "/v1/scan",
+        body,
+      });
+      if (page.records.length > 0 || page.cursor === undefined) return page;
+      body = { ...body, cursor: page.cursor };
+    }
   }
 
   #decideOutcome(id: string, action: string, body?: object): Promise<FinalOutcome> {

@@ -202,9 +202,15 @@ public final class CedartxClient implements AutoCloseable {
     return executeOrThrow(Request.newBuilder().setRead(request)).thenApply(Response::getReadResult);
   }
 
-  /** Returns one page of a partition's items. */
+  /** Returns one page of a partition's items. Only the last page can be empty. */
   public CompletableFuture<ReadResult> scan(ScanRequest request) {
-    return executeOrThrow(Request.newBuilder().setScan(request)).thenApply(Response::getReadResult);
+    return executeOrThrow(Request.newBuilder().setScan(request))
+        .thenApply(Response::getReadResult)
+        .thenCompose(
+            page ->
+                page.getRecordsCount() > 0 || page.getCursor().isEmpty()
+                    ? CompletableFuture.completedFuture(page)
+                    : scan(request.toBuilder().setCursor(page.getCursor()).build()));
   }
 
   /** Fetches the cluster map from any node. */

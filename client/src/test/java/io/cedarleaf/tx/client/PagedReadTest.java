@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,8 @@ class PagedReadTest {
   private static final long SNAPSHOT = 5;
 
   private final FakeCluster cluster = new FakeCluster();
-  private final Transaction transaction = cluster.createConnectedClient().begin();
+  private final CedartxClient client = cluster.createConnectedClient();
+  private final Transaction transaction = client.begin();
   private ByteString entryValue = ByteString.EMPTY;
 
   PagedReadTest() {
@@ -35,6 +37,27 @@ class PagedReadTest {
     assertThat(cluster.sends.stream().skip(1))
         .allMatch(send -> send.request().getRead().getSnapshot() == SNAPSHOT);
     assertEntriesFrom(0, cluster.getResult(transaction.scan(NOTE.getPartition(), "")).get(0));
+  }
+
+  @Test
+  void scanContinuesPastEmptyPages() {
+    cluster.handler =
+        request -> {
+          ByteString cursor = request.getScan().getCursor();
+          var page = ReadResult.newBuilder().setSnapshot(SNAPSHOT);
+          page.setCursor(cursor.concat(ByteString.copyFromUtf8("x")));
+          if (cursor.size() == 2) {
+            page.addRecords(KeyRecord.newBuilder().setKey(NOTE));
+          }
+          return Response.newBuilder().setReadResult(page).build();
+        };
+
+    ReadResult page =
+        cluster.getResult(
+            client.scan(ScanRequest.newBuilder().setPartition(NOTE.getPartition()).build()));
+
+    assertThat(page.getRecordsList()).extracting(KeyRecord::getKey).containsExactly(NOTE);
+    assertThat(page.getCursor().toStringUtf8()).isEqualTo("xxx");
   }
 
   @Test

@@ -41,6 +41,12 @@ final class RecordReader {
   /** With its encoding, such a page is below the 4 MiB that stock gRPC clients accept. */
   private static final int DEFAULT_SCAN_PAGE_BYTES = 3 << 20;
 
+  /** The most keys that one query passes without a result. Each may cost a seek. */
+  static final int MAX_SKIPPED_KEY_COUNT = 1_000;
+
+  /** What one part of a range check found. nextRow is null once the check has ended. */
+  record RangeProgress(Optional<KeyRecord> write, @Nullable ByteString nextRow) {}
+
   private final int group;
   private final View view;
   private final @Nullable LoadCharge charge;
@@ -68,17 +74,22 @@ final class RecordReader {
         : new Head(kind, recordKey.getTimestamp(row), 0, 0);
   }
 
-  Optional<KeyRecord> findWriteSince(Key range, long snapshot) {
+  /** Checks a bounded part of range, from the nextRow of the previous part if there is one. */
+  RangeProgress findWriteSince(Key range, long snapshot, @Nullable ByteString firstRow) {
     var prefix = RecordKey.encodeKey(group, range);
-    byte[] row = getCursor().seek(prefix.getStart());
-    while (row != null && prefix.isPrefixOfRow(row)) {
+    byte[] row = getCursor().seek(firstRow == null ? prefix.getStart() : firstRow.toByteArray());
+    for (int skippedCount = 0; row != null && prefix.isPrefixOfRow(row); skippedCount++) {
       var recordKey = RecordKey.extractFromRow(row);
+      if (skippedCount == MAX_SKIPPED_KEY_COUNT) {
+        return new RangeProgress(Optional.empty(), ByteString.copyFrom(recordKey.getStart()));
+      }
       if (recordKey.getTimestamp(row) > snapshot) {
-        return Optional.of(describeRow(recordKey.decodeKey(), recordKey, row).build());
+        KeyRecord write = describeRow(recordKey.decodeKey(), recordKey, row).build();
+        return new RangeProgress(Optional.of(write), null);
       }
       row = skipKey(recordKey, row);
     }
-    return Optional.empty();
+    return new RangeProgress(Optional.empty(), null);
   }
 
   /** Reads one key that has a value of version at the snapshot. A get is cheaper than a seek. */
@@ -150,9 +161,17 @@ final class RecordReader {
     var prefix = RecordKey.encodeKey(group, Steps.key(request.getPartition(), request.getPrefix()));
     var firstKey = RecordKey.encodeKey(group, Steps.key(request.getPartition(), firstItem));
     byte[] row = getCursor().seek(firstKey.getStart());
+    int skippedCount = 0;
     while (row != null && prefix.isPrefixOfRow(row)) {
       var recordKey = RecordKey.extractFromRow(row);
-      if (recordKey.getTimestamp(row) > snapshot) {
+      boolean isAboveSnapshot = recordKey.getTimestamp(row) > snapshot;
+      if ((isAboveSnapshot || recordKey.getType(row) == RecordKey.TOMBSTONE)
+          && ++skippedCount > MAX_SKIPPED_KEY_COUNT) {
+        Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
+        result.setCursor(encodeScanCursor(request, key));
+        break;
+      }
+      if (isAboveSnapshot) {
         row = getCursor().seek(recordKey.createBound(snapshot));
         continue;
       }
@@ -332,7 +351,7 @@ final class RecordReader {
     return requestedSize == 0 ? Limits.DEFAULT_PAGE_SIZE : requestedSize;
   }
 
-  private static Response createRefusal(RefusalCode code, String message) {
+  static Response createRefusal(RefusalCode code, String message) {
     return Response.newBuilder()
         .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message))
         .build();

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -89,26 +90,33 @@ public interface ShardStore {
 
   /**
    * Finds a key in the range whose newest write, a deletion included, is above snapshot. The result
-   * has the key, the kind and that write's timestamp as its version. range.item is a prefix.
+   * has the key, the kind and that write's timestamp as its version. range.item is a prefix. The
+   * search may end without a callback after timeoutMillis.
    */
-  void findWriteSince(Key range, long snapshot, Consumer<Optional<KeyRecord>> callback);
+  void findWriteSince(
+      Key range, long snapshot, int timeoutMillis, Consumer<Optional<KeyRecord>> callback);
 
   /**
    * Reads at request.snapshot, which is set. The response has a read_result, or a refusal for a
    * malformed cursor or a result above the size limit. Logs are shortened to fit that limit.
    */
   default void readRecords(ReadRequest request, Consumer<Response> callback) {
-    readRecords(request, /* reservedBytes= */ 0, callback);
+    readRecords(request, /* reservedBytes= */ 0, Limits.MAX_TIMEOUT_MILLIS, callback);
   }
 
-  /** reservedBytes of the size limit are for records that the caller adds to the result. */
-  void readRecords(ReadRequest request, long reservedBytes, Consumer<Response> callback);
+  /**
+   * reservedBytes of the size limit are for records that the caller adds to the result. A read that
+   * has waited for timeoutMillis is refused as UNAVAILABLE.
+   */
+  void readRecords(
+      ReadRequest request, long reservedBytes, int timeoutMillis, Consumer<Response> callback);
 
   /**
-   * Like readRecords; skips absent keys. A scan cursor starts with the snapshot as 8 big-endian
-   * bytes, which the store writes and does not check.
+   * Like readRecords; skips a bounded number of absent keys, so a page with a cursor may be empty.
+   * A scan cursor starts with the snapshot as 8 big-endian bytes, which the store writes and does
+   * not check.
    */
-  void scanRecords(ScanRequest request, Consumer<Response> callback);
+  void scanRecords(ScanRequest request, int timeoutMillis, Consumer<Response> callback);
 
   void putFinalRecord(TransactionId id, FinalRecord finalRecord);
 

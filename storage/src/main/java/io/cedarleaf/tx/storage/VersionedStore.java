@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
@@ -23,6 +25,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
+import io.cedarleaf.tx.storage.RecordReader.RangeProgress;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.blob.BlobStore;
@@ -42,6 +45,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -168,12 +172,23 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public void findWriteSince(Key range, long snapshot, Consumer<Optional<KeyRecord>> callback) {
-    loadRange(view -> new RecordReader(group, view).findWriteSince(range, snapshot), callback);
+  public void findWriteSince(
+      Key range, long snapshot, int timeoutMillis, Consumer<Optional<KeyRecord>> callback) {
+    // One tracked load, so that no tombstone is collected between the parts of the search.
+    Consumer<RangeProgress> completion =
+        trackLoad(
+            progress -> {
+              if (progress.nextRow() == null) {
+                callback.accept(progress.write());
+              }
+            });
+    new RangeSearch(group, store, range, snapshot, createExpiryCheck(timeoutMillis), completion)
+        .searchFrom(null);
   }
 
   @Override
-  public void readRecords(ReadRequest request, long reservedBytes, Consumer<Response> callback) {
+  public void readRecords(
+      ReadRequest request, long reservedBytes, int timeoutMillis, Consumer<Response> callback) {
     if (request.getKeysCount() == 1
         && reservedBytes <= Limits.MAX_VALUE_BYTES
         && request.getCursor().isEmpty()) {
@@ -183,6 +198,7 @@ final class VersionedStore implements ReplicaStore {
           && head.version() <= request.getSnapshot()) {
         loadResult(
             /* isPoint= */ true,
+            timeoutMillis,
             reader -> reader.readValue(request, head.version()),
             cacheValues(callback));
         return;
@@ -190,13 +206,15 @@ final class VersionedStore implements ReplicaStore {
     }
     loadResult(
         request.getKeysCount() <= MAX_POINT_READ_KEY_COUNT,
+        timeoutMillis,
         reader -> reader.readRecords(request, reservedBytes),
         cacheValues(callback));
   }
 
   @Override
-  public void scanRecords(ScanRequest request, Consumer<Response> callback) {
-    loadResult(/* isPoint= */ false, reader -> reader.scanRecords(request), callback);
+  public void scanRecords(ScanRequest request, int timeoutMillis, Consumer<Response> callback) {
+    loadResult(
+        /* isPoint= */ false, timeoutMillis, reader -> reader.scanRecords(request), callback);
   }
 
   @Override
@@ -474,12 +492,26 @@ final class VersionedStore implements ReplicaStore {
     store.loadRange(query, trackLoad(callback));
   }
 
+  /** The result may be called on any thread. */
+  private BooleanSupplier createExpiryCheck(int timeoutMillis) {
+    long deadlineNanos = environment.getNowNanos() + MILLISECONDS.toNanos(timeoutMillis);
+    return () -> environment.getNowNanos() - deadlineNanos > 0;
+  }
+
   /** Charges the result to the node's memory budget until callback has returned. */
   private void loadResult(
-      boolean isPoint, Function<RecordReader, Response> read, Consumer<Response> callback) {
+      boolean isPoint,
+      int timeoutMillis,
+      Function<RecordReader, Response> read,
+      Consumer<Response> callback) {
     var charge = new LoadCharge(environment.getMemoryBudget());
+    BooleanSupplier hasExpired = createExpiryCheck(timeoutMillis);
     Query<Response> query =
         view -> {
+          if (hasExpired.getAsBoolean()) {
+            return RecordReader.createRefusal(
+                RefusalCode.UNAVAILABLE, "the read's timeout passed while it waited for the store");
+          }
           try {
             return read.apply(new RecordReader(group, view, charge));
           } catch (InvalidRequestException shortage) {

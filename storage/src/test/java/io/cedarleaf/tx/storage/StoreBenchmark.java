@@ -125,6 +125,7 @@ public final class StoreBenchmark {
         item ->
             store.scanRecords(
                 scan.setPrefix("%04d".formatted(item / 100)).build(),
+                /* timeoutMillis= */ 60_000,
                 r -> Verify.verify(r.getReadResult().getRecordsCount() == 100)));
 
     put.setValue(ByteString.copyFrom(randomBytes));

@@ -326,7 +326,10 @@ abstract class StoreContractTest {
     long chargeBytes =
         environment.awaitResult(
             done ->
-                store.scanRecords(scan.build(), _ -> done.accept(budget.getUsedBytes(Use.LOADS))));
+                store.scanRecords(
+                    scan.build(),
+                    Limits.MAX_TIMEOUT_MILLIS,
+                    _ -> done.accept(budget.getUsedBytes(Use.LOADS))));
     assertThat(chargeBytes).isGreaterThan(2 << 20);
 
     budget.forceCharge(Use.RESPONSES, budget.getLimitBytes() - (8 << 20));
@@ -412,7 +415,8 @@ abstract class StoreContractTest {
     var expected = keys.stream().map(key -> model.getRecord(key, snapshot));
     assertThat(records).isEqualTo(expected.filter(r -> r.getKind() != RecordKind.ABSENT).toList());
     Optional<KeyRecord> write =
-        environment.awaitResult(done -> store.findWriteSince(range, snapshot, done));
+        environment.awaitResult(
+            done -> store.findWriteSince(range, snapshot, Limits.MAX_TIMEOUT_MILLIS, done));
     assertThat(write.map(KeyRecord::getKey))
         .isEqualTo(keys.stream().filter(key -> model.getVersion(key) > snapshot).findFirst());
   }
@@ -459,7 +463,8 @@ abstract class StoreContractTest {
   }
 
   private Response scan(ScanRequest.Builder request) {
-    return environment.awaitResult(done -> store.scanRecords(request.build(), done));
+    return environment.awaitResult(
+        done -> store.scanRecords(request.build(), Limits.MAX_TIMEOUT_MILLIS, done));
   }
 
   private Head loadHead(Key key) {

@@ -57,6 +57,10 @@ public final class TestEnvironment implements StorageEnvironment {
     return budget;
   }
 
+  public void advanceMillis(long millis) {
+    nowNanos += millis * 1_000_000;
+  }
+
   public List<Throwable> getFatalErrors() {
     return fatalErrors;
   }

@@ -105,6 +105,9 @@ abstract class DataCommand implements Callable<Integer> {
 
   /** An interrupted commit has an unknown outcome too, and its ID must not be lost. */
   private Response executeRequest(CedartxClient client, Request request) {
+    if (request.hasScan()) {
+      return scanPastEmptyPages(client, request.toBuilder());
+    }
     if (!request.hasCommit()) {
       return client.execute(request).join();
     }
@@ -114,6 +117,18 @@ abstract class DataCommand implements Callable<Integer> {
       return client.execute(request).join();
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+  }
+
+  /** A node ends a page after a bounded number of deleted items, even if it has no record yet. */
+  private static Response scanPastEmptyPages(CedartxClient client, Request.Builder request) {
+    while (true) {
+      Response response = client.execute(request.build()).join();
+      ReadResult page = response.getReadResult();
+      if (page.getRecordsCount() > 0 || page.getCursor().isEmpty()) {
+        return response;
+      }
+      request.getScanBuilder().setCursor(page.getCursor());
     }
   }
 

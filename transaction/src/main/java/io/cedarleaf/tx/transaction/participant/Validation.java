@@ -228,6 +228,7 @@ public final class Validation implements Waiter {
     leadership.store.findWriteSince(
         check.range.decodeKey(),
         check.snapshot,
+        leadership.context.getRemainingMillis(deadlineNanos),
         leadership.guardCallback(
             write -> {
               write.ifPresent(

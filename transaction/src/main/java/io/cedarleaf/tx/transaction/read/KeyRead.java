@@ -124,6 +124,7 @@ final class KeyRead extends SnapshotRead {
     leadership.store.readRecords(
         storeRead.build(),
         counterBytes,
+        getRemainingMillis(),
         leadership.guardCallback(response -> sendStoredResult(response, counters, counterIndexes)));
   }
 

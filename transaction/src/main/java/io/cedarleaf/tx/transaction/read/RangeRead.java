@@ -44,6 +44,7 @@ final class RangeRead extends SnapshotRead {
   void readRecords() {
     leadership.store.scanRecords(
         scan.toBuilder().setSnapshot(getSnapshot()).build(),
+        getRemainingMillis(),
         leadership.guardCallback(this::sendResponse));
   }
 }

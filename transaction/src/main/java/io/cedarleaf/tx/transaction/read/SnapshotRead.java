@@ -52,6 +52,10 @@ abstract class SnapshotRead implements TickWaiter {
     return snapshot;
   }
 
+  final int getRemainingMillis() {
+    return leadership.context.getRemainingMillis(deadlineNanos);
+  }
+
   @Override
   public final boolean isActive() {
     return !finished && leadership.isActiveBefore(deadlineNanos);

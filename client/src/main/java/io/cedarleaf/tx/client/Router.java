@@ -120,10 +120,13 @@ final class Router {
     }
     route.recordServed(node, nowNanos);
     // The presumed leader may be cut off from its peers; it would still answer probes.
-    if (call.sendCount > 1
-        && !hasHint
+    // One that has disconnected returns as a new process, too slow to forward the calls of all its
+    // shards.
+    if (!hasHint
         && route.replicas.contains(node)
-        && route.replicas.get(0).available) {
+        && (route.replicas.get(0).available
+            ? call.sendCount > 1
+            : !route.replicas.get(0).verified)) {
       route.setLeader(node);
     }
   }

@@ -85,6 +85,18 @@ class DispatcherTest {
   }
 
   @Test
+  void staysWithNewLeaderAfterPreviousOneRestarts() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> COMMITTED;
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.listener.onDisconnected("n:0", "connection reset");
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.listener.onResponses("n:0", List.of(cluster.mapResponse));
+    cluster.getResult(client.commit(ID, STEPS));
+    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:0", "n:1", "n:1");
+  }
+
+  @Test
   void movesCallsFromNodeThatAnswersOnlyProbesOnceAnotherLeads() {
     var client = cluster.createConnectedClient();
     cluster.handler = request -> cluster.sends.size() > 1_000 ? COMMITTED : null;

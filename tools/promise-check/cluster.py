@@ -136,6 +136,7 @@ class Cluster:
                 "loops": 2,
                 "store-memory-mib": 128,
                 "scrub-interval": "10s",
+                "warm-up": "0s",
             } | self.node_options
             java_options = "-Xmx1g -XX:ActiveProcessorCount=3"
             java_options += f" -Djdk.net.hosts.file={self.directory}/hosts-{host}"

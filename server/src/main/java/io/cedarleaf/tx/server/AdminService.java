@@ -150,7 +150,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
 
   CompletableFuture<Boolean> checkReadiness() {
     LoopGroup current = loops;
-    return current == null || stopping
+    return current == null || stopping || !current.isWarm()
         ? CompletableFuture.completedFuture(false)
         : current.queryLoops(NodeLoop::isReady).thenApply(results -> !results.contains(false));
   }

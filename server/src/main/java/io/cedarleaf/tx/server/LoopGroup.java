@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** All event loops of a node. */
 final class LoopGroup implements Closeable {
@@ -37,6 +38,7 @@ final class LoopGroup implements Closeable {
   private final LoopOptions options;
   private final long incarnation = new SecureRandom().nextLong();
   private final List<LoopThread> threads = new CopyOnWriteArrayList<>();
+  private volatile boolean warm;
 
   LoopGroup(
       NodeMetadata metadata,
@@ -66,8 +68,14 @@ final class LoopGroup implements Closeable {
 
   /** Recovers all loops in parallel. */
   void start() throws IOException {
+    start(/* inProcessNetwork= */ null);
+  }
+
+  /** See {@link LoopThread#setInProcessNetwork}. */
+  void start(@Nullable WarmUpCluster inProcessNetwork) throws IOException {
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
       threads.add(createThread(loopIndex));
+      threads.getLast().setInProcessNetwork(inProcessNetwork);
     }
     List<CompletableFuture<Void>> starts = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < threads.size(); loopIndex++) {
@@ -81,6 +89,15 @@ final class LoopGroup implements Closeable {
       }
     }
     maps.addListener(map -> threads.forEach(t -> t.runOnLoop(loop -> loop.updateMap(map))));
+  }
+
+  boolean isWarm() {
+    return warm;
+  }
+
+  void setWarm(boolean value) {
+    warm = value;
+    threads.forEach(thread -> thread.runOnLoop(loop -> loop.setWarm(value)));
   }
 
   int getNodeId() {

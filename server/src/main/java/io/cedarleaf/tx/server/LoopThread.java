@@ -74,6 +74,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final LongAdder receivedFrameCount = new LongAdder();
   private final LongAdder receivedByteCount = new LongAdder();
   private @Nullable NodeLoop loop;
+  private @Nullable WarmUpCluster inProcessNetwork;
   private volatile int publishedRequestCount;
   private volatile boolean stopped;
 
@@ -101,6 +102,11 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     diskThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("disk-" + identity.loopIndex() + "-", 0).factory());
+  }
+
+  /** Makes the loop send its frames through network, and not through sockets. Call before start. */
+  void setInProcessNetwork(@Nullable WarmUpCluster network) {
+    inProcessNetwork = network;
   }
 
   /** Recovers the log and the store in directory, and starts the loop. Call close on a failure. */
@@ -296,7 +302,10 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public void sendToNode(int nodeId, ByteBuf frame) {
     int sizeBytes = frame.readableBytes();
-    if (nodeId >= maps.getMap().getNodesCount()) {
+    if (inProcessNetwork != null) {
+      passFrame(
+          inProcessNetwork.findReceiver(identity.nodeId(), identity.loopIndex(), nodeId), frame);
+    } else if (nodeId >= maps.getMap().getNodesCount()) {
       // A node that joined after the stored map has no known address yet.
       dropFrame(frame);
     } else if (links.computeIfAbsent(nodeId, linkFactory).sendFrame(frame)) {
@@ -318,8 +327,13 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   @Override
   public void sendToLoop(int loopIndex, ByteBuf frame) {
-    LoopThread sibling = siblings.apply(loopIndex);
-    if (sibling.stopped || sibling.queuedSiblingFrameCount.get() > MAX_QUEUED_SIBLING_FRAME_COUNT) {
+    passFrame(siblings.apply(loopIndex), frame);
+  }
+
+  private void passFrame(@Nullable LoopThread sibling, ByteBuf frame) {
+    if (sibling == null
+        || sibling.stopped
+        || sibling.queuedSiblingFrameCount.get() > MAX_QUEUED_SIBLING_FRAME_COUNT) {
       dropFrame(frame);
       return;
     }

@@ -28,6 +28,7 @@ import io.netty.util.internal.PlatformDependent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -44,6 +45,7 @@ public final class Node implements Closeable {
 
   private final NodeConfig config;
   private final LoopOptions loopOptions;
+  private final Duration warmUpDuration;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Closer resources = Closer.create();
   private final RequestMetrics metrics = new RequestMetrics();
@@ -55,7 +57,12 @@ public final class Node implements Closeable {
   private final CountDownLatch decommissioned = new CountDownLatch(1);
   private @Nullable LoopGroup loops;
 
-  private Node(NodeConfig config, LoopOptions loopOptions, Consumer<Throwable> fatalErrorHandler) {
+  private Node(
+      NodeConfig config,
+      LoopOptions loopOptions,
+      Duration warmUpDuration,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.warmUpDuration = warmUpDuration;
     this.config = config;
     this.loopOptions = loopOptions;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -65,19 +72,24 @@ public final class Node implements Closeable {
   /**
    * Starts a node. With a new data directory, blocks until its peers have agreed on a cluster map.
    *
+   * @param warmUpDuration the longest time for the {@link WarmUp}, which runs after this returns
    * @param fatalErrorHandler must end the process; called from any thread after a storage failure
    *     or a violated invariant
    */
-  public static Node start(NodeConfig config, Consumer<Throwable> fatalErrorHandler)
+  public static Node start(
+      NodeConfig config, Duration warmUpDuration, Consumer<Throwable> fatalErrorHandler)
       throws IOException, InterruptedException {
-    return start(config, LoopOptions.DEFAULT, fatalErrorHandler);
+    return start(new Node(config, LoopOptions.DEFAULT, warmUpDuration, fatalErrorHandler));
   }
 
-  /** Takes from loopOptions the settings that config does not have. */
+  /** Takes from loopOptions the settings that config does not have. Runs no warm-up. */
   public static Node start(
       NodeConfig config, LoopOptions loopOptions, Consumer<Throwable> fatalErrorHandler)
       throws IOException, InterruptedException {
-    var node = new Node(config, loopOptions, fatalErrorHandler);
+    return start(new Node(config, loopOptions, Duration.ZERO, fatalErrorHandler));
+  }
+
+  private static Node start(Node node) throws IOException, InterruptedException {
     try {
       node.startComponents();
       return node;
@@ -164,6 +176,8 @@ public final class Node implements Closeable {
                 fatalErrorHandler));
     loopGroup.start();
     loops = loopGroup;
+    resources.register(
+        new WarmUp(config.dataDirectory(), loopGroup, budget, loopOptions, warmUpDuration));
     // Resources close in reverse order. No connection may move to a loop that has stopped.
     resources.register(peerServer::close);
     peerServer.acceptFrames(loopGroup.getThreads());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.sun.management.OperatingSystemMXBean;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.DurationConverter;
+import io.cedarleaf.tx.server.WarmUp;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import java.io.IOException;
@@ -127,6 +128,15 @@ final class NodeOptions {
   private int scrubMibPerSecond = (int) (ScrubOptions.DEFAULT.bytesPerSecond() >> 20);
 
   @Option(
+      names = "--warm-up",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "The longest time for which a new process runs synthetic requests before it is ready and"
+              + " takes over leadership. 0s disables that. Default: 15s.")
+  private @Nullable Duration warmUpDuration;
+
+  @Option(
       names = "--security-directory",
       paramLabel = "DIRECTORY",
       description = "Require TLS and tokens, with this node's files from 'security init'.")
@@ -193,6 +203,10 @@ final class NodeOptions {
             ScrubOptions.DEFAULT.stepBytes()),
         securityDirectory,
         insecure);
+  }
+
+  Duration getWarmUpDuration() {
+    return requireNonNullElse(warmUpDuration, WarmUp.DEFAULT_DURATION);
   }
 
   /** Returns the memory of the machine, or the limit of the container. */

@@ -108,6 +108,10 @@ public final class NodeProcess {
     allJvmOptions.addAll(jvmOptions);
     List<String> command = Main.createJavaCommand(allJvmOptions);
     command.addAll(List.of("node", "start", "--data-directory=" + dataDirectory));
+    if (nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))) {
+      // A local cluster should start at once, and its nodes would compete for the same cores.
+      command.add("--warm-up=0s");
+    }
     command.addAll(nodeOptions);
     logStartOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
     child =

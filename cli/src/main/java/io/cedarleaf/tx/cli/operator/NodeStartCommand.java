@@ -45,7 +45,7 @@ final class NodeStartCommand implements Callable<Integer> {
     // Netty samples allocations for leaks by default, at the cost of a stack trace each time.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     try {
-      Node node = Node.start(config, NodeStartCommand::haltProcess);
+      Node node = Node.start(config, options.getWarmUpDuration(), NodeStartCommand::haltProcess);
       var shutdownHook = new Thread(() -> stopNode(node), "shutdown");
       Runtime.getRuntime().addShutdownHook(shutdownHook);
       node.waitForDecommission();

@@ -27,6 +27,7 @@ final class LoopContext implements StorageEnvironment {
   private ClusterMap map;
   private long taskStartNanos;
   private boolean turnScheduled;
+  private boolean warm = true;
   private volatile boolean stopped;
 
   LoopContext(
@@ -60,6 +61,15 @@ final class LoopContext implements StorageEnvironment {
 
   void setMap(ClusterMap storedMap) {
     map = storedMap;
+  }
+
+  /** Returns false while a new process has yet to compile the code of a leader. */
+  boolean isWarm() {
+    return warm;
+  }
+
+  void setWarm(boolean value) {
+    warm = value;
   }
 
   /** Returns when the current task began, which is cheaper than reading the clock. */

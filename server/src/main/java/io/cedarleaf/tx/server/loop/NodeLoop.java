@@ -162,6 +162,11 @@ public final class NodeLoop implements AutoCloseable {
     context.runTask(() -> balancer.setDraining(draining));
   }
 
+  /** While warm is false, the loop gets leadership only through an election. */
+  public void setWarm(boolean warm) {
+    context.setWarm(warm);
+  }
+
   public boolean isDraining() {
     return balancer.isDraining();
   }

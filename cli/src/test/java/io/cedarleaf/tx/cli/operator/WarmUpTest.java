@@ -1,0 +1,104 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.Node;
+import io.cedarleaf.tx.server.cluster.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A real node beside its warm-up. */
+@Timeout(120)
+class WarmUpTest {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** The hottest counter of the synthetic load. */
+  private static final Key COUNTER = Steps.key("source-0", "uses");
+
+  @TempDir Path directory;
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private String endpoint;
+  private Node node;
+  private CedartxClient client;
+
+  @AfterEach
+  void stopNode() throws IOException {
+    client.close();
+    node.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void becomesReadyAfterWarmUpAndKeepsNoSyntheticData() throws Exception {
+    Path leftover = directory.resolve("warm-up/node-0/leftover");
+    Files.createDirectories(leftover);
+    startNode(Duration.ofSeconds(2));
+
+    while (!isReady()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+
+    assertThat(directory.resolve("warm-up")).doesNotExist();
+    assertThat(client.read(List.of(COUNTER)).join().getRecords(0).getKind())
+        .isEqualTo(RecordKind.ABSENT);
+  }
+
+  @Test
+  void leaderServesDuringWarmUpAndEndsItUnderLoad() throws Exception {
+    startNode(Duration.ofHours(1));
+    while (!Files.exists(directory.resolve("warm-up/node-2"))) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    addToCounter().join();
+    assertThat(isReady()).isFalse();
+
+    long addCount = 1;
+    for (; !isReady(); addCount += 100) {
+      Stream.generate(this::addToCounter).limit(100).toList().forEach(CompletableFuture::join);
+    }
+
+    assertThat(client.read(List.of(COUNTER)).join().getRecords(0).getCounter()).isEqualTo(addCount);
+  }
+
+  private CompletableFuture<?> addToCounter() {
+    List<Step> steps = List.of(Steps.add(COUNTER, 1));
+    return client.commit(client.generateId(steps), steps);
+  }
+
+  private boolean isReady() {
+    return client.getNodeStatus(endpoint).join().getReadyTimeMillis() > 0;
+  }
+
+  private void startNode(Duration warmUpDuration) throws IOException, InterruptedException {
+    int port = Ports.findFreeRange(2);
+    endpoint = "127.0.0.1:" + port;
+    var command = new NodeStartCommand();
+    new CommandLine(command)
+        .parseArgs(
+            "--data-directory=" + directory,
+            "--client-address=" + endpoint,
+            "--peer-address=127.0.0.1:" + (port + 1),
+            "--shards=4",
+            "--loops=1",
+            "--store-memory-mib=64");
+    DataDirectory.requestFounding(directory);
+    node = Node.start(command.loadConfig(), warmUpDuration, fatalErrors::add);
+    client = CedartxClient.connect(endpoint);
+  }
+}

@@ -225,7 +225,7 @@ export class CedartxClient {
 
   /** Returns one page of the items of partition. Only the last page can be empty. */
   async scan(partition: string, options: ScanOptions = {}): Promise<ReadResult> {
-    for (let body = { ...options, partition }; ; ) {
+    for (let body = { ...options, partition }; ;) {
       const page: ReadResult = await this.#dispatcher.executeRequest({
         method: "POST",
         path: "/v1/scan",

@@ -3,10 +3,12 @@ package io.cedarleaf.tx.simulation;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.server.transport.FrameRecord;
+import io.cedarleaf.tx.server.transport.RecordRoute;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -27,6 +29,16 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
         type.isInstance(envelope.message) && condition.test(type.cast(envelope.message));
   }
 
+  /** Returns the message in record, with the nodes at the two ends of its route. */
+  static Envelope createForRecord(int sourceId, int targetId, FrameRecord record) {
+    RecordRoute route = record.route();
+    return new Envelope(
+        route == null ? sourceId : route.originNodeId(),
+        route == null ? targetId : route.destinationNodeId(),
+        decodeRecord(record),
+        new FrameRecord(record.kind(), record.target(), record.body()));
+  }
+
   static Object decodeRecord(FrameRecord record) {
     DirectBuffer body = record.copyBody();
     return switch (record.kind()) {
@@ -35,6 +47,7 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
       case SNAPSHOT -> ProtoBuffers.parseMessage(SnapshotMessage.parser(), body);
       case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);
       case COMPARISON -> ProtoBuffers.parseMessage(ComparisonMessage.parser(), body);
+      case LINK -> ProtoBuffers.parseMessage(LinkMessage.parser(), body);
       case MEMBERSHIP -> ProtoBuffers.parseMessage(MembershipMessage.parser(), body);
     };
   }

@@ -151,6 +151,7 @@ final class LongFaultPhase {
 
   private Runnable cutLink(int firstId, int secondId) {
     cluster.logEvent("the link between nodes %d and %d is cut".formatted(firstId, secondId));
-    return cluster.getNetwork().cutLink(firstId, secondId);
+    SimulatedNetwork network = cluster.getNetwork();
+    return NetworkFaults.maybeDisableRelays(network, random, network.cutLink(firstId, secondId));
   }
 }

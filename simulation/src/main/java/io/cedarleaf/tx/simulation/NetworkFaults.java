@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.proto.ControlMessage;
+import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.transaction.proto.Call;
@@ -51,7 +52,23 @@ final class NetworkFaults {
   /** Returns what unblocks the links in filter. Half the time, clients still reach every node. */
   Runnable blockLinks(BiPredicate<Integer, Integer> filter) {
     int hostCount = random.nextBoolean() ? cluster.getHostCount() : cluster.getNodes().size();
-    return network.blockLinks(hostCount, filter);
+    return maybeDisableRelays(network, random, network.blockLinks(hostCount, filter));
+  }
+
+  /**
+   * Half the time, loses all probes of links, so that the protocols see a partial partition without
+   * relays. Returns what ends that and runs unblock.
+   */
+  static Runnable maybeDisableRelays(
+      SimulatedNetwork network, RandomGenerator random, Runnable unblock) {
+    if (random.nextBoolean()) {
+      return unblock;
+    }
+    MessageRule rule = network.dropMessages(Envelope.matching(LinkMessage.class, _ -> true));
+    return () -> {
+      rule.stop();
+      unblock.run();
+    };
   }
 
   void blockRandomLink(int sourceId) {

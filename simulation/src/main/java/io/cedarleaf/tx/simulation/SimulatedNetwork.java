@@ -191,9 +191,11 @@ public final class SimulatedNetwork {
     } else if (packet instanceof FrameCopy frame) {
       FrameCopy remaining =
           frame.filterRecords(
-              record ->
-                  applyRules(
-                      new Envelope(sourceId, targetId, Envelope.decodeRecord(record), record)));
+              record -> {
+                // The rules see a relayed record once, on its first hop.
+                Envelope envelope = Envelope.createForRecord(sourceId, targetId, record);
+                return envelope.sourceId() != sourceId || applyRules(envelope);
+              });
       if (!remaining.records().isEmpty()) {
         transmitPacket(sourceId, targetId, remaining);
       }

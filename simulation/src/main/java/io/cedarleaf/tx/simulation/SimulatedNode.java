@@ -278,6 +278,17 @@ public final class SimulatedNode {
             .toList();
   }
 
+  /** Returns the nodes that this one reaches only through another node, in ascending order. */
+  public List<Integer> listCutNodeIds() {
+    return process == null
+        ? List.of()
+        : process.getLoops().stream()
+            .flatMap(loop -> loop.listCutNodeIds().stream())
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
   /** Adds the event counts of all processes that this node has run to counts. */
   public void addEventCounts(Map<String, Long> counts) {
     endedProcessCounts.forEach((name, count) -> counts.merge(name, count, Long::sum));

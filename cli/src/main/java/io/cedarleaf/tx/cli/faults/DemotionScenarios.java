@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.faults;
 
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.cli.operator.ClusterStatus;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import java.io.IOException;
@@ -27,18 +28,36 @@ final class DemotionScenarios {
 
   /** Each of nodes A and C leads some groups, and node B reaches both. */
   void runCutLink() throws IOException, InterruptedException {
-    List<KeyRecord> expected = run.commitAndReadCounters();
+    run.commitAndReadCounters();
     run.proxies.blockLinks(
         FaultInjector.selectLinksOf(NODE_A).and(FaultInjector.selectLinksOf(NODE_C)));
     Thread.sleep(DEMOTION_DURATION);
     long demotionCount =
         run.fetchEventCount(NODE_A, "voter_demoted") + run.fetchEventCount(NODE_C, "voter_demoted");
     run.addFinding(demotionCount == 0, "%d voters were demoted behind the cut link", demotionCount);
+    long committedCount =
+        run.executeOnShards(shard -> createAddToAllShards(run.createAdd(shard))).stream()
+            .filter(ScenarioRun::isCommitted)
+            .count();
+    run.addFinding(
+        committedCount == ScenarioRun.SHARD_COUNT,
+        "%d of %d transactions on all shards committed across the cut link",
+        committedCount,
+        ScenarioRun.SHARD_COUNT);
+    List<KeyRecord> expected = run.readCounters();
 
     cluster.getNode(NODE_A).kill();
     cluster.waitUntil(ClusterStatus::serving, LocalCluster.START_TIMEOUT);
     run.addFinding(run.readCounters().equals(expected), "without A, every commit is readable");
     run.commitAndReadCounters();
+  }
+
+  private Request.Builder createAddToAllShards(Request.Builder request) {
+    request.getCommitBuilder().clearSteps();
+    for (int shard = 0; shard < ScenarioRun.SHARD_COUNT; shard++) {
+      request.getCommitBuilder().addAllSteps(run.createAdd(shard).getCommit().getStepsList());
+    }
+    return request;
   }
 
   /** Node A keeps the voters {A, B}, while B and the trusted node C commit without it. */

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
@@ -15,13 +16,15 @@ import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /**
- * Passes each message of a received frame to its part of this loop, or to the loop that owns it.
+ * Passes each message of a received frame to its part of this loop, or to the loop or node that
+ * owns it.
  */
 final class FrameRouter {
   private final LoopIdentity identity;
 
   private final LocalFrames forwardedFrames;
   private final Outbox outbox;
+  private final LinkMonitor linkMonitor;
   private final RaftMessage raftMessage = new RaftMessage();
   private final FrameReader reader = new FrameReader();
   private final Map<Integer, ReplicaDriver> replicasByGroup;
@@ -35,6 +38,7 @@ final class FrameRouter {
       LoopContext context,
       LoopEnvironment environment,
       Outbox outbox,
+      LinkMonitor linkMonitor,
       Map<Integer, ReplicaDriver> replicasByGroup,
       TransactionService transactions,
       SnapshotSender snapshotSender,
@@ -42,6 +46,7 @@ final class FrameRouter {
       MapAgent mapAgent,
       ReplicaComparator comparator) {
     this.outbox = outbox;
+    this.linkMonitor = linkMonitor;
     this.replicasByGroup = replicasByGroup;
     this.transactions = transactions;
     this.snapshotSender = snapshotSender;
@@ -56,20 +61,23 @@ final class FrameRouter {
   void routeFrame(ByteBuf frame, boolean started) {
     reader.wrapFrame(frame);
     int sourceId = reader.getSourceNodeId();
-    outbox.observeFrame(sourceId, reader.getIntervalMicros());
+    boolean hasPayload = false;
     while (reader.readRecord()) {
+      hasPayload |= reader.getKind() != RecordKind.LINK;
       // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
       // then discards it, as it knows no such call.
       int target = reader.getTarget();
-      DirectBuffer body = reader.getBody();
-      if (!identity.ownsGroup(target)) {
-        forwardedFrames
-            .reserveRecord(reader.getKind(), target, body.capacity())
-            .putBytes(0, body, 0, body.capacity());
+      if (reader.isRouted() && reader.getDestinationNodeId() != identity.nodeId()) {
+        if (started) {
+          outbox.forwardRecord(reader);
+        }
+      } else if (!identity.ownsGroup(target)) {
+        forwardedFrames.copyRecord(reader);
       } else if (started) {
-        deliverRecord(sourceId, reader.getKind(), target, body);
+        deliverRecord(reader.getOriginNodeId(), reader.getKind(), target, reader.getBody());
       }
     }
+    outbox.observeFrame(sourceId, reader.getIntervalMicros(), hasPayload);
     forwardedFrames.sendSiblingFrames(sourceId);
   }
 
@@ -79,6 +87,9 @@ final class FrameRouter {
       case TRANSACTION -> transactions.receive(sourceId, body, 0, body.capacity());
       case MEMBERSHIP ->
           mapAgent.receive(sourceId, ProtoBuffers.parseMessage(MembershipMessage.parser(), body));
+      case LINK ->
+          linkMonitor.receiveMessage(
+              sourceId, ProtoBuffers.parseMessage(LinkMessage.parser(), body));
       case RAFT -> {
         if (replica != null) {
           replica.getRaft().receive(raftMessage.wrapBuffer(body));

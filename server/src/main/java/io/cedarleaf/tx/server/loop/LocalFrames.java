@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.server.proto.LinkMessage;
+import io.cedarleaf.tx.server.transport.FrameReader;
 import io.cedarleaf.tx.server.transport.FrameWriter;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +27,18 @@ final class LocalFrames {
   /** Adds a record, and returns its body, which the caller must fill before the next call. */
   MutableDirectBuffer reserveRecord(RecordKind kind, int target, int length) {
     return frames[identity.getLoopIndexOf(target)].reserveRecord(kind, target, length);
+  }
+
+  /** Adds the current record of reader. */
+  void copyRecord(FrameReader reader) {
+    frames[identity.getLoopIndexOf(reader.getTarget())].copyRecord(reader, reader.getRouteFlags());
+  }
+
+  void sendToEachLoop(LinkMessage message) {
+    for (int loopIndex = 0; loopIndex < frames.length; loopIndex++) {
+      ProtoBuffers.writeMessage(
+          message, reserveRecord(RecordKind.LINK, loopIndex, message.getSerializedSize()), 0);
+    }
   }
 
   boolean hasOwnFrame() {

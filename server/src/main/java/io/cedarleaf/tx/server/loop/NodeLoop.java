@@ -52,6 +52,7 @@ public final class NodeLoop implements AutoCloseable {
   private final LoopDisk disk;
   private final FrameBudget frameBudget;
   private final Outbox outbox;
+  private final LinkMonitor linkMonitor;
   private final LoadGauge load = new LoadGauge();
   private final ReplicaScheduler scheduler;
   private final LocalFrames localFrames;
@@ -95,6 +96,7 @@ public final class NodeLoop implements AutoCloseable {
     var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
+    linkMonitor = new LinkMonitor(context, outbox, localFrames, this::handleNodeDown);
     var transactionEnvironment =
         new LoopTransactionEnvironment(context, environment, outbox, localFrames, load);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
@@ -124,6 +126,7 @@ public final class NodeLoop implements AutoCloseable {
             context,
             environment,
             outbox,
+            linkMonitor,
             replicasByGroup,
             transactions,
             snapshotSender,
@@ -178,15 +181,12 @@ public final class NodeLoop implements AutoCloseable {
 
   /** Reports that nodeId has refused a connection, so that its groups need not wait for it. */
   public void reportNodeDown(int nodeId) {
-    context.runTask(
-        () -> {
-          transactions.reportNodeDown(nodeId);
-          for (ReplicaDriver replica : replicasByGroup.values()) {
-            // Consecutive groups of this loop get different successors.
-            replica.getRaft().reportNodeDown(nodeId, replica.getGroup() / identity.loopCount());
-            replica.markRaftChanged();
-          }
-        });
+    context.runTask(() -> linkMonitor.reportRefusal(nodeId));
+  }
+
+  /** Returns the nodes that this loop reaches only through another node. */
+  public List<Integer> listCutNodeIds() {
+    return linkMonitor.listCutNodeIds();
   }
 
   /** Runs a client request. Calls sink exactly once, by the request's timeout. */
@@ -219,6 +219,8 @@ public final class NodeLoop implements AutoCloseable {
   /** Adds this loop's counts of protocol events to counts. */
   public void addEventCounts(Map<String, Long> counts) {
     context.addEventCounts(counts);
+    outbox.addEventCounts(counts);
+    linkMonitor.addEventCounts(counts);
     transactions.addEventCounts(counts);
     scrubber.addEventCounts(counts);
     disk.getStore().addEventCounts(counts);
@@ -268,6 +270,15 @@ public final class NodeLoop implements AutoCloseable {
     disk.close();
   }
 
+  private void handleNodeDown(int nodeId) {
+    transactions.reportNodeDown(nodeId);
+    for (ReplicaDriver replica : replicasByGroup.values()) {
+      // Consecutive groups of this loop get different successors.
+      replica.getRaft().reportNodeDown(nodeId, replica.getGroup() / identity.loopCount());
+      replica.markRaftChanged();
+    }
+  }
+
   private void tick() {
     // Ticks that a pause has skipped are not made up for: they would expire election timeouts
     // before the heartbeats that arrived meanwhile are read.
@@ -287,6 +298,7 @@ public final class NodeLoop implements AutoCloseable {
     }
     transactions.tick();
     frameBudget.tick();
+    linkMonitor.tick();
     load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
     disk.tick();
     compactor.tick(tickNumber);

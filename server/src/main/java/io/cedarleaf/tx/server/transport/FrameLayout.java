@@ -21,6 +21,14 @@ final class FrameLayout {
   static final int RECORD_LENGTH_OFFSET = 5;
   static final int RECORD_HEADER_BYTES = 9;
 
+  /** Set in a record's kind if a {@link RecordRoute} lies between its header and its body. */
+  static final int ROUTED_BIT = 0x40;
+
+  static final int ROUTE_ORIGIN_OFFSET = 9;
+  static final int ROUTE_DESTINATION_OFFSET = 13;
+  static final int ROUTE_FLAGS_OFFSET = 17;
+  static final int ROUTED_HEADER_BYTES = 18;
+
   private FrameLayout() {}
 
   /** Points view at the length bytes of frame at offset. */

@@ -14,6 +14,8 @@ public final class FrameReader {
   private ByteBuf frame = Unpooled.EMPTY_BUFFER;
   private RecordKind kind = RecordKind.RAFT;
   private int target;
+  private boolean routed;
+  private int recordOffset;
   private int nextOffset;
 
   /** Moves before the first record of newFrame, which spans index 0 to its writer index. */
@@ -35,15 +37,24 @@ public final class FrameReader {
     return frame.getInt(FrameLayout.INTERVAL_OFFSET);
   }
 
+  /** See {@link FrameWriter#markToEachProcess}. */
+  public boolean isToEachProcess() {
+    return frame.getBoolean(FrameLayout.TO_EACH_PROCESS_OFFSET);
+  }
+
   /** Moves to the next record. Returns false if there is none. */
   public boolean readRecord() {
     if (nextOffset == frame.writerIndex()) {
       return false;
     }
-    int bodyOffset = nextOffset + FrameLayout.RECORD_HEADER_BYTES;
+    recordOffset = nextOffset;
+    int code = frame.getByte(recordOffset + FrameLayout.RECORD_KIND_OFFSET);
+    routed = (code & FrameLayout.ROUTED_BIT) != 0;
+    int bodyOffset =
+        recordOffset + (routed ? FrameLayout.ROUTED_HEADER_BYTES : FrameLayout.RECORD_HEADER_BYTES);
     int length = frame.getInt(nextOffset + FrameLayout.RECORD_LENGTH_OFFSET);
     Objects.checkFromIndexSize(bodyOffset, length, frame.writerIndex());
-    kind = RecordKind.fromCode(frame.getByte(nextOffset + FrameLayout.RECORD_KIND_OFFSET));
+    kind = RecordKind.fromCode((byte) (code & ~FrameLayout.ROUTED_BIT));
     target = frame.getInt(nextOffset + FrameLayout.RECORD_TARGET_OFFSET);
     FrameLayout.wrapRange(body, frame, bodyOffset, length);
     nextOffset = bodyOffset + length;
@@ -59,6 +70,28 @@ public final class FrameReader {
     return target;
   }
 
+  /** Returns whether the record has a {@link RecordRoute}. */
+  public boolean isRouted() {
+    return routed;
+  }
+
+  /** Returns the node that created the record, which for a routed one need not be the source. */
+  public int getOriginNodeId() {
+    return routed
+        ? frame.getInt(recordOffset + FrameLayout.ROUTE_ORIGIN_OFFSET)
+        : getSourceNodeId();
+  }
+
+  /** Requires a routed record. */
+  public int getDestinationNodeId() {
+    return frame.getInt(recordOffset + FrameLayout.ROUTE_DESTINATION_OFFSET);
+  }
+
+  /** Returns 0 for a record without a route. */
+  public int getRouteFlags() {
+    return routed ? frame.getByte(recordOffset + FrameLayout.ROUTE_FLAGS_OFFSET) : 0;
+  }
+
   /** Returns a view that is valid until the next record is read or the frame is released. */
   public DirectBuffer getBody() {
     return body;
@@ -67,6 +100,10 @@ public final class FrameReader {
   /** Throws unless checkedFrame consists of a header and whole records of known kinds. */
   void validateFrame(ByteBuf checkedFrame) {
     wrapFrame(checkedFrame);
-    while (readRecord()) {}
+    while (readRecord()) {
+      checkArgument(
+          !routed || (getOriginNodeId() >= 0 && getDestinationNodeId() >= 0),
+          "a route has a negative node ID");
+    }
   }
 }

@@ -39,20 +39,52 @@ public final class FrameWriter {
    * valid until the next call.
    */
   public MutableDirectBuffer reserveRecord(RecordKind kind, int target, int length) {
+    return appendRecord(kind.getCode(), target, FrameLayout.RECORD_HEADER_BYTES, length);
+  }
+
+  /** Like {@link #reserveRecord}, with the fields of a {@link RecordRoute}. */
+  public MutableDirectBuffer reserveRoutedRecord(
+      RecordKind kind, int target, int length, int originId, int destinationId, int flags) {
+    int code = kind.getCode() | FrameLayout.ROUTED_BIT;
+    MutableDirectBuffer result =
+        appendRecord(code, target, FrameLayout.ROUTED_HEADER_BYTES, length);
+    int offset = getSizeBytes() - length - FrameLayout.ROUTED_HEADER_BYTES;
+    requireNonNull(frame)
+        .setInt(offset + FrameLayout.ROUTE_ORIGIN_OFFSET, originId)
+        .setInt(offset + FrameLayout.ROUTE_DESTINATION_OFFSET, destinationId)
+        .setByte(offset + FrameLayout.ROUTE_FLAGS_OFFSET, flags);
+    return result;
+  }
+
+  /** Adds the current record of reader. If it has a route, routeFlags replace its flags. */
+  public void copyRecord(FrameReader reader, int routeFlags) {
+    int length = reader.getBody().capacity();
+    MutableDirectBuffer copy =
+        reader.isRouted()
+            ? reserveRoutedRecord(
+                reader.getKind(),
+                reader.getTarget(),
+                length,
+                reader.getOriginNodeId(),
+                reader.getDestinationNodeId(),
+                routeFlags)
+            : reserveRecord(reader.getKind(), reader.getTarget(), length);
+    copy.putBytes(0, reader.getBody(), 0, length);
+  }
+
+  private MutableDirectBuffer appendRecord(int code, int target, int headerBytes, int length) {
     if (frame == null) {
       frame =
           allocator
               .buffer(
-                  Math.max(
-                      initialCapacityBytes,
-                      FrameLayout.HEADER_BYTES + FrameLayout.RECORD_HEADER_BYTES + length))
+                  Math.max(initialCapacityBytes, FrameLayout.HEADER_BYTES + headerBytes + length))
               .writerIndex(FrameLayout.HEADER_BYTES);
     }
     int offset = frame.writerIndex();
-    int bodyOffset = offset + FrameLayout.RECORD_HEADER_BYTES;
+    int bodyOffset = offset + headerBytes;
     frame
-        .ensureWritable(FrameLayout.RECORD_HEADER_BYTES + length)
-        .setByte(offset + FrameLayout.RECORD_KIND_OFFSET, kind.getCode())
+        .ensureWritable(headerBytes + length)
+        .setByte(offset + FrameLayout.RECORD_KIND_OFFSET, code)
         .setInt(offset + FrameLayout.RECORD_TARGET_OFFSET, target)
         .setInt(offset + FrameLayout.RECORD_LENGTH_OFFSET, length)
         .writerIndex(bodyOffset + length);

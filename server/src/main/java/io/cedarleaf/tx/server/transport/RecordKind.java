@@ -13,7 +13,8 @@ public enum RecordKind {
   SNAPSHOT,
   REPLICA_REPORT,
   COMPARISON,
-  MEMBERSHIP;
+  MEMBERSHIP,
+  LINK;
 
   private static final List<RecordKind> KINDS = List.of(values());
 

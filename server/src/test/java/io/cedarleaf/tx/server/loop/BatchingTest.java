@@ -56,7 +56,7 @@ final class BatchingTest {
 
   @Test
   void keepsIntervalOfPeerExceptForUrgentAppend() {
-    outbox.observeFrame(PEER_ID, 5_000);
+    outbox.observeFrame(PEER_ID, 5_000, /* hasPayload= */ true);
     sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
     outbox.flush();
     sendRecord(PEER_ID, Outbox.Urgency.NORMAL);

@@ -1,0 +1,265 @@
+package io.cedarleaf.tx.server.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.server.proto.LinkMessage;
+import io.cedarleaf.tx.server.proto.LinkProbe;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/**
+ * Finds cut links, and a relay for each. A link that carries frames but returns none is probed,
+ * first directly and then also through other nodes. If only those probes are answered, the link's
+ * records take the same detour until it answers again. A healthy link is never probed.
+ */
+final class LinkMonitor {
+  /** The silence before the first probe, and the time between the first probes. */
+  static final long SILENCE_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The time between probes while a relay answers. */
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** A node that was paused answers all probes at once, so the direct answer gets this long. */
+  private static final long DIRECT_ANSWER_GRACE_NANOS = MILLISECONDS.toNanos(20);
+
+  /** A path has failed if it returns no answer for this long. */
+  private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A detour ends after this many direct answers in a row. */
+  private static final int RECOVERY_ANSWER_COUNT = 3;
+
+  /** The probes end once the link has had no payload for this long. */
+  private static final long SILENT_LINK_RETENTION_NANOS = SECONDS.toNanos(1);
+
+  private static final long DETOUR_RETENTION_NANOS = SECONDS.toNanos(60);
+
+  /** Shorter detours, as after a lost packet, are not reported. */
+  private static final long MIN_REPORTED_NANOS = SECONDS.toNanos(1);
+
+  /** In an overloaded cluster many links are silent, and probes would add to the load. */
+  private static final int MAX_NEW_OUTAGES_PER_TICK = 2;
+
+  private static final int MAX_CANDIDATE_COUNT = 16;
+
+  private final LoopContext context;
+  private final Outbox outbox;
+  private final LocalFrames localFrames;
+  private final IntConsumer nodeDownListener;
+  private int linkCursor;
+  private int memberCursor;
+  private long probeCount;
+  private long detourCount;
+
+  /** nodeDownListener gets each node that has refused a connection, of this node or of a relay. */
+  LinkMonitor(
+      LoopContext context, Outbox outbox, LocalFrames localFrames, IntConsumer nodeDownListener) {
+    this.context = context;
+    this.outbox = outbox;
+    this.localFrames = localFrames;
+    this.nodeDownListener = nodeDownListener;
+    memberCursor = context.getNodeId();
+  }
+
+  /** Returns the nodes that this loop has long reached only through another node. */
+  List<Integer> listCutNodeIds() {
+    long nowNanos = context.getNowNanos();
+    return outbox.getMonitoredLinks().stream()
+        .filter(
+            link ->
+                link.outage != null
+                    && nowNanos - link.outage.startNanos >= MIN_REPORTED_NANOS
+                    && hasWorkingDetour(link, nowNanos))
+        .map(link -> link.nodeId)
+        .toList();
+  }
+
+  void addEventCounts(Map<String, Long> counts) {
+    counts.merge("link_probed", probeCount, Long::sum);
+    counts.merge("link_detoured", detourCount, Long::sum);
+  }
+
+  /** Handles the refusal of a connection by nodeId. */
+  void reportRefusal(int nodeId) {
+    Link link = outbox.getLink(nodeId);
+    // A firewall may cut a link by refusing connections. The relay reports a real stop.
+    if (!hasWorkingDetour(link, context.getTaskStartNanos())) {
+      nodeDownListener.accept(nodeId);
+    }
+    LinkMessage notice = LinkMessage.newBuilder().setDownNodeId(nodeId).build();
+    link.originNodeIds.stream()
+        .forEach(
+            originId -> outbox.sendLinkMessage(originId, originId, /* loopIndex= */ 0, notice));
+    link.originNodeIds.clear();
+  }
+
+  void receiveMessage(int originId, LinkMessage message) {
+    switch (message.getBodyCase()) {
+      case PROBE -> answerProbe(originId, message.getProbe());
+      case ANSWER -> receiveAnswer(outbox.getLink(originId), message.getAnswer());
+      case DOWN_NODE_ID -> {
+        if (originId == context.getNodeId()) {
+          nodeDownListener.accept(message.getDownNodeId());
+        } else {
+          localFrames.sendToEachLoop(message);
+        }
+      }
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  void tick() {
+    long nowNanos = context.getTaskStartNanos();
+    List<Link> links = outbox.getMonitoredLinks();
+    int newOutageCount = 0;
+    // A probe may split a frame, which may add to the list.
+    for (int index = 0; index < links.size(); index++) {
+      Link link = links.get(index);
+      if (link.outage == null && link.unansweredFrameCount >= Outbox.MIN_UNANSWERED_FRAME_COUNT) {
+        if (nowNanos - link.nextProbeNanos >= 0 && newOutageCount++ < MAX_NEW_OUTAGES_PER_TICK) {
+          link.outage = new LinkOutage(nowNanos);
+        }
+      } else if (link.outage == null) {
+        link.monitored = false;
+      }
+      if (link.outage != null) {
+        advanceOutage(link, link.outage, nowNanos);
+      }
+    }
+    links.removeIf(link -> !link.monitored);
+  }
+
+  private void advanceOutage(Link link, LinkOutage outage, long nowNanos) {
+    long retentionNanos =
+        hasWorkingDetour(link, nowNanos) ? DETOUR_RETENTION_NANOS : SILENT_LINK_RETENTION_NANOS;
+    if (nowNanos - link.usedNanos > retentionNanos) {
+      endOutage(link);
+      return;
+    }
+    if (outage.relay != null && nowNanos - outage.relayStartNanos >= DIRECT_ANSWER_GRACE_NANOS) {
+      if (link.detour == null) {
+        detourCount++;
+      }
+      link.detour = outage.relay;
+    }
+    if (nowNanos - link.nextProbeNanos < 0) {
+      return;
+    }
+    sendProbe(link, link.nodeId);
+    if (outage.relay != null) {
+      sendProbe(link, outage.relay.nodeId);
+    }
+    if (hasWorkingRelay(outage, nowNanos)) {
+      link.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    } else {
+      if (outage.probeCount > 0) {
+        probeNewRelays(link, nowNanos);
+      }
+      // The node itself is more likely to be down with each round.
+      int doublingCount = Math.min(outage.probeCount++ / 3, 5);
+      link.nextProbeNanos =
+          nowNanos + Math.min(SILENCE_NANOS << doublingCount, MAX_PROBE_INTERVAL_NANOS);
+    }
+  }
+
+  /** Tries one node that is connected already, and one of all members, each in turn. */
+  private void probeNewRelays(Link link, long nowNanos) {
+    int connectedId = link.nodeId;
+    List<Link> links = outbox.getLinks();
+    for (int count = 0; count < Math.min(links.size(), MAX_CANDIDATE_COUNT); count++) {
+      linkCursor = (linkCursor + 1) % links.size();
+      Link candidate = links.get(linkCursor);
+      if (candidate.outage == null && nowNanos - candidate.heardNanos < MAX_PROBE_INTERVAL_NANOS) {
+        connectedId = candidate.nodeId;
+        sendProbe(link, connectedId);
+        break;
+      }
+    }
+    ClusterMap map = context.getMap();
+    for (int count = 0; count < Math.min(map.getNodesCount(), MAX_CANDIDATE_COUNT); count++) {
+      memberCursor = (memberCursor + 1) % map.getNodesCount();
+      if (memberCursor != context.getNodeId()
+          && memberCursor != link.nodeId
+          && memberCursor != connectedId
+          && map.getNodes(memberCursor).getState() != MemberState.DECOMMISSIONED) {
+        sendProbe(link, memberCursor);
+        break;
+      }
+    }
+  }
+
+  private void sendProbe(Link link, int hopId) {
+    probeCount++;
+    int loopIndex = context.getIdentity().loopIndex();
+    var probe =
+        LinkProbe.newBuilder()
+            .setLoopIndex(loopIndex)
+            .setSentNanos(context.getTaskStartNanos())
+            .setRelayNodeId(hopId == link.nodeId ? context.getNodeId() : hopId);
+    outbox.sendLinkMessage(
+        link.nodeId, hopId, loopIndex, LinkMessage.newBuilder().setProbe(probe).build());
+  }
+
+  private void answerProbe(int originId, LinkProbe probe) {
+    outbox.sendLinkMessage(
+        originId,
+        probe.getRelayNodeId(),
+        probe.getLoopIndex(),
+        LinkMessage.newBuilder().setAnswer(probe).build());
+    Link link = outbox.getLink(originId);
+    if (probe.getRelayNodeId() != originId && link.outage == null) {
+      // If only the direction to originId is cut, this end sees no silence.
+      link.outage = new LinkOutage(context.getTaskStartNanos());
+      link.nextProbeNanos = context.getTaskStartNanos();
+      outbox.monitorLink(link);
+    }
+  }
+
+  private void receiveAnswer(Link link, LinkProbe probe) {
+    long nowNanos = context.getTaskStartNanos();
+    LinkOutage outage = link.outage;
+    if (outage == null || probe.getSentNanos() - outage.startNanos < 0) {
+      return;
+    }
+    if (probe.getRelayNodeId() == context.getNodeId()) {
+      if (nowNanos - outage.directAnswerNanos > ANSWER_TIMEOUT_NANOS) {
+        outage.directAnswerCount = 0;
+      }
+      outage.directAnswerNanos = nowNanos;
+      if (++outage.directAnswerCount >= RECOVERY_ANSWER_COUNT
+          || !hasWorkingDetour(link, nowNanos)) {
+        endOutage(link);
+      }
+      return;
+    }
+    Link relay = outbox.getLink(probe.getRelayNodeId());
+    if (!hasWorkingRelay(outage, nowNanos)) {
+      outage.relay = relay;
+      outage.relayStartNanos = nowNanos;
+      outage.probeCount = 1;
+      link.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    }
+    if (relay.equals(outage.relay)) {
+      outage.relayAnswerNanos = nowNanos;
+    }
+  }
+
+  private static void endOutage(Link link) {
+    link.outage = null;
+    link.detour = null;
+    link.unansweredFrameCount = 0;
+  }
+
+  private static boolean hasWorkingDetour(Link link, long nowNanos) {
+    return link.detour != null && link.outage != null && hasWorkingRelay(link.outage, nowNanos);
+  }
+
+  private static boolean hasWorkingRelay(LinkOutage outage, long nowNanos) {
+    return outage.relay != null && nowNanos - outage.relayAnswerNanos < ANSWER_TIMEOUT_NANOS;
+  }
+}

@@ -1,0 +1,11 @@
+package io.cedarleaf.tx.server.transport;
+
+/**
+ * The ends of a record that travels through other nodes.
+ *
+ * @param flags a combination of the constants of this class
+ */
+public record RecordRoute(int originNodeId, int destinationNodeId, int flags) {
+  /** The next node may pass the record through one more node, if its own link is cut. */
+  public static final int MAY_DETOUR = 1;
+}

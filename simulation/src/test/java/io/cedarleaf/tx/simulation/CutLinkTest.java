@@ -1,0 +1,115 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Saves from the shard of node 0 to a counter on node 1, while the link between them is cut. */
+final class CutLinkTest extends ScriptedTest {
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(10);
+
+  @ParameterizedTest
+  @CsvSource({"3, true, true", "3, true, false", "3, false, true", "9, true, true"})
+  void commitsThroughThirdNodeUntilLinkHeals(int nodeCount, boolean cutsOut, boolean cutsBack) {
+    startCluster(nodeCount, nodeCount);
+    cluster.disableJitter();
+    long healthyNanos = measureSlowestSave(SECOND);
+    assertThat(countEvents("link_detoured")).isZero();
+
+    if (cutsOut) {
+      cluster.getNetwork().blockLink(0, 1);
+    }
+    if (cutsBack) {
+      cluster.getNetwork().blockLink(1, 0);
+    }
+    long electionCount = countEvents("leadership_started");
+    assertThat(measureSlowestSave(SECOND)).isLessThan(Duration.ofMillis(700).toNanos());
+    assertThat(measureSlowestSave(SECOND)).isLessThan(2 * healthyNanos);
+    assertThat(countEvents("leadership_started")).isEqualTo(electionCount);
+    assertThat(cluster.getNode(0).listCutNodeIds()).containsExactly(1);
+    assertThat(cluster.getNode(1).listCutNodeIds()).containsExactly(0);
+    assertThat(cluster.getNode(2).listCutNodeIds()).isEmpty();
+
+    cluster.getNetwork().unblockAllLinks();
+    measureSlowestSave(SECOND);
+    long forwardedCount = countEvents("record_forwarded");
+    measureSlowestSave(SECOND);
+    assertThat(countEvents("record_forwarded")).isEqualTo(forwardedCount);
+    assertThat(cluster.getNode(0).listCutNodeIds()).isEmpty();
+  }
+
+  @Test
+  void findsTheOnlyRelayAndReplacesIt() {
+    startCluster(9, 9);
+    for (int relayId : List.of(7, 4)) {
+      cluster.getNetwork().unblockAllLinks();
+      cluster
+          .getNetwork()
+          .blockLinks(9, (sourceId, targetId) -> sourceId == 1 && targetId != relayId);
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(measureSlowestSave(SECOND)).isLessThan(SECOND.toNanos());
+      assertThat(cluster.getNode(0).listCutNodeIds()).containsExactly(1);
+    }
+    cluster.getNetwork().unblockAllLinks();
+  }
+
+  @Test
+  void failsOverWithoutElectionTimeoutWhenOnlyTheRelaySeesTheRefusal() {
+    startCluster(3, 3);
+    cluster.getNetwork().cutLink(0, 1);
+    measureSlowestSave(SECOND);
+    cluster.getNode(1).kill();
+    cluster.getNode(2).reportNodeDown(1);
+    CompletableFuture<Response> response = cluster.sendRequest(0, createAdd(1));
+    cluster.runFor(Duration.ofMillis(150));
+
+    assertThat(response).isDone();
+    assertCommitted(response.join());
+    cluster.getNode(1).start();
+  }
+
+  @Test
+  void reportsNoCutLinkForStoppedOrPausedNode() {
+    startCluster(3, 3);
+    cluster.getNode(1).setPaused(true);
+    measureSlowestSave(Duration.ofSeconds(2));
+    assertThat(cluster.getNode(0).listCutNodeIds()).isEmpty();
+    cluster.getNode(1).setPaused(false);
+    measureSlowestSave(SECOND);
+
+    assertThat(countEvents("link_detoured")).isZero();
+  }
+
+  private long countEvents(String name) {
+    return cluster.getEventCounts().getOrDefault(name, 0L);
+  }
+
+  /** Starts saves for duration, requires each to commit, and returns the longest latency. */
+  private long measureSlowestSave(Duration duration) {
+    List<CompletableFuture<Long>> latenciesNanos = new ArrayList<>();
+    for (long count = 0; count < duration.dividedBy(SAVE_INTERVAL); count++) {
+      long startNanos = getNowNanos();
+      latenciesNanos.add(
+          client
+              .execute(
+                  createCommit(
+                      0, Steps.add(getKey(0, "counter"), 1), Steps.add(getKey(1, "counter"), 1)))
+              .thenApply(
+                  response -> {
+                    assertCommitted(response);
+                    return getNowNanos() - startNanos;
+                  }));
+      cluster.runFor(SAVE_INTERVAL);
+    }
+    return latenciesNanos.stream().mapToLong(cluster::waitFor).max().orElseThrow();
+  }
+}

@@ -310,3 +310,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 50m
         exp_samples: []
+  - name: one link is cut for five minutes, and another for one scrape
+    interval: 1m
+    input_series:
+      - { series: 'cedartx_cut_link{peer="1",job="cedartx",instance="a"}', values: 1x5 stale }
+      - { series: 'cedartx_cut_link{peer="2",job="cedartx",instance="b"}', values: _ _ 1 stale }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="CedartxLinkCut",instance="a"}', value: 1 }

@@ -74,6 +74,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: CedartxLinkCut
+        expr: cedartx_cut_link > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches node {{ $labels.peer }} only through a third node"}
       - alert: CedartxNodeSlow
         # Without leaders a slow node may seem healthy for a while.
         expr: max_over_time(cedartx_node_slow[10m]) > 0 and avg_over_time(cedartx_node_slow[30m]) > 0.05

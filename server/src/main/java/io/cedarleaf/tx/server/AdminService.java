@@ -41,6 +41,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       List<ReplicaStatus> replicas,
       Map<String, Long> eventCounts,
       boolean draining,
+      List<Integer> cutNodeIds,
       FileScrubber.Progress scrub) {}
 
   private final int nodeId;
@@ -193,7 +194,11 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
     Map<String, Long> counts = new HashMap<>();
     loop.addEventCounts(counts);
     return new LoopStatus(
-        loop.getReplicaStatuses(), counts, loop.isDraining(), loop.getScrubProgress());
+        loop.getReplicaStatuses(),
+        counts,
+        loop.isDraining(),
+        loop.listCutNodeIds(),
+        loop.getScrubProgress());
   }
 
   private static NodeStatus mergeStatus(NodeStatus.Builder status, List<LoopStatus> loops) {
@@ -208,6 +213,11 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
               (name, count) ->
                   status.putEventCounts(name, status.getEventCountsOrDefault(name, 0) + count));
     }
+    loops.stream()
+        .flatMap(loop -> loop.cutNodeIds().stream())
+        .distinct()
+        .sorted()
+        .forEach(status::addCutLinkNodeIds);
     loops.stream()
         .flatMap(loop -> loop.replicas().stream())
         .sorted(Comparator.comparingInt(ReplicaStatus::getGroup))

@@ -35,6 +35,10 @@ final class DemotionScenarios {
     long demotionCount =
         run.fetchEventCount(NODE_A, "voter_demoted") + run.fetchEventCount(NODE_C, "voter_demoted");
     run.addFinding(demotionCount == 0, "%d voters were demoted behind the cut link", demotionCount);
+    run.addFinding(
+        cluster.fetchStatus().problems().stream()
+            .anyMatch(problem -> problem.startsWith("Cut links between nodes: 0 and 2.")),
+        "status names the cut link");
     long committedCount =
         run.executeOnShards(shard -> createAddToAllShards(run.createAdd(shard))).stream()
             .filter(ScenarioRun::isCommitted)

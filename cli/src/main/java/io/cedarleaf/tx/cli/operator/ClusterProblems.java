@@ -1,10 +1,15 @@
 package io.cedarleaf.tx.cli.operator;
 
+import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Describes the problems of a cluster, each with its remedy. */
@@ -15,7 +20,8 @@ final class ClusterProblems {
 
   private ClusterProblems() {}
 
-  static List<String> findProblems(List<NodeSummary> nodes, List<GroupSummary> groups) {
+  static List<String> findProblems(
+      List<NodeSummary> nodes, List<GroupSummary> groups, Map<Integer, NodeStatus> statuses) {
     List<String> problems = new ArrayList<>();
     for (NodeSummary node : nodes) {
       String subject = "Node %d (%s) ".formatted(node.nodeId(), node.address());
@@ -44,6 +50,17 @@ final class ClusterProblems {
       problems.add(
           "%d more nodes are down, starting, recovering or slow; 'cedartx status --nodes' lists them."
               .formatted(omittedCount));
+    }
+    List<String> cutLinks = listCutLinks(statuses);
+    if (!cutLinks.isEmpty()) {
+      problems.add(
+          ("Cut links between nodes: %s%s. Their traffic goes through a third node. Check the"
+                  + " network and the firewalls between their peer addresses.")
+              .formatted(
+                  cutLinks.stream().limit(MAX_NODE_PROBLEM_COUNT).collect(Collectors.joining(", ")),
+                  cutLinks.size() > MAX_NODE_PROBLEM_COUNT
+                      ? ", and %d more".formatted(cutLinks.size() - MAX_NODE_PROBLEM_COUNT)
+                      : ""));
     }
     groups.stream()
         .filter(group -> group.leaderId() == null && !group.inconsistent())
@@ -85,6 +102,19 @@ final class ClusterProblems {
               .formatted(formatGroups(restoringGroups, groups.size() - 1)));
     }
     return problems;
+  }
+
+  /** Names each link once, whichever of its ends reports it. */
+  private static List<String> listCutLinks(Map<Integer, NodeStatus> statuses) {
+    Set<String> links = new LinkedHashSet<>();
+    new TreeMap<>(statuses)
+        .forEach(
+            (nodeId, status) -> {
+              for (int peerId : status.getCutLinkNodeIdsList()) {
+                links.add(Math.min(nodeId, peerId) + " and " + Math.max(nodeId, peerId));
+              }
+            });
+    return List.copyOf(links);
   }
 
   private static String explainStall(GroupSummary group, List<NodeSummary> nodes) {

@@ -179,7 +179,7 @@ public record ClusterStatus(
         nodes,
         groups.subList(0, map.getShardsCount()),
         groups.getLast(),
-        ClusterProblems.findProblems(nodes, groups));
+        ClusterProblems.findProblems(nodes, groups, statuses));
   }
 
   static boolean isLostOrDamaged(ReplicaStatus replica) {

@@ -97,3 +97,6 @@ with no client error. The two changes were not measured apart.
 A model that did not write the change reviewed the 8 s rule above. It is weaker than the check that it replaced: the
 simulation no longer shows that moves end while load continues. No safety check changed, and the drills and the growth on
 real machines do end under load.
+
+The rule now applies only if a replica's window is below 1,000 bytes (four messages of 200), one configuration in nine.
+In all others the moves must end under load again, and did so in seeds 1 to 600.

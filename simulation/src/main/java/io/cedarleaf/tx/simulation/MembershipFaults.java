@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import java.time.Duration;
 import java.util.Set;
@@ -20,6 +21,12 @@ final class MembershipFaults {
   private static final Duration TRUST_INTERVAL = Duration.ofSeconds(3);
   private static final Duration LOADED_SETTLING_DURATION = Duration.ofSeconds(8);
   private static final int MIN_NODE_COUNT = 3;
+
+  /**
+   * With less in flight, a learner catches up no faster than the load writes, and is rightly never
+   * promoted. Only then may the moves end after the load.
+   */
+  private static final int MIN_LOADED_WINDOW_BYTES = 1_000;
 
   private final SimulatedCluster cluster;
   private final DataLossBudget budget;
@@ -44,10 +51,11 @@ final class MembershipFaults {
   void finishFaults(Runnable stopLoad) {
     stopped = true;
     operator.joinSpareNodes();
-    // With the smallest message limits a learner catches up no faster than the load writes, and is
-    // rightly never promoted. So the moves need not end before the load does.
-    cluster.runFor(LOADED_SETTLING_DURATION);
-    stopLoad.run();
+    RaftOptions raft = cluster.getConfig().options().raft();
+    if ((long) raft.maxMessageBytes() * raft.maxInflightMessages() < MIN_LOADED_WINDOW_BYTES) {
+      cluster.runFor(LOADED_SETTLING_DURATION);
+      stopLoad.run();
+    }
     operator.waitUntilSettled();
     if (cluster.getConfig().replicaCount() == 1 && cluster.getMembers().size() >= MIN_NODE_COUNT) {
       cluster.waitUntil("every group has three voters", this::hasGrown);

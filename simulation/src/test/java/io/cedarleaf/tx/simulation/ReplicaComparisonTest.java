@@ -219,6 +219,29 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  void leaderServesInNewTermAfterItsQuarantine() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(0, 0, "wrong");
+    // Without reports, the leader finds no successor.
+    cluster.getNetwork().dropMessages(Envelope.matching(ReplicaReport.class, _ -> true));
+    cluster.runFor(SECOND.multipliedBy(3));
+    long term = cluster.getReplicaStatuses(0).getFirst().getTerm();
+    pause.stop();
+    cluster.runUntil(
+        () -> cluster.getEventCounts().getOrDefault(MISMATCH, 0L) > 0, SECOND.multipliedBy(10));
+    pause = dropRequests();
+    cluster.runFor(SECOND);
+    overwriteStoredNote(0, 0, VALUE.toStringUtf8());
+
+    pause.stop();
+    cluster.runFor(SECOND.multipliedBy(10));
+
+    assertThat(cluster.getReplicaStatuses(0))
+        .anyMatch(status -> status.getServing() && status.getTerm() > term);
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 0L);
+  }
+
+  @Test
   void quarantineEndsOnlyAfterTheVerdictsOfAWholePass() {
     MessageRule pause = dropRequests();
     replaceStoredNote(2, 0, "wrong");

@@ -32,6 +32,7 @@ final class Shard implements GroupReplica {
   Shard(
       int shard,
       LoopContext context,
+      LoopScratch scratch,
       Router router,
       TickClient ticks,
       ReplicatedLog log,
@@ -39,10 +40,10 @@ final class Shard implements GroupReplica {
     this.context = context;
     this.log = log;
     this.store = store;
-    this.state = new ShardState(store, context.environment.getBufferPool());
+    this.state = new ShardState(store, context.environment.getBufferPool(), scratch.applier);
     this.leaderFactory =
         term ->
-            new ShardLeader(new Leadership(shard, term, context, router, ticks, log, store, state));
+            new ShardLeader(new Leadership(shard, term, context, router, ticks, log, store, state), scratch);
   }
 
   @Override

@@ -50,10 +50,10 @@ final class ShardLeader {
   /** The last tick did not exceed the read ceiling, and no other is requested yet. */
   private boolean needsFloor;
 
-  ShardLeader(Leadership leadership) {
+  ShardLeader(Leadership leadership, LoopScratch scratch) {
     this.leadership = leadership;
     this.proposers = leadership.proposals::takeProposer;
-    this.validator = new Validator(leadership);
+    this.validator = new Validator(leadership, scratch.validations);
     this.records = new StatusTable(leadership);
     this.resolver = new ParticipantResolver(leadership);
     this.coordinator =
@@ -61,7 +61,7 @@ final class ShardLeader {
     this.settleHandler = new SettleRequestHandler(leadership, records);
     this.stager = new Stager(leadership, records);
     this.participant = new Participant(validator);
-    this.reader = new Reader(validator);
+    this.reader = new Reader(validator, scratch.reads);
     this.sweeper = new Sweeper(validator, coordinator, participant);
     this.maintainer = new Maintainer(leadership);
     this.purger = new OutcomePurger(leadership);
@@ -232,7 +232,6 @@ final class ShardLeader {
   /** No flyweight is in use between tasks. Trimming after each use would reallocate more often. */
   private void releaseScratchMemory() {
     leadership.proposals.releaseScratchMemory();
-    validator.releaseScratchMemory();
     coordinator.releaseScratchMemory();
   }
 

@@ -40,6 +40,7 @@ public final class TransactionService {
   private final Int2ObjectHashMap<GroupReplica> replicas = new Int2ObjectHashMap<>();
   private final UnsafeBuffer receivedBytes = BufferViews.createView();
   private final TransactionMessage receivedMessage = new TransactionMessage();
+  private final LoopScratch scratch = new LoopScratch();
   private final BitSet groupsWithDataLoss = new BitSet();
   private final int[] callCountsByGroup;
 
@@ -58,7 +59,7 @@ public final class TransactionService {
     GroupReplica replica =
         group == Sharding.getMetadataGroup(context.map)
             ? new Oracle(context, log, store)
-            : new Shard(group, context, router, ticks, log, store);
+            : new Shard(group, context, scratch, router, ticks, log, store);
     replicas.put(group, replica);
     return replica;
   }
@@ -158,6 +159,7 @@ public final class TransactionService {
 
   /** Must be called every TICK_INTERVAL_NANOS. */
   public void tick() {
+    scratch.releaseMemory();
     gateway.tick();
     router.tick();
     ticks.tick();

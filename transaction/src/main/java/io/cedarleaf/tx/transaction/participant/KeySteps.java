@@ -60,7 +60,7 @@ final class KeySteps {
 
   private StepReader readStep(int index) {
     int offset = stepOffsets[index];
-    StepReader step = validator.stepReader;
+    StepReader step = validator.scratch.stepReader;
     step.wrap(request.steps, request.stepsOffset + offset, request.stepsLength - offset).next();
     return step;
   }

@@ -88,7 +88,7 @@ public final class Validation implements Waiter {
   Validation(Validator validator) {
     this.validator = validator;
     this.leadership = validator.leadership;
-    this.blockers = validator.blockers;
+    this.blockers = validator.scratch.blockers;
   }
 
   long getDeadlineNanos() {
@@ -131,7 +131,7 @@ public final class Validation implements Waiter {
   }
 
   private StepReader readSteps() {
-    return validator.stepReader.wrap(request.steps, request.stepsOffset, request.stepsLength);
+    return validator.scratch.stepReader.wrap(request.steps, request.stepsOffset, request.stepsLength);
   }
 
   private Listener takeListener() {
@@ -259,7 +259,7 @@ public final class Validation implements Waiter {
     if (failOnConflicts(true) || failOnExpiredSnapshot()) {
       return;
     }
-    EffectWriter effects = validator.effects;
+    EffectWriter effects = validator.scratch.effects;
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);
       Outcome.Builder abort = steps.addEffects(effects);
@@ -358,7 +358,7 @@ public final class Validation implements Waiter {
   }
 
   private boolean failOnConflicts(boolean settled) {
-    List<Conflict> conflicts = validator.conflicts;
+    List<Conflict> conflicts = validator.scratch.conflicts;
     KeyState contendedKey = null;
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);

@@ -19,27 +19,18 @@ public final class Validator {
   public final ClaimTable claims;
   public final Settler settler;
   public final RerunQueue reruns;
-
-  // Shared by all validations. None keeps their content during a wait.
-  final StepReader stepReader = new StepReader();
-  final EffectWriter effects = new EffectWriter();
-  final List<Claim> blockers = new ArrayList<>();
-  final List<Conflict> conflicts = new ArrayList<>();
+  final ValidationScratch scratch;
 
   /** A validation that ended within its call, so that nothing else refers to it. */
   private @Nullable Validation freeValidation;
 
-  public Validator(Leadership leadership) {
+  public Validator(Leadership leadership, ValidationScratch scratch) {
+    this.scratch = scratch;
     this.leadership = leadership;
     this.keys = new KeyCache(leadership);
     this.claims = new ClaimTable(leadership, keys);
     this.settler = new Settler(leadership, claims);
     this.reruns = new RerunQueue(leadership, keys, claims);
-  }
-
-  public void releaseScratchMemory() {
-    stepReader.clear();
-    effects.trimCapacity();
   }
 
   /**

@@ -61,7 +61,7 @@ final class KeyRead extends SnapshotRead {
 
   @Override
   void readRecords() {
-    ResultWriter result = reader.resultWriter;
+    ResultWriter result = reader.scratch.resultWriter;
     result.beginResult(getSnapshot());
     for (KeyListReader keys = listKeys(); keys.next(); ) {
       if (result.getLength() > MAX_CACHED_RESULT_BYTES
@@ -154,7 +154,7 @@ final class KeyRead extends SnapshotRead {
   }
 
   private KeyListReader listKeys() {
-    reader.keyList.wrap(read);
-    return reader.keyList;
+    reader.scratch.keyList.wrap(read);
+    return reader.scratch.keyList;
   }
 }

@@ -25,14 +25,13 @@ public final class Reader {
   final Validator validator;
   final Leadership leadership;
   final ReadCeiling ceiling;
-  final KeyListReader keyList = new KeyListReader();
-  final ResultWriter resultWriter = new ResultWriter();
+  final ReadScratch scratch;
 
-  private final ReadCallDecoder call = new ReadCallDecoder();
   private final Map<SnapshotRead, StaleWait> staleWaits = new LinkedHashMap<>();
   private final Map<KeyState, ReadQueue> queues = new LinkedHashMap<>();
 
-  public Reader(Validator validator) {
+  public Reader(Validator validator, ReadScratch scratch) {
+    this.scratch = scratch;
     this.validator = validator;
     this.leadership = validator.leadership;
     this.ceiling = new ReadCeiling(leadership);
@@ -40,7 +39,7 @@ public final class Reader {
 
   /** Handles a READ message. */
   public void startRead(TransactionMessage message, Responder responder) {
-    call.wrap(message.getBuffer(), message.getBodyOffset(), call.sbeBlockLength(), 0);
+    ReadCallDecoder call = scratch.call.wrap(message.getBuffer(), message.getBodyOffset(), ReadCallDecoder.BLOCK_LENGTH, 0);
     leadership.ticks.learnTick(call.knownTick());
     new KeyRead(this, EncodedRead.decodeCall(call), call.timeoutMillis(), responder).start();
   }
@@ -73,8 +72,6 @@ public final class Reader {
   }
 
   public void tick() {
-    keyList.clear();
-    resultWriter.trimCapacity();
     if (!queues.isEmpty()) {
       queues.values().removeIf(this::releaseIfEmpty);
     }

@@ -20,10 +20,8 @@ import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Reads the commands that an {@link EntryWriter} wrote, in place, and applies them. */
-final class EntryApplier {
-  private final ShardState state;
-  private final ShardStore store;
+/** Reads the commands that an {@link EntryWriter} wrote, in place, and applies them to any shard of one loop. */
+public final class EntryApplier {
   private final UnsafeBuffer buffer = BufferViews.createView();
   private final CommandHeaderDecoder header = new CommandHeaderDecoder();
   private final ValidateCommandDecoder validation = new ValidateCommandDecoder();
@@ -39,13 +37,9 @@ final class EntryApplier {
   /** The end of the command that was applied last. */
   private int nextOffset;
 
-  EntryApplier(ShardState state, ShardStore store) {
-    this.state = state;
-    this.store = store;
-  }
-
   /** See {@link ShardState#applyEntry}. */
   void applyEntry(
+ ShardState state,
       long index,
       DirectBuffer source,
       int offset,
@@ -64,7 +58,7 @@ final class EntryApplier {
           header.wrap(buffer, nextOffset, CommandHeaderDecoder.BLOCK_LENGTH, 0).commandType();
       int messageOffset = header.limit();
       long messagePosition = EffectList.advancePosition(logPosition, messageOffset);
-      if (applyCommand(index, type, messageOffset, messagePosition)) {
+      if (applyCommand(state, index, type, messageOffset, messagePosition)) {
         proposers.get().onApplied(index);
       } else {
         proposers.get().onExpired();
@@ -74,7 +68,7 @@ final class EntryApplier {
   }
 
   /** Returns false if the command has an expired ID. logPosition is that of offset. */
-  private boolean applyCommand(long index, CommandType type, int offset, long logPosition) {
+  private boolean applyCommand(ShardState state, long index, CommandType type, int offset, long logPosition) {
     switch (type) {
       case VALIDATE -> {
         validation.wrap(buffer, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0);
@@ -87,7 +81,7 @@ final class EntryApplier {
         state.applyResolution(resolution);
       }
       case COMMIT -> {
-        return applyCommit(offset, logPosition);
+        return applyCommit(state, offset, logPosition);
       }
       case WATERMARK -> {
         nextOffset =
@@ -98,7 +92,7 @@ final class EntryApplier {
         int keyLength = fold.wrap(buffer, offset, FoldCommandDecoder.BLOCK_LENGTH, 0).skipKey();
         nextOffset = fold.limit();
         key.wrap(buffer, nextOffset - keyLength, keyLength);
-        store.foldCounter(key, fold.timestamp(), fold.total());
+        state.store.foldCounter(key, fold.timestamp(), fold.total());
       }
       case PROTOBUF -> {
         protobuf.wrap(buffer, offset, ProtobufCommandDecoder.BLOCK_LENGTH, 0);
@@ -119,7 +113,7 @@ final class EntryApplier {
         : ProtoBuffers.parseMessage(Command.parser(), buffer, offset, length);
   }
 
-  private boolean applyCommit(int offset, long logPosition) {
+  private boolean applyCommit(ShardState state, int offset, long logPosition) {
     commit.wrap(buffer, offset, CommitCommandDecoder.BLOCK_LENGTH, 0);
     participants.reset(commit.attemptTerm(), commit.attemptSequence());
     for (CommitCommandDecoder.ParticipantsDecoder participant : commit.participants()) {
@@ -135,7 +129,7 @@ final class EntryApplier {
     effects
         .wrap(buffer, effectsOffset, effectsLength)
         .writeRows(
-            store, commit.commitTimestamp(), commit.idHigh(), commit.idLow(), effectsPosition);
+            state.store, commit.commitTimestamp(), commit.idHigh(), commit.idLow(), effectsPosition);
     return true;
   }
 }

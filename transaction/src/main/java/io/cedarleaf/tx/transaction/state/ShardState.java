@@ -38,6 +38,7 @@ public final class ShardState {
   public final MaintenanceTable maintenance;
   public final AbortDetailTable abortDetails;
   final StagedStepBuffer stagedSteps;
+  final ShardStore store;
 
   private final List<StagingTable> tables = List.of(stagedIntents, openRecords);
   private final EntryApplier applier;
@@ -45,7 +46,6 @@ public final class ShardState {
   /** Rows of format 1, which the next checkpoint replaces. */
   private final List<StateRow> convertedRows = new ArrayList<>();
 
-  private final ShardStore store;
   private final BufferPool pool;
   private long horizon;
   private long tombstoneHorizon;
@@ -53,10 +53,10 @@ public final class ShardState {
   private long readCeiling;
   private long finishCount;
 
-  public ShardState(ShardStore store, BufferPool pool) {
+  public ShardState(ShardStore store, BufferPool pool, EntryApplier applier) {
     this.store = store;
     this.pool = pool;
-    this.applier = new EntryApplier(this, store);
+    this.applier = applier;
     this.validatedIntents = new IntentTable(store, pool);
     this.maintenance = new MaintenanceTable(store);
     this.abortDetails = new AbortDetailTable(store, maintenance);
@@ -123,12 +123,12 @@ public final class ShardState {
     if (buffer.getByte(offset) == Format1Migration.FIRST_ENTRY_BYTE) {
       applyConvertedEntry(index, new Format1Migration().convertEntry(buffer, offset, length));
     } else {
-      applier.applyEntry(index, buffer, offset, length, logPosition, proposers);
+      applier.applyEntry(this, index, buffer, offset, length, logPosition, proposers);
     }
   }
 
   void applyConvertedEntry(long index, DirectBuffer entry) {
-    applier.applyEntry(
+    applier.applyEntry(this,
         index, entry, 0, entry.capacity(), ValueSlice.NO_LOG_POSITION, () -> Proposer.NONE);
   }
 

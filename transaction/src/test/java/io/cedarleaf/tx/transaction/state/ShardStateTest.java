@@ -103,7 +103,7 @@ class ShardStateTest {
                     }
                     return null;
                   }),
-          new BufferPool(/* poisonsMemory= */ true));
+          new BufferPool(/* poisonsMemory= */ true), new EntryApplier());
   private final EntryWriter entry = new EntryWriter();
 
   @Test

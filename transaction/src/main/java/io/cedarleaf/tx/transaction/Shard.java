@@ -43,7 +43,8 @@ final class Shard implements GroupReplica {
     this.state = new ShardState(store, context.environment.getBufferPool(), scratch.applier);
     this.leaderFactory =
         term ->
-            new ShardLeader(new Leadership(shard, term, context, router, ticks, log, store, state), scratch);
+            new ShardLeader(
+                new Leadership(shard, term, context, router, ticks, log, store, state), scratch);
   }
 
   @Override

@@ -56,8 +56,7 @@ final class ShardLeader {
     this.validator = new Validator(leadership, scratch.validations);
     this.records = new StatusTable(leadership);
     this.resolver = new ParticipantResolver(leadership);
-    this.coordinator =
-        new Coordinator(leadership, records, validator, validator.keys, validator.claims, resolver);
+    this.coordinator = new Coordinator(leadership, records, validator, validator.claims, resolver);
     this.settleHandler = new SettleRequestHandler(leadership, records);
     this.stager = new Stager(leadership, records);
     this.participant = new Participant(validator);
@@ -238,5 +237,6 @@ final class ShardLeader {
   void finishTurn() {
     reader.finishTurn();
     validator.settler.finishTurn();
+    validator.keys.finishTurn();
   }
 }

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.participant.Validation;
 import io.cedarleaf.tx.transaction.participant.ValidationRequest;
 import io.cedarleaf.tx.transaction.participant.Validator;
@@ -19,6 +21,7 @@ import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.SettleCallDecoder.QueriesDecoder;
@@ -29,7 +32,9 @@ import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.ParticipantList;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.timestamp.TickWaiter;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.agrona.MutableDirectBuffer;
@@ -133,6 +138,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private final CommitRequestState request;
   private final StepGroups steps;
   private final long priority;
+  private final List<KeyState> homeKeys = new ArrayList<>(1);
 
   private State state = State.WAITING;
   private @Nullable ParticipantCall firstParticipant;
@@ -208,6 +214,30 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   void start() {
     fetchTick();
     startAttempt();
+    if (homeGroupStart != NO_GROUP) {
+      retainHomeKeys();
+    }
+  }
+
+  /** Loads the keys of the home steps while the participants validate theirs. */
+  private void retainHomeKeys() {
+    for (int position = homeGroupStart, end = steps.findGroupEnd(homeGroupStart);
+        position < end;
+        position++) {
+      StepReader step = steps.readStep(position, shared.stepReader);
+      if (step.getOperation() != Operation.STAGED && step.getOperation() != Operation.CHECK_RANGE) {
+        KeyState key = validator.keys.getKey(step.getKey());
+        validator.keys.retainKey(key);
+        validator.keys.prefetchHead(key);
+        homeKeys.add(key);
+      }
+    }
+  }
+
+  private void releaseHomeKeys() {
+    while (!homeKeys.isEmpty()) {
+      validator.keys.releaseKey(homeKeys.removeLast());
+    }
   }
 
   private void fetchTick() {
@@ -313,6 +343,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     records.markProposed(status);
     homeIntent =
         claims.addHomeIntent(status.idHigh, status.idLow, priority, commitTimestamp, effects);
+    releaseHomeKeys();
     leadership
         .proposals
         .propose(this)
@@ -433,6 +464,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
 
   void cancel() {
     endAttempt(State.CANCELLED);
+    releaseHomeKeys();
   }
 
   /** Aborts the transaction on request if it has not finished by abortNanos. */

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.transaction.participant.ValidationRequest;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallEncoder;
 import io.cedarleaf.tx.transaction.sbe.ValidatedReplyDecoder;
@@ -13,6 +14,7 @@ final class CommitContext {
   final ValidatedReplyDecoder validatedDecoder = new ValidatedReplyDecoder();
   final ValidationRequest homeRequest = new ValidationRequest();
   final UnsafeBuffer homeSteps = new UnsafeBuffer();
+  final StepReader stepReader = new StepReader();
   final ParticipantList participantList = new ParticipantList();
 
   /** One counter numbers all attempts of this term, so that none is ever reused. */

@@ -12,7 +12,6 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
-import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.Responder;
@@ -38,26 +37,21 @@ public final class Coordinator {
   private final LoopContext context;
   private final StatusTable records;
   private final Validator validator;
-  private final KeyCache keys;
   private final ClaimTable claims;
   private final ParticipantResolver resolver;
   private final CommitContext commitContext;
   private final StagedValueCharges stagedValueCharges;
 
-  private final StepReader stepReader = new StepReader();
-
   public Coordinator(
       Leadership leadership,
       StatusTable records,
       Validator validator,
-      KeyCache keys,
       ClaimTable claims,
       ParticipantResolver resolver) {
     this.leadership = leadership;
     this.context = leadership.context;
     this.records = records;
     this.validator = validator;
-    this.keys = keys;
     this.claims = claims;
     this.resolver = resolver;
     this.stagedValueCharges = new StagedValueCharges(context.environment.getMemoryBudget());
@@ -77,11 +71,6 @@ public final class Coordinator {
         };
     for (StepReader step = readSteps(commit); step.next(); request.stepCount++) {
       request.clientTimestamp = Math.max(request.clientTimestamp, step.getConditionTimestamp());
-      if (step.getOperation() != Operation.STAGED
-          && step.getOperation() != Operation.CHECK_RANGE
-          && getShard(step) == leadership.shard) {
-        keys.prefetchHead(keys.getKey(step.getKey()));
-      }
     }
     request.fingerprint = context.digester.computeFingerprint(readSteps(commit));
     records.loadRecord(commit.idHigh, commit.idLow, request);
@@ -96,12 +85,12 @@ public final class Coordinator {
   }
 
   public void releaseScratchMemory() {
-    stepReader.clear();
+    commitContext.stepReader.clear();
     BufferViews.clearView(commitContext.homeSteps);
   }
 
   private StepReader readSteps(EncodedCommit commit) {
-    return stepReader.wrap(commit.getSteps(), 0, commit.getSteps().capacity());
+    return commitContext.stepReader.wrap(commit.getSteps(), 0, commit.getSteps().capacity());
   }
 
   private int getShard(StepReader step) {

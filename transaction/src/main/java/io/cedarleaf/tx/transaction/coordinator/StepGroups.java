@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.coordinator;
 
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -41,6 +42,12 @@ final class StepGroups {
 
   int getShard(int position) {
     return sortKeys[position] / Limits.MAX_STEP_COUNT;
+  }
+
+  /** Returns reader, at the step with position. */
+  StepReader readStep(int position, StepReader reader) {
+    reader.wrap(steps, getOffset(position), getEndOffset(position) - getOffset(position)).next();
+    return reader;
   }
 
   /** Returns the position after the group that starts at groupStart. */

@@ -101,7 +101,7 @@ public final class Intent extends Claim implements Proposer {
   /** Returns whether a key of this intent has another claim, which suggests that it is hot. */
   public boolean isContended() {
     for (KeyUse use = firstUse; use != null; use = use.next) {
-      if (use.key.getUses().size() > 1) {
+      if (use.key.getUseCount() > 1) {
         return true;
       }
     }

@@ -12,60 +12,59 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's {@link KeyState} objects for the keys in use. An evicted object serves another key.
  */
 public final class KeyCache {
-  private static final int MAX_POOLED_KEY_COUNT = 256;
-  private static final float LOAD_FACTOR = 0.3f;
-
   private final Leadership leadership;
-  private final Object2ObjectHashMap<EncodedKey, KeyState> activeKeys =
-      new Object2ObjectHashMap<>(64, LOAD_FACTOR);
+  private final KeyStatePool pool;
+  private final KeyTable activeKeys = new KeyTable();
 
-  /** The keys that were added or became unused since the last tick, and unused hot counters. */
-  private final ArrayDeque<KeyState> evictionQueue = new ArrayDeque<>();
+  /** The keys that became unused in this turn. Later, their eviction would miss the cache. */
+  private final ArrayDeque<KeyState> releasedKeys = new ArrayDeque<>();
 
-  private final ArrayDeque<KeyState> freeStates = new ArrayDeque<>();
+  /** The counters that became unused since the last tick, and unused hot ones. */
+  private final ArrayDeque<KeyState> releasedCounters = new ArrayDeque<>();
 
-  public KeyCache(Leadership leadership) {
+  public KeyCache(Leadership leadership, KeyStatePool pool) {
     this.leadership = leadership;
+    this.pool = pool;
   }
 
-  /** Returns the state of a key that is in use or was until the last tick. */
+  /** Returns the state of a key that is in use, or is not evicted yet. */
   public @Nullable KeyState findKey(EncodedKey key) {
-    return activeKeys.get(key);
+    return activeKeys.findState(key, key.hashCode());
   }
 
   /** Returns the keys that have a claim and satisfy filter, in one pass over all keys in use. */
   public List<KeyState> findClaimedKeys(Predicate<EncodedKey> filter) {
     List<KeyState> found = new ArrayList<>();
-    for (KeyState state : activeKeys.values()) {
-      if (!state.getUses().isEmpty() && filter.test(state.key)) {
-        found.add(state);
-      }
-    }
+    activeKeys.forEachState(
+        state -> {
+          if (state.getUseCount() > 0 && filter.test(state.key)) {
+            found.add(state);
+          }
+        });
     return found;
   }
 
-  /** The result is valid until the next tick, and for as long as it is retained or has a claim. */
+  /** The caller must retain the result at once, or add a claim on it. */
   public KeyState getKey(EncodedKey key) {
-    KeyState state = activeKeys.get(key);
-    return state != null ? state : activateKey(key);
+    int hash = key.hashCode();
+    KeyState state = activeKeys.findState(key, hash);
+    return state != null ? state : activateKey(key, hash);
   }
 
-  private KeyState activateKey(EncodedKey key) {
-    KeyState state = freeStates.isEmpty() ? new KeyState() : freeStates.removeLast();
-    state.assignKey(key);
+  private KeyState activateKey(EncodedKey key, int hash) {
+    KeyState state = pool.acquireState();
+    state.assignKey(key, hash);
     Head head = leadership.store.findHead(key);
     if (head != null) {
       state.setHead(head);
     }
-    activeKeys.put(state.key, state);
-    queueEviction(state);
+    activeKeys.addState(state);
     return state;
   }
 
@@ -73,47 +72,47 @@ public final class KeyCache {
     state.referenceCount++;
   }
 
+  /** state stays valid until the end of the present task. */
   public void releaseKey(KeyState state) {
-    if (--state.referenceCount == 0) {
-      queueEviction(state);
+    if (--state.referenceCount == 0 && !state.isQueuedForEviction) {
+      state.isQueuedForEviction = true;
+      releasedKeys.add(state);
     }
   }
 
-  private void queueEviction(KeyState state) {
-    if (!state.isQueuedForEviction) {
-      state.isQueuedForEviction = true;
-      evictionQueue.add(state);
+  public void finishTurn() {
+    while (!releasedKeys.isEmpty()) {
+      KeyState state = releasedKeys.remove();
+      if (state.referenceCount > 0) {
+        state.isQueuedForEviction = false;
+      } else if (state.counter != null) {
+        releasedCounters.add(state);
+      } else {
+        evictKey(state);
+      }
     }
   }
 
   public void tick() {
-    for (int count = evictionQueue.size(); count > 0; count--) {
-      KeyState state = evictionQueue.remove();
-      state.isQueuedForEviction = false;
-      if (state.referenceCount == 0) {
+    for (int count = releasedCounters.size(); count > 0; count--) {
+      KeyState state = releasedCounters.remove();
+      if (state.referenceCount > 0) {
+        state.isQueuedForEviction = false;
+      } else if (state.counter != null && state.counter.isHot(leadership.ticks.getNewestTick())) {
+        // The store's index has only the newest total.
+        releasedCounters.add(state);
+      } else {
         evictKey(state);
       }
-    }
-    // A large transaction must not slow down every later search of a range.
-    if (activeKeys.capacity() > 16 * Math.max(activeKeys.size(), MAX_POOLED_KEY_COUNT)) {
-      activeKeys.compact();
     }
   }
 
   private void evictKey(KeyState state) {
-    // The store's index has only the newest total.
-    if (state.counter != null && state.counter.isHot(leadership.ticks.getNewestTick())) {
-      queueEviction(state);
-      return;
-    }
     if (state.unfoldedCount >= leadership.context.options.foldDeltaCount()) {
       proposeFold(state, new Total(state.version, state.getTotal()), 0);
     }
-    activeKeys.remove(state.key);
-    state.clear();
-    if (freeStates.size() < MAX_POOLED_KEY_COUNT) {
-      freeStates.add(state);
-    }
+    activeKeys.removeState(state);
+    pool.releaseState(state);
   }
 
   /** No add may commit at or below base. remainingCount adds are above it. */

@@ -1,22 +1,27 @@
 package io.cedarleaf.tx.transaction.intent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one key: its newest committed state, and the claims on it. */
-@SuppressWarnings("EnumOrdinal") // useCounts is never stored or sent.
 public final class KeyState {
   private static final int MAX_RETAINED_KEY_BYTES = 128;
   private static final int MAX_RETAINED_USE_COUNT = 16;
 
   public final EncodedKey key = new EncodedKey();
   private final ScratchBuffer keyBytes = new ScratchBuffer(MAX_RETAINED_KEY_BYTES);
+
+  // For the KeyTable.
+  int hash;
+  @Nullable KeyState nextInBucket;
 
   /** kind, version and counter are meaningful only if this is set. */
   public boolean loaded;
@@ -42,21 +47,28 @@ public final class KeyState {
   /** This key's index among the keys of the validation that looked it up last. */
   public int validationIndex;
 
-  /** The object that counter refers to while the key is a counter. */
-  private final Counter reusedCounter = new Counter();
+  /** The object that counter last referred to. */
+  private @Nullable Counter reusedCounter;
 
-  private final ArrayList<KeyUse> uses = new ArrayList<>();
-  private int peakUseCount;
+  private boolean hasUsedCounter;
 
-  /** The number of uses by the ordinal of their access. */
-  private final int[] useCounts = new int[Access.values().length];
+  /** The first useCount elements are set. */
+  private @Nullable KeyUse[] uses = new KeyUse[2];
+
+  private int useCount;
+
+  // The number of uses with each access that is compatible with itself.
+  private int checkCount;
+  private int addCount;
+  private int appendCount;
 
   /** Sums of the intents' deltas. They may wrap; added to the total, they give the exact bound. */
   private long positiveDeltaSum;
 
   private long negativeDeltaSum;
 
-  void assignKey(EncodedKey source) {
+  void assignKey(EncodedKey source, int sourceHash) {
+    hash = sourceHash;
     keyBytes.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
     key.wrap(keyBytes, 0, source.getLength());
   }
@@ -64,45 +76,64 @@ public final class KeyState {
   /** Forgets the key, which has no use. Less than 1 KiB remains. */
   void clear() {
     keyBytes.trimCapacity();
-    if (peakUseCount > MAX_RETAINED_USE_COUNT) {
-      uses.trimToSize();
+    if (uses.length > MAX_RETAINED_USE_COUNT) {
+      uses = new KeyUse[MAX_RETAINED_USE_COUNT];
     }
-    peakUseCount = 0;
     key.wrap(keyBytes, 0, 0);
     setHead(Head.NEVER_WRITTEN);
-    reusedCounter.reset(0, 0);
+    if (hasUsedCounter) {
+      resetCounter(0, 0);
+      hasUsedCounter = false;
+    }
     loaded = false;
     readTimestamp = 0;
+    isQueuedForEviction = false;
   }
 
+  /** The result is valid until a use is added or removed. */
+  @SuppressWarnings("NullAway") // The elements are set.
   public List<KeyUse> getUses() {
-    return uses;
+    return Arrays.asList(uses).subList(0, useCount);
+  }
+
+  public int getUseCount() {
+    return useCount;
   }
 
   /** Returns whether access is compatible with every use, without a search through them. */
   public boolean isCompatible(Access access) {
-    return uses.isEmpty()
-        || (access.isCompatible(access) && useCounts[access.ordinal()] == uses.size());
+    return useCount
+        == switch (access) {
+          case CHECK -> checkCount;
+          case ADD -> addCount;
+          case APPEND -> appendCount;
+          case EXCLUSIVE -> 0;
+        };
   }
 
   void addUse(KeyUse use) {
-    use.index = uses.size();
-    uses.add(use);
-    peakUseCount = Math.max(peakUseCount, uses.size());
+    if (useCount == uses.length) {
+      uses = Arrays.copyOf(uses, 2 * useCount);
+    }
+    use.index = useCount;
+    uses[useCount++] = use;
     countUse(use, 1);
   }
 
   void removeUse(KeyUse use) {
-    KeyUse last = uses.removeLast();
-    if (last.index != use.index) {
+    if (--useCount != use.index) {
+      KeyUse last = requireNonNull(uses[useCount]);
       last.index = use.index;
-      uses.set(use.index, last);
+      uses[use.index] = last;
     }
+    uses[useCount] = null;
     countUse(use, -1);
   }
 
   private void countUse(KeyUse use, int sign) {
-    useCounts[use.access.ordinal()] += sign;
+    checkCount += use.access == Access.CHECK ? sign : 0;
+    addCount += use.access == Access.ADD ? sign : 0;
+    appendCount += use.access == Access.APPEND ? sign : 0;
     positiveDeltaSum += sign * Math.max(use.delta, 0);
     negativeDeltaSum += sign * Math.min(use.delta, 0);
   }
@@ -123,7 +154,15 @@ public final class KeyState {
     kind = head.kind();
     version = head.version();
     unfoldedCount = kind == RecordKind.COUNTER ? head.unfoldedCount() : 0;
-    counter = kind == RecordKind.COUNTER ? reusedCounter.reset(version, head.total()) : null;
+    counter = kind == RecordKind.COUNTER ? resetCounter(version, head.total()) : null;
+  }
+
+  private Counter resetCounter(long baseVersion, long total) {
+    if (reusedCounter == null) {
+      reusedCounter = new Counter();
+    }
+    hasUsedCounter = true;
+    return reusedCounter.reset(baseVersion, total);
   }
 
   /** A load in progress includes the write. */
@@ -139,7 +178,7 @@ public final class KeyState {
       return;
     }
     if (counter == null) {
-      counter = reusedCounter.reset(0, 0);
+      counter = resetCounter(0, 0);
     }
     unfoldedCount++;
     counter.addDelta(commitTimestamp, delta);

@@ -131,7 +131,8 @@ public final class Validation implements Waiter {
   }
 
   private StepReader readSteps() {
-    return validator.scratch.stepReader.wrap(request.steps, request.stepsOffset, request.stepsLength);
+    return validator.scratch.stepReader.wrap(
+        request.steps, request.stepsOffset, request.stepsLength);
   }
 
   private Listener takeListener() {

@@ -1,15 +1,9 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import io.cedarleaf.tx.api.proto.Conflict;
-import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.intent.KeyCache;
 import io.cedarleaf.tx.transaction.intent.Settler;
-import io.cedarleaf.tx.transaction.runtime.StepReader;
-import io.cedarleaf.tx.transaction.state.EffectWriter;
 import io.cedarleaf.tx.transaction.state.Leadership;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a leader that validations work on. */
@@ -27,7 +21,7 @@ public final class Validator {
   public Validator(Leadership leadership, ValidationScratch scratch) {
     this.scratch = scratch;
     this.leadership = leadership;
-    this.keys = new KeyCache(leadership);
+    this.keys = new KeyCache(leadership, scratch.keyStates);
     this.claims = new ClaimTable(leadership, keys);
     this.settler = new Settler(leadership, claims);
     this.reruns = new RerunQueue(leadership, keys, claims);

@@ -37,7 +37,7 @@ final class ReadQueue implements Waiter {
 
   /** May return true for a read that is not blocked; a queue then releases it in the same turn. */
   static boolean mayBeBlocked(KeyState key, long snapshot) {
-    if (key.getUses().size() > MAX_SCANNED_USE_COUNT) {
+    if (key.getUseCount() > MAX_SCANNED_USE_COUNT) {
       return true;
     }
     for (KeyUse use : key.getUses()) {

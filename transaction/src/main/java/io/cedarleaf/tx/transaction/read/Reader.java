@@ -6,7 +6,6 @@ import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
-import io.cedarleaf.tx.transaction.runtime.KeyListReader;
 import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.ArrayList;
@@ -39,7 +38,9 @@ public final class Reader {
 
   /** Handles a READ message. */
   public void startRead(TransactionMessage message, Responder responder) {
-    ReadCallDecoder call = scratch.call.wrap(message.getBuffer(), message.getBodyOffset(), ReadCallDecoder.BLOCK_LENGTH, 0);
+    ReadCallDecoder call =
+        scratch.call.wrap(
+            message.getBuffer(), message.getBodyOffset(), ReadCallDecoder.BLOCK_LENGTH, 0);
     leadership.ticks.learnTick(call.knownTick());
     new KeyRead(this, EncodedRead.decodeCall(call), call.timeoutMillis(), responder).start();
   }

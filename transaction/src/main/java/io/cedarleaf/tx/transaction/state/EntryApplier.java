@@ -6,7 +6,6 @@ import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.sbe.CommandHeaderDecoder;
 import io.cedarleaf.tx.transaction.sbe.CommandType;
@@ -20,7 +19,10 @@ import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Reads the commands that an {@link EntryWriter} wrote, in place, and applies them to any shard of one loop. */
+/**
+ * Reads the commands that an {@link EntryWriter} wrote, in place, and applies them to any shard of
+ * one loop.
+ */
 public final class EntryApplier {
   private final UnsafeBuffer buffer = BufferViews.createView();
   private final CommandHeaderDecoder header = new CommandHeaderDecoder();
@@ -39,7 +41,7 @@ public final class EntryApplier {
 
   /** See {@link ShardState#applyEntry}. */
   void applyEntry(
- ShardState state,
+      ShardState state,
       long index,
       DirectBuffer source,
       int offset,
@@ -68,7 +70,8 @@ public final class EntryApplier {
   }
 
   /** Returns false if the command has an expired ID. logPosition is that of offset. */
-  private boolean applyCommand(ShardState state, long index, CommandType type, int offset, long logPosition) {
+  private boolean applyCommand(
+      ShardState state, long index, CommandType type, int offset, long logPosition) {
     switch (type) {
       case VALIDATE -> {
         validation.wrap(buffer, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0);
@@ -129,7 +132,11 @@ public final class EntryApplier {
     effects
         .wrap(buffer, effectsOffset, effectsLength)
         .writeRows(
-            state.store, commit.commitTimestamp(), commit.idHigh(), commit.idLow(), effectsPosition);
+            state.store,
+            commit.commitTimestamp(),
+            commit.idHigh(),
+            commit.idLow(),
+            effectsPosition);
     return true;
   }
 }

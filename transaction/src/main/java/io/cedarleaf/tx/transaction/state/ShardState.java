@@ -128,8 +128,8 @@ public final class ShardState {
   }
 
   void applyConvertedEntry(long index, DirectBuffer entry) {
-    applier.applyEntry(this,
-        index, entry, 0, entry.capacity(), ValueSlice.NO_LOG_POSITION, () -> Proposer.NONE);
+    applier.applyEntry(
+        this, index, entry, 0, entry.capacity(), ValueSlice.NO_LOG_POSITION, () -> Proposer.NONE);
   }
 
   /** Returns whether a command may write the status record, which an expired ID must not get. */

@@ -103,7 +103,8 @@ class ShardStateTest {
                     }
                     return null;
                   }),
-          new BufferPool(/* poisonsMemory= */ true), new EntryApplier());
+          new BufferPool(/* poisonsMemory= */ true),
+          new EntryApplier());
   private final EntryWriter entry = new EntryWriter();
 
   @Test

@@ -13,8 +13,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The space and the work of the collector under steady overwrites. */
 class BlobCollectorTest extends BlobFixture {
@@ -110,6 +113,48 @@ class BlobCollectorTest extends BlobFixture {
 
     assertThat(store.getRetirementCount()).isGreaterThan(1).isEqualTo(segmentCount);
     assertThat(getEventCount("blob_looked_up")).isEqualTo(lookupCount);
+  }
+
+  @Test
+  void copiesLiveBlobsWithoutLookups() throws IOException {
+    attachLog(logDirectory);
+    WriteBatch deletes = writeReferences(300);
+    var mostDeletes = new WriteBatch();
+    for (int row = 1, position = 0; row <= 300; row++) {
+      if (row % 4 != 0) {
+        mostDeletes.addWrite(deletes, position);
+        liveRows.remove(Long.valueOf(row));
+      }
+      position = deletes.getNextPosition(position);
+    }
+    store.write(mostDeletes);
+    retireSegments();
+    store.flush();
+    store.getCollector().requestReclaim();
+    collectUntilIdle();
+
+    assertThat(getEventCount("byte_relocated")).isGreaterThan(getLiveBytes() / 2);
+    assertThat(getEventCount("blob_looked_up")).isLessThan(10);
+    assertThat(readRows()).isEqualTo(liveRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresNoRowWhoseDeletionDidNotNameItsBlob(boolean deletesRange) throws IOException {
+    fillRows(300);
+    var deletes = new WriteBatch();
+    if (deletesRange) {
+      deletes.addRangeDeletion(Table.DATA, createKey(0), createKey(200));
+    } else {
+      LongStream.range(0, 200).forEach(row -> deletes.addDelete(Table.DATA, createKey(row)));
+    }
+    store.write(deletes);
+    liveRows.removeIf(row -> row < 200);
+    store.getCollector().requestReclaim();
+    collectUntilIdle();
+
+    assertThat(getEventCount("byte_relocated")).isPositive();
+    assertThat(readRows()).isEqualTo(liveRows);
   }
 
   @Test

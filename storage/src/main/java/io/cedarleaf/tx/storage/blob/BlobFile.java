@@ -177,6 +177,11 @@ final class BlobFile {
     return target.flip();
   }
 
+  /** Opens a second descriptor for reads of whole blocks, or returns null if the name is lost. */
+  synchronized @Nullable LogFile openDirectFile() throws IOException {
+    return deleted || !directory.hasFile(name) ? null : directory.openDirectFile(name);
+  }
+
   synchronized void readIndex(BlobIndexReader reader) throws IOException {
     if (deleted) {
       throw new CorruptBlobException(number, "is missing");

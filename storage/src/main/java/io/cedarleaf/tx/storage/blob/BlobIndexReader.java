@@ -91,13 +91,20 @@ final class BlobIndexReader {
   }
 
   IndexedBlob copyBlob(int blobIndex) {
+    int checksum = checksums.isEmpty() ? 0 : checksums.getInt(blobIndex);
     return new IndexedBlob(
-        copyKey(blobIndex), fileNumber, getOffset(blobIndex), getLength(blobIndex));
+        copyKey(blobIndex),
+        computeKeyChecksum(blobIndex),
+        new BlobReference(fileNumber, getOffset(blobIndex), getLength(blobIndex), checksum));
   }
 
   long computeGarbageMark(int blobIndex) {
-    return GarbageMarks.computeMark(
-        getOffset(blobIndex), bytes, keyStarts.getInt(blobIndex), keyLengths.getInt(blobIndex));
+    return GarbageMarks.computeMark(getOffset(blobIndex), computeKeyChecksum(blobIndex));
+  }
+
+  private int computeKeyChecksum(int blobIndex) {
+    return GarbageMarks.computeKeyChecksum(
+        bytes, keyStarts.getInt(blobIndex), keyLengths.getInt(blobIndex));
   }
 
   /** Returns the format version. */

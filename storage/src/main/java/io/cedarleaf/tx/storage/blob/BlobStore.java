@@ -76,6 +76,7 @@ public final class BlobStore implements KeyValueStore {
   private final Set<ByteString> unchangedKeys = new HashSet<>();
 
   private int relocationKeyCount;
+  private final DeletionFilter deletionFilter;
 
   /** Takes ownership of base. */
   public BlobStore(KeyValueStore base, BackgroundTasks backgroundTasks) {
@@ -94,6 +95,7 @@ public final class BlobStore implements KeyValueStore {
             drain -> backgroundTasks.submitTask(drain::run),
             () -> runUnchecked(this::sealFiles));
     garbageMarks = new GarbageMarks(base::getWriteBufferBytes);
+    deletionFilter = new DeletionFilter(base::getWriteBufferBytes, catalog::getNewestNumber);
     retiredFiles = new RetiredFiles(catalog, expiry, garbageMarks);
     collector = new BlobCollector(this, catalog, retiredFiles, garbageMarks, expiry);
   }
@@ -214,6 +216,9 @@ public final class BlobStore implements KeyValueStore {
   @Override
   public void repairFiles() {
     rows.repairFiles();
+    synchronized (writeLock) {
+      deletionFilter.addAllKeys();
+    }
   }
 
   @Override
@@ -278,6 +283,13 @@ public final class BlobStore implements KeyValueStore {
       return catalog.listSealedFiles(number).stream()
           .takeWhile(file -> file.lastReferenceNumber <= writtenReferenceCount)
           .toList();
+    }
+  }
+
+  /** Returns false only if blob, of a complete file, has a row. */
+  boolean mayBeDeleted(IndexedBlob blob) {
+    synchronized (writeLock) {
+      return deletionFilter.mayBeDeleted(blob.keyChecksum(), blob.reference().fileNumber());
     }
   }
 
@@ -347,6 +359,7 @@ public final class BlobStore implements KeyValueStore {
   private void addDataWrite(WriteBatch batch, int position) {
     Operation operation = batch.getOperation(position);
     if (operation == Operation.DELETE_RANGE) {
+      deletionFilter.addAllKeys();
       var order = ByteString.unsignedLexicographicalComparator();
       ByteString startKey = unsafeWrap(batch.copyKey(position));
       ByteString endKey = unsafeWrap(batch.copyValue(position));
@@ -394,18 +407,16 @@ public final class BlobStore implements KeyValueStore {
   }
 
   private void markGarbage(WriteBatch batch, int position) {
+    int keyChecksum =
+        GarbageMarks.computeKeyChecksum(
+            batch.getArray(), batch.getKeyOffset(position), batch.getKeyLength(position));
+    deletionFilter.addKey(keyChecksum);
     long location = batch.getBlobLocation(position);
     int fileNumber = BlobReference.getFileNumber(location);
     BlobFile file = location == 0 ? null : catalog.findFile(fileNumber);
     if (file != null && !file.isRetired()) {
       file.usage.removeBlob();
-      garbageMarks.addMark(
-          fileNumber,
-          GarbageMarks.computeMark(
-              (int) location,
-              batch.getArray(),
-              batch.getKeyOffset(position),
-              batch.getKeyLength(position)));
+      garbageMarks.addMark(fileNumber, GarbageMarks.computeMark((int) location, keyChecksum));
     }
   }
 

@@ -1,36 +1,44 @@
 package io.cedarleaf.tx.storage.blob;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.LongPredicate;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the live blobs of one file to the newest file, in small steps. */
 final class FileRelocation {
-  private static final int MAX_STEP_LOOKUP_COUNT = 128;
+  private static final int MAX_STEP_BLOB_COUNT = 128;
   private static final int MAX_STEP_BYTES = 256 << 10;
 
   private final BlobStore store;
   private final BlobFile file;
   private final CollectionCounts counts;
+  private final BlobRangeReader rangeReader;
   private final WriteBatch puts = new WriteBatch();
 
-  /** The blobs that may be live. Each is looked up before it is copied or dropped. */
+  /** The blobs that may be live, in file order. */
   private final Deque<IndexedBlob> remainingBlobs = new ArrayDeque<>();
 
   private long copiedBytes;
   private boolean hasFoundDamage;
 
-  FileRelocation(BlobStore store, BlobFile file, CollectionCounts counts) {
+  FileRelocation(
+      BlobStore store, BlobFile file, CollectionCounts counts, BlobRangeReader rangeReader) {
+    this.rangeReader = rangeReader;
     this.store = store;
     this.file = file;
     this.counts = counts;
@@ -47,29 +55,25 @@ final class FileRelocation {
         }
       }
     } catch (CorruptBlobException damagedIndex) {
-      listBlobsFromRows();
+      listBlobsFromRows(blobs);
     }
-    // Lookups in key order share index blocks.
-    blobs.sort(comparing(IndexedBlob::key, ByteString.unsignedLexicographicalComparator()));
+    blobs.sort(comparingInt(IndexedBlob::getOffset));
     remainingBlobs.addAll(blobs);
-    return remainingBlobs.stream().mapToLong(IndexedBlob::length).sum();
+    return remainingBlobs.stream().mapToLong(IndexedBlob::getLength).sum();
   }
 
-  /** Returns the size of the blobs that it has looked up. */
-  long relocateBlobs() {
+  /** Returns the size of the blobs that it has copied or dropped. */
+  long relocateBlobs() throws IOException {
     var blobs = new ArrayList<IndexedBlob>();
     long stepBytes = 0;
-    while (!isFinished() && blobs.size() < MAX_STEP_LOOKUP_COUNT && stepBytes < MAX_STEP_BYTES) {
+    while (!isFinished() && blobs.size() < MAX_STEP_BLOB_COUNT && stepBytes < MAX_STEP_BYTES) {
       blobs.add(remainingBlobs.remove());
-      stepBytes += blobs.getLast().length();
+      stepBytes += blobs.getLast().getLength();
     }
     store.beginRelocation(blobs.stream().map(IndexedBlob::key).toList());
     puts.clear();
-    try (View view = store.openRowView()) {
-      blobs.forEach(blob -> copyIfLive(view, blob));
-    }
+    copyBlobs(selectLiveBlobs(blobs));
     store.finishRelocation(puts);
-    counts.lookups.add(blobs.size());
     return stepBytes;
   }
 
@@ -90,30 +94,67 @@ final class FileRelocation {
     return hasFoundDamage;
   }
 
-  private void copyIfLive(View view, IndexedBlob blob) {
-    try {
-      BlobReference reference = blob.findReference(view);
-      if (reference != null) {
-        byte[] key = blob.key().toByteArray();
-        puts.addPut(Table.DATA, key, unsafeWrap(store.readBlob(key, reference)));
-        copiedBytes += reference.length();
-        counts.relocatedBytes.add(reference.length());
+  private List<IndexedBlob> selectLiveBlobs(List<IndexedBlob> blobs) {
+    var liveBlobs = new ArrayList<IndexedBlob>(blobs.size());
+    try (var checker = new LivenessChecker(store, counts)) {
+      for (IndexedBlob blob : blobs) {
+        try {
+          IndexedBlob liveBlob = checker.findLiveBlob(blob);
+          if (liveBlob != null) {
+            liveBlobs.add(liveBlob);
+          }
+        } catch (DamageException damage) {
+          reportDamage(damage);
+        }
       }
-    } catch (DamageException damage) {
-      store.reportDamage(damage);
-      hasFoundDamage = true;
+    }
+    return liveBlobs;
+  }
+
+  private void copyBlobs(List<IndexedBlob> blobs) throws IOException {
+    try (LogFile source = blobs.isEmpty() ? null : file.openDirectFile()) {
+      for (int start = 0; start < blobs.size(); ) {
+        int count = rangeReader.countNeighbors(blobs.subList(start, blobs.size()));
+        List<IndexedBlob> neighbors = blobs.subList(start, start + count);
+        ByteBuffer range = source == null ? null : rangeReader.readRange(source, neighbors);
+        for (IndexedBlob blob : neighbors) {
+          int offset = blob.getOffset() - neighbors.getFirst().getOffset();
+          copyBlob(blob, range == null ? null : range.slice(offset, blob.getLength()));
+        }
+        start += count;
+      }
     }
   }
 
+  /** Reads the blob again, which reports any damage, unless content is intact. */
+  private void copyBlob(IndexedBlob blob, @Nullable ByteBuffer content) {
+    byte[] key = blob.key().toByteArray();
+    try {
+      DirectBuffer value =
+          content != null && BlobReference.computeChecksum(content) == blob.reference().checksum()
+              ? new UnsafeBuffer(content)
+              : new UnsafeBuffer(store.readBlob(key, blob.reference()));
+      puts.addPut(Table.DATA, key, key.length, value, 0, value.capacity());
+      copiedBytes += blob.getLength();
+      counts.relocatedBytes.add(blob.getLength());
+    } catch (DamageException damage) {
+      reportDamage(damage);
+    }
+  }
+
+  private void reportDamage(DamageException damage) {
+    store.reportDamage(damage);
+    hasFoundDamage = true;
+  }
+
   /** Reads every row, so that a damaged index costs no group anything. */
-  private void listBlobsFromRows() {
+  private void listBlobsFromRows(List<IndexedBlob> blobs) {
     var scanner =
         new ReferenceScanner(
             (key, reference) -> {
               if (reference.fileNumber() == file.number) {
-                remainingBlobs.add(
-                    new IndexedBlob(
-                        unsafeWrap(key), file.number, reference.offset(), reference.length()));
+                int keyChecksum = GarbageMarks.computeKeyChecksum(key, 0, key.length);
+                blobs.add(new IndexedBlob(unsafeWrap(key), keyChecksum, reference));
               }
             });
     try (View view = store.openRowSnapshot()) {

@@ -29,10 +29,14 @@ final class GarbageMarks {
    * A mark includes the row key's checksum, so that a deletion that names a wrong location cannot
    * cost another row its blob.
    */
-  static long computeMark(int offset, byte[] bytes, int keyOffset, int keyLength) {
+  static long computeMark(int offset, int keyChecksum) {
+    return ((long) offset << Integer.SIZE) | Integer.toUnsignedLong(keyChecksum);
+  }
+
+  static int computeKeyChecksum(byte[] bytes, int keyOffset, int keyLength) {
     var checksum = new CRC32C();
     checksum.update(bytes, keyOffset, keyLength);
-    return ((long) offset << Integer.SIZE) | checksum.getValue();
+    return (int) checksum.getValue();
   }
 
   synchronized void addMark(int fileNumber, long mark) {

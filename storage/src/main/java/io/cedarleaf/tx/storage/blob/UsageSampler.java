@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.storage.blob;
 
 import io.cedarleaf.tx.storage.kv.DamageException;
-import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,10 +38,10 @@ final class UsageSampler {
             .toArray();
     long unmarkedBytes = sumLengths(Arrays.stream(unmarkedIndexes));
     long liveSampleCount;
-    try (View view = store.openRowView()) {
+    try (var checker = new LivenessChecker(store, counts)) {
       liveSampleCount =
           drawSamples(file.number, unmarkedIndexes, unmarkedBytes).stream()
-              .filter(blob -> !isGarbage(view, blob))
+              .filter(blob -> !isGarbage(checker, blob))
               .count();
     }
     long blobBytes = sumLengths(IntStream.range(0, index.getBlobCount()));
@@ -73,10 +72,9 @@ final class UsageSampler {
   }
 
   /** A blob whose row is unreadable stays, since it may be the last copy. */
-  private boolean isGarbage(View view, IndexedBlob blob) {
-    counts.lookups.increment();
+  private boolean isGarbage(LivenessChecker checker, IndexedBlob blob) {
     try {
-      return blob.findReference(view) == null;
+      return checker.findLiveBlob(blob) == null;
     } catch (DamageException damage) {
       store.reportDamage(damage);
       return false;

@@ -58,7 +58,11 @@ final class DirectFile implements LogFile {
     closeLock.readLock().lock();
     try {
       if (channel.isOpen()) {
-        readBlocks(position, target);
+        if (isAligned(position, target)) {
+          readBlocks(position, target);
+        } else {
+          copyBlocks(position, target);
+        }
         return;
       }
     } finally {
@@ -104,8 +108,22 @@ final class DirectFile implements LogFile {
         Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
-  /** The JDK reads into an aligned buffer of its own, and copies that to a heap buffer. */
+  private static boolean isAligned(long position, ByteBuffer target) {
+    return target.isDirect()
+        && position % BLOCK_BYTES == 0
+        && target.remaining() % BLOCK_BYTES == 0
+        && target.alignmentOffset(target.position(), BLOCK_BYTES) == 0;
+  }
+
   private void readBlocks(long position, ByteBuffer target) throws IOException {
+    long end = position + target.remaining();
+    if (channel.read(target, position) < end - position) {
+      throw new EOFException("end of file before position " + end);
+    }
+  }
+
+  /** The JDK reads into an aligned buffer of its own, and copies that to a heap buffer. */
+  private void copyBlocks(long position, ByteBuffer target) throws IOException {
     while (target.hasRemaining()) {
       int offset = (int) (position % BLOCK_BYTES);
       int length = Math.min(target.remaining(), MAX_READ_BYTES - offset);

@@ -1,0 +1,36 @@
+package io.cedarleaf.tx.storage.blob;
+
+import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.Table;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out whether blobs of complete files are live, for one step of the collector. */
+final class LivenessChecker implements AutoCloseable {
+  private final BlobStore store;
+  private final CollectionCounts counts;
+  private final View rows;
+
+  LivenessChecker(BlobStore store, CollectionCounts counts) {
+    this.store = store;
+    this.counts = counts;
+    rows = store.openRowView();
+  }
+
+  /** Returns blob with the checksum of its row, or null if it is garbage. */
+  @Nullable IndexedBlob findLiveBlob(IndexedBlob blob) {
+    if (!store.mayBeDeleted(blob)) {
+      return blob;
+    }
+    counts.lookups.increment();
+    BlobReference reference =
+        BlobReference.decodeRowValue(rows.getValue(Table.DATA, blob.key().toByteArray()));
+    return reference != null && reference.getLocation() == blob.reference().getLocation()
+        ? new IndexedBlob(blob.key(), blob.keyChecksum(), reference)
+        : null;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

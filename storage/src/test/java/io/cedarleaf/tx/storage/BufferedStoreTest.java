@@ -13,6 +13,7 @@ import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,6 +28,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BufferedStoreTest {
   private static final int PREFIX_COUNT = 20;
@@ -59,6 +62,32 @@ class BufferedStoreTest {
           }
         }
         checkView(snapshot, expectedSnapshot);
+      }
+    }
+  }
+
+  /** Rare reads leave both short and long prefixes unsorted, and some exceed one native batch. */
+  @ParameterizedTest
+  @CsvSource({"10, 100", "100, 10", "1000, 20", "300, 20000"})
+  void drainsPrefixesOfAnySizeToRocksDb(int batchCount, int maxValueBytes, @TempDir Path directory)
+      throws IOException {
+    try (var resources = new RocksResources(256 << 20);
+        var store =
+            new BufferedStore(RocksStore.open(directory, resources), Runnable::run, () -> {});
+        var _ = store.getIoBudget().suspendPacing()) {
+      for (int count = 1; count <= 2 * batchCount; count++) {
+        WriteBatch batch = generateBatch(maxValueBytes);
+        store.write(batch);
+        model.write(batch);
+        if (count % batchCount == 0) {
+          store.flush();
+        }
+        if (count % batchCount == 0 || random.nextInt(batchCount) < 3) {
+          try (View view = store.openSnapshot(END_KEY);
+              View expected = model.openSnapshot(END_KEY)) {
+            checkView(view, expected);
+          }
+        }
       }
     }
   }

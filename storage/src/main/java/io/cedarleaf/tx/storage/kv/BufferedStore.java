@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * order, in which a memtable takes writes cheaply. Reads merge the buffers with the base store.
  *
  * <p>A drain ends with a flush. If a crash keeps only a part of it, then the metadata table is at
- * the point before the drain, and each key prefix of the other tables is at the point before or
- * after it. Replay from the checkpoints completes them.
+ * the point before the drain, and each key prefix of the data table and each final record is at the
+ * point before or after it. Replay from the checkpoints completes them.
  */
 public final class BufferedStore implements KeyValueStore {
   private static final double MIN_UNPACED_FILL = 0.125;
@@ -231,23 +230,16 @@ public final class BufferedStore implements KeyValueStore {
     beforeDrain.run();
     for (Table table : Table.values()) {
       if (table != Table.METADATA) {
-        drainTable(buffer, table);
+        base.writeSorted(table, buffer);
       }
     }
-    drainTable(buffer, Table.METADATA);
+    base.writeSorted(Table.METADATA, buffer);
     base.flush();
     synchronized (this) {
       frozen = null;
       drainSuspension.setBehind(false);
       // A large batch can leave a buffer far above its limit.
       drained = buffer.getSizeBytes() <= getWriteBufferBytes() / 8 * 9 ? buffer : null;
-    }
-  }
-
-  private void drainTable(WriteBuffer buffer, Table table) {
-    IntArrayList addresses = buffer.listAddresses(table);
-    if (!addresses.isEmpty()) {
-      base.writeSorted(table, buffer.getWrites(), addresses);
     }
   }
 

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.storage.kv;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.util.List;
 import java.util.Set;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,16 +61,17 @@ public interface KeyValueStore extends AutoCloseable {
   void write(WriteBatch batch);
 
   /**
-   * Like write, for the puts and deletes at addresses, which have ascending keys of table. Of equal
-   * keys, the first counts. It is atomic for the metadata table, and otherwise for each key prefix.
+   * Like write, for the writes of buffer to table. It is atomic for the metadata table, for each
+   * key prefix of the data table, and for each final record.
    */
-  default void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
+  default void writeSorted(Table table, WriteBuffer buffer) {
     var batch = new WriteBatch();
-    for (int end = addresses.size(); end > 0; end--) {
-      int address = addresses.getInt(end - 1);
-      batch.addWrite(writes.getChunk(address), WriteArena.getPosition(address));
+    for (SortedWrites writes = buffer.sortWrites(table); writes.moveNext(); ) {
+      batch.addWrite(writes.getChunk(), writes.getPosition());
     }
-    write(batch);
+    if (!batch.isEmpty()) {
+      write(batch);
+    }
   }
 
   /** Deletes a key range from all tables, as one call of write. */

@@ -3,8 +3,8 @@ package io.cedarleaf.tx.storage.kv;
 import java.util.Arrays;
 
 /**
- * A hash table from the second half of a key prefix to the head of its skip list, for one group and
- * table of a {@link WriteBuffer}. An entry is one long that sorts like its prefix, and 0 is free.
+ * A hash table from the second half of a key prefix to a nonzero int, for one {@link SectionIndex}.
+ * An entry is one long that sorts like its prefix, and 0 is free.
  */
 final class PrefixTable {
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
@@ -13,14 +13,21 @@ final class PrefixTable {
   private long[] entries = new long[MIN_SLOT_COUNT];
   private int entryCount;
 
-  /** Returns 0 if prefix has no list. */
-  int findHead(int prefix) {
-    return getHead(entries[findSlot(prefix)]);
+  /** Returns 0 if prefix has no entry. */
+  int findValue(int prefix) {
+    return getValue(entries[findSlot(prefix)]);
   }
 
-  void addHead(int prefix, int head) {
-    entries[findSlot(prefix)] = createEntry(prefix, head);
-    if (++entryCount * 2 > entries.length) {
+  /** Loads the cache line that a later call for prefix needs. Has no branch to mispredict. */
+  int prefetchEntry(int prefix) {
+    return (int) entries[getHomeSlot(prefix)];
+  }
+
+  void putValue(int prefix, int value) {
+    int slot = findSlot(prefix);
+    entryCount += entries[slot] == 0 ? 1 : 0;
+    entries[slot] = createEntry(prefix, value);
+    if (entryCount * 4L > entries.length * 3L) {
       long[] oldEntries = entries;
       entries = new long[2 * oldEntries.length];
       for (long entry : oldEntries) {
@@ -59,23 +66,26 @@ final class PrefixTable {
     entryCount = 0;
   }
 
-  static long createEntry(int prefix, int head) {
-    return ((long) (prefix ^ Integer.MIN_VALUE) << Integer.SIZE) | head;
+  static long createEntry(int prefix, int value) {
+    return ((long) (prefix ^ Integer.MIN_VALUE) << Integer.SIZE) | Integer.toUnsignedLong(value);
   }
 
-  static int getHead(long entry) {
-    return (int) entry;
-  }
-
-  private static int getPrefix(long entry) {
+  static int getPrefix(long entry) {
     return (int) (entry >>> Integer.SIZE) ^ Integer.MIN_VALUE;
   }
 
+  private static int getValue(long entry) {
+    return (int) entry;
+  }
+
+  private int getHomeSlot(int prefix) {
+    return (prefix * HASH_MULTIPLIER) >>> Integer.numberOfLeadingZeros(entries.length - 1);
+  }
+
   private int findSlot(int prefix) {
-    int mask = entries.length - 1;
-    int slot = (prefix * HASH_MULTIPLIER) >>> Integer.numberOfLeadingZeros(mask);
+    int slot = getHomeSlot(prefix);
     while (entries[slot] != 0 && getPrefix(entries[slot]) != prefix) {
-      slot = (slot + 1) & mask;
+      slot = (slot + 1) & (entries.length - 1);
     }
     return slot;
   }

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +69,8 @@ public final class RepairableStore implements KeyValueStore {
   }
 
   @Override
-  public synchronized void writeSorted(Table table, WriteArena writes, IntArrayList addresses) {
-    changeRows(rows -> rows.writeSorted(table, writes, addresses));
+  public synchronized void writeSorted(Table table, WriteBuffer buffer) {
+    changeRows(rows -> rows.writeSorted(table, buffer));
   }
 
   @Override

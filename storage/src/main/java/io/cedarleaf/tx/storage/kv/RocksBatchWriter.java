@@ -3,7 +3,6 @@ package io.cedarleaf.tx.storage.kv;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.agrona.collections.IntArrayList;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -13,10 +12,10 @@ import org.rocksdb.WriteOptions;
  * Passes writes to RocksDB's memtables, through buffers of a fixed size. For one thread at a time.
  */
 final class RocksBatchWriter {
-  /** Fetching this many scattered writes in one loop overlaps their cache misses. */
-  private static final int PREFETCHED_WRITE_COUNT = 128;
-
   private static final int SORTED_BATCH_BYTES = 64 << 10;
+
+  /** Leaves room for the rest of the prefix with which a batch ends. */
+  private static final int ENCODER_BYTES = 96 << 10;
 
   private final RocksDB database;
   private final List<ColumnFamilyHandle> columnFamilies;
@@ -24,7 +23,8 @@ final class RocksBatchWriter {
   private final IoBudget ioBudget;
   private final ByteBuffer key = ByteBuffer.allocateDirect(Short.MAX_VALUE);
   private final ByteBuffer value = ByteBuffer.allocateDirect(Short.MAX_VALUE);
-  private final int[] writeSizes = new int[PREFETCHED_WRITE_COUNT];
+  private final RocksBatchEncoder encoder = new RocksBatchEncoder(ENCODER_BYTES);
+  private long batchBytes;
 
   RocksBatchWriter(
       RocksDB database,
@@ -47,32 +47,38 @@ final class RocksBatchWriter {
   }
 
   /** See {@link KeyValueStore#writeSorted}. */
-  void writeSorted(Table table, WriteArena writes, IntArrayList addresses) throws RocksDBException {
-    try (var output = new org.rocksdb.WriteBatch()) {
-      long outputBytes = 0;
-      for (int index = 0; index < addresses.size(); index++) {
-        if (index % PREFETCHED_WRITE_COUNT == 0) {
-          writes.readSizes(addresses, index, writeSizes);
-        }
-        int address = addresses.getInt(index);
-        int previous = addresses.getInt(Math.max(0, index - 1));
-        if (index > 0 && writes.hasSameKey(address, previous)) {
-          continue;
-        }
-        if (outputBytes >= SORTED_BATCH_BYTES
-            && table != Table.METADATA
-            && writes.getKeyPrefix(address) != writes.getKeyPrefix(previous)) {
-          database.write(options, output);
-          output.clear();
-          // Yields the core to the loops about every half millisecond.
-          LockSupport.parkNanos(ioBudget.getDatabaseNanos(outputBytes) / 2);
-          outputBytes = 0;
-        }
-        addWrite(output, writes.getChunk(address), WriteArena.getPosition(address));
-        outputBytes += writeSizes[index % PREFETCHED_WRITE_COUNT];
+  void writeSorted(Table table, SortedWrites writes) throws RocksDBException {
+    int familyId = columnFamilies.get(table.getId()).getID();
+    for (boolean hasWrite = writes.moveNext(); hasWrite; ) {
+      batchBytes = 0;
+      while (hasWrite
+          && !isBatchComplete(table, writes)
+          && encoder.tryAddWrite(familyId, writes.getChunk(), writes.getPosition())) {
+        hasWrite = finishWrite(writes);
       }
-      database.write(options, output);
+      try (org.rocksdb.WriteBatch output = encoder.finishBatch()) {
+        while (hasWrite && !isBatchComplete(table, writes)) {
+          addWrite(output, writes.getChunk(), writes.getPosition());
+          hasWrite = finishWrite(writes);
+        }
+        database.write(options, output);
+      }
+      if (hasWrite) {
+        // Yields the core to the loops about every half millisecond.
+        LockSupport.parkNanos(ioBudget.getDatabaseNanos(batchBytes) / 2);
+      }
     }
+  }
+
+  private boolean isBatchComplete(Table table, SortedWrites writes) {
+    return batchBytes >= SORTED_BATCH_BYTES
+        && (table == Table.FINAL_RECORDS || (table == Table.DATA && writes.startsPrefix()));
+  }
+
+  /** Counts the current write, and returns whether another follows. */
+  private boolean finishWrite(SortedWrites writes) {
+    batchBytes += writes.getChunk().getNextPosition(writes.getPosition()) - writes.getPosition();
+    return writes.moveNext();
   }
 
   private void addWrite(org.rocksdb.WriteBatch output, WriteBatch source, int position)

@@ -8,8 +8,9 @@ import org.agrona.collections.IntArrayList;
  * Append-only writes in reused chunks, so that growth never copies more than one chunk. A write's
  * address is the index of its chunk and its position there.
  */
-public final class WriteArena {
+final class WriteArena {
   private static final int POSITION_BITS = 22;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** Just below 4 MiB, so that G1 gives a chunk whole regions and never copies it. */
   private static final int CHUNK_BYTES = (1 << POSITION_BITS) - 64;
@@ -22,22 +23,36 @@ public final class WriteArena {
   /** The capacity of the chunks below chunkIndex. */
   private long fullChunkBytes;
 
-  WriteArena() {}
+  /** Keeps the compiler from removing reads whose only purpose is to fill the cache. */
+  int prefetchResult;
 
-  /** Fills sizes with those of the writes at the addresses from index start on, up to the last. */
-  void readSizes(IntArrayList addresses, int start, int[] sizes) {
-    for (int index = start; index < Math.min(addresses.size(), start + sizes.length); index++) {
+  /** Loads the first three cache lines of the writes at the addresses from index start to end. */
+  void prefetchWrites(IntArrayList addresses, int start, int end) {
+    int sum = 0;
+    for (int index = start; index < end; index++) {
       int address = addresses.getInt(index);
-      int position = getPosition(address);
-      sizes[index - start] = getChunk(address).getNextPosition(position) - position;
+      sum +=
+          readByte(address, 0)
+              + readByte(address, CACHE_LINE_BYTES)
+              + readByte(address, 2 * CACHE_LINE_BYTES);
     }
+    prefetchResult = sum;
   }
 
-  boolean hasSameKey(int address, int otherAddress) {
+  void prefetchKey(int address) {
+    prefetchResult += readByte(address, 0) + readByte(address, CACHE_LINE_BYTES);
+  }
+
+  /** Compares the key at address with the bytes from start up to end. */
+  int compareKey(int address, byte[] bytes, int start, int end) {
+    return getChunk(address).compareKey(getPosition(address), bytes, start, end);
+  }
+
+  int compareKeys(int address, int otherAddress) {
     WriteBatch other = getChunk(otherAddress);
     int start = other.getKeyOffset(getPosition(otherAddress));
     int end = other.getValueOffset(getPosition(otherAddress));
-    return getChunk(address).compareKey(getPosition(address), other.getArray(), start, end) == 0;
+    return compareKey(address, other.getArray(), start, end);
   }
 
   long getKeyPrefix(int address) {
@@ -91,5 +106,10 @@ public final class WriteArena {
     chunks.forEach(WriteBatch::clear);
     chunkIndex = 0;
     fullChunkBytes = 0;
+  }
+
+  private byte readByte(int address, int offset) {
+    byte[] bytes = getChunk(address).getArray();
+    return bytes[Math.min(getPosition(address) + offset, bytes.length - 1)];
   }
 }

@@ -116,11 +116,11 @@ class BlobCollectorTest extends BlobFixture {
   }
 
   @Test
-  void copiesLiveBlobsWithoutLookups() throws IOException {
+  void copiesLiveBlobsAndFreesTheCopiesWithoutLookups() throws IOException {
     attachLog(logDirectory);
-    WriteBatch deletes = writeReferences(300);
+    WriteBatch deletes = writeReferences(160);
     var mostDeletes = new WriteBatch();
-    for (int row = 1, position = 0; row <= 300; row++) {
+    for (int row = 1, position = 0; row <= 160; row++) {
       if (row % 4 != 0) {
         mostDeletes.addWrite(deletes, position);
         liveRows.remove(Long.valueOf(row));
@@ -136,6 +136,14 @@ class BlobCollectorTest extends BlobFixture {
     assertThat(getEventCount("byte_relocated")).isGreaterThan(getLiveBytes() / 2);
     assertThat(getEventCount("blob_looked_up")).isLessThan(10);
     assertThat(readRows()).isEqualTo(liveRows);
+
+    // These deletions name the old locations.
+    store.write(deletes);
+    store.getCollector().requestReclaim();
+    collectUntilIdle();
+
+    assertThat(listBlobFiles()).isEmpty();
+    assertThat(getEventCount("blob_looked_up")).isLessThan(20);
   }
 
   @ParameterizedTest

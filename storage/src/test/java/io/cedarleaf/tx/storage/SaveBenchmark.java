@@ -314,6 +314,7 @@ public final class SaveBenchmark {
             getTimestamp(saveCount - SNAPSHOT_LIFETIME_SECONDS * SAVES_PER_SECOND));
       }
     }
+    log.maintainFiles(/* maxSpareBytes= */ 2L << 30);
     if (loopStore.isWriteBufferAlmostFull()) {
       long[] flushedIndexes = logIndexes.clone();
       loopStore.flush(

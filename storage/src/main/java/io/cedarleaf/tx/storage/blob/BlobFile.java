@@ -28,6 +28,9 @@ final class BlobFile {
   /** The sequence number, among all references to the log, of the last one to this file. */
   long lastReferenceNumber;
 
+  /** The collector has begun to copy its blobs. Guarded by the {@link BlobStore}. */
+  boolean hasMovedBlobs;
+
   private final String name;
   private final LogDirectory directory;
 

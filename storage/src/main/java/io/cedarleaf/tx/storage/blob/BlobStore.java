@@ -21,7 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -72,11 +72,11 @@ public final class BlobStore implements KeyValueStore {
   /** How many results of referToLog have their rows. */
   private long writtenReferenceCount;
 
-  /** The keys of the relocation in progress that have not been written since it began. */
-  private final Set<ByteString> unchangedKeys = new HashSet<>();
+  /** The blobs of the relocation in progress whose keys have not been written since it began. */
+  private final Map<ByteString, IndexedBlob> unchangedBlobs = new HashMap<>();
 
-  private int relocationKeyCount;
   private final DeletionFilter deletionFilter;
+  private final MovedBlobs movedBlobs;
 
   /** Takes ownership of base. */
   public BlobStore(KeyValueStore base, BackgroundTasks backgroundTasks) {
@@ -96,6 +96,7 @@ public final class BlobStore implements KeyValueStore {
             () -> runUnchecked(this::sealFiles));
     garbageMarks = new GarbageMarks(base::getWriteBufferBytes);
     deletionFilter = new DeletionFilter(base::getWriteBufferBytes, catalog::getNewestNumber);
+    movedBlobs = new MovedBlobs(base::getWriteBufferBytes);
     retiredFiles = new RetiredFiles(catalog, expiry, garbageMarks);
     collector = new BlobCollector(this, catalog, retiredFiles, garbageMarks, expiry);
   }
@@ -109,7 +110,6 @@ public final class BlobStore implements KeyValueStore {
   public void write(WriteBatch batch) {
     boolean dataChanged = false;
     synchronized (writeLock) {
-      rowWrites.clear();
       for (int position = 0;
           position < batch.getSizeBytes();
           position = batch.getNextPosition(position)) {
@@ -120,14 +120,7 @@ public final class BlobStore implements KeyValueStore {
           rowWrites.addWrite(batch, position);
         }
       }
-      rows.write(rowWrites);
-      if (rowWrites.getCapacityBytes() > MAX_REUSED_BATCH_BYTES) {
-        rowWrites = new WriteBatch();
-      }
-      if (!appendedReferences.isEmpty()) {
-        referenceListener.accept(appendedReferences);
-        appendedReferences = new WriteBatch();
-      }
+      writeRows();
     }
     if (dataChanged) {
       collector.markRowsChanged();
@@ -293,22 +286,35 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  /** Precedes the lookups of keys. */
-  void beginRelocation(List<ByteString> keys) {
+  /** Precedes the lookups of blobs, which are in file. */
+  void beginRelocation(BlobFile file, List<IndexedBlob> blobs) {
     synchronized (writeLock) {
-      unchangedKeys.addAll(keys);
-      relocationKeyCount = unchangedKeys.size();
+      file.hasMovedBlobs = true;
+      blobs.forEach(blob -> unchangedBlobs.put(blob.key(), blob));
     }
   }
 
   /** Stores the values again, except where that would undo a write since beginRelocation. */
-  void finishRelocation(WriteBatch batch) {
+  void finishRelocation(WriteBatch puts) throws IOException {
     synchronized (writeLock) {
-      WriteBatch relocatedPuts = selectUnchangedPuts(batch);
-      unchangedKeys.clear();
-      long previousBytes = appendedBytes;
-      write(relocatedPuts);
-      appendedBytes = previousBytes;
+      for (int position = 0;
+          position < puts.getSizeBytes();
+          position = puts.getNextPosition(position)) {
+        IndexedBlob blob = unchangedBlobs.get(unsafeWrap(puts.copyKey(position)));
+        if (blob == null) {
+          continue;
+        }
+        if (needsBlob(puts, position)) {
+          movedBlobs.addMove(blob.reference().getLocation(), appendBlob(puts, position));
+        } else {
+          rowWrites.addWrite(puts, position);
+        }
+      }
+      unchangedBlobs.clear();
+      writeRows();
+    }
+    if (!puts.isEmpty()) {
+      collector.markRowsChanged();
     }
   }
 
@@ -319,20 +325,20 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  /** Returns batch itself if none of its keys has changed, which is usual. */
-  private WriteBatch selectUnchangedPuts(WriteBatch batch) {
-    if (unchangedKeys.size() == relocationKeyCount) {
-      return batch;
+  /** Writes and clears rowWrites. */
+  private void writeRows() {
+    try {
+      rows.write(rowWrites);
+    } finally {
+      rowWrites.clear();
     }
-    var puts = new WriteBatch();
-    for (int position = 0;
-        position < batch.getSizeBytes();
-        position = batch.getNextPosition(position)) {
-      if (unchangedKeys.contains(unsafeWrap(batch.copyKey(position)))) {
-        puts.addWrite(batch, position);
-      }
+    if (rowWrites.getCapacityBytes() > MAX_REUSED_BATCH_BYTES) {
+      rowWrites = new WriteBatch();
     }
-    return puts;
+    if (!appendedReferences.isEmpty()) {
+      referenceListener.accept(appendedReferences);
+      appendedReferences = new WriteBatch();
+    }
   }
 
   private void sealFiles() throws IOException {
@@ -363,13 +369,12 @@ public final class BlobStore implements KeyValueStore {
       var order = ByteString.unsignedLexicographicalComparator();
       ByteString startKey = unsafeWrap(batch.copyKey(position));
       ByteString endKey = unsafeWrap(batch.copyValue(position));
-      unchangedKeys.removeIf(
-          key -> order.compare(startKey, key) <= 0 && order.compare(key, endKey) < 0);
-    } else if (!unchangedKeys.isEmpty()) {
-      unchangedKeys.remove(unsafeWrap(batch.copyKey(position)));
+      unchangedBlobs
+          .keySet()
+          .removeIf(key -> order.compare(startKey, key) <= 0 && order.compare(key, endKey) < 0);
+    } else if (!unchangedBlobs.isEmpty()) {
+      unchangedBlobs.remove(unsafeWrap(batch.copyKey(position)));
     }
-    int valueOffset = batch.getValueOffset(position);
-    int valueLength = batch.getValueLength(position);
     if (operation == Operation.PUT_REFERENCE) {
       writtenReferenceCount++;
       addReferenceRow(
@@ -378,12 +383,9 @@ public final class BlobStore implements KeyValueStore {
           batch.getBlobLocation(position),
           batch.getBlobLength(position),
           batch.getBlobChecksum(position));
-    } else if (operation == Operation.PUT
-        && (valueLength >= options.minBlobBytes()
-            || BlobReference.isAmbiguous(batch.getArray(), valueOffset, valueLength))) {
-      runUnchecked(
-          () ->
-              appendBlob(batch, position, unsafeWrap(batch.getArray(), valueOffset, valueLength)));
+    } else if (operation == Operation.PUT && needsBlob(batch, position)) {
+      appendedBytes += batch.getValueLength(position);
+      runUnchecked(() -> appendBlob(batch, position));
     } else {
       if (operation == Operation.DELETE) {
         markGarbage(batch, position);
@@ -392,12 +394,23 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  private void appendBlob(WriteBatch batch, int position, ByteString value) throws IOException {
+  private boolean needsBlob(WriteBatch batch, int position) {
+    int length = batch.getValueLength(position);
+    return length >= options.minBlobBytes()
+        || BlobReference.isAmbiguous(batch.getArray(), batch.getValueOffset(position), length);
+  }
+
+  /** Adds the row of the put at position to rowWrites, and returns the location of its blob. */
+  private long appendBlob(WriteBatch batch, int position) throws IOException {
     byte[] key = batch.copyKey(position);
-    BlobReference blob = files.appendBlob(key, value);
-    appendedBytes += value.size();
+    BlobReference blob =
+        files.appendBlob(
+            key,
+            unsafeWrap(
+                batch.getArray(), batch.getValueOffset(position), batch.getValueLength(position)));
     addReferenceRow(batch, position, blob.getLocation(), blob.length(), blob.checksum());
     blob.addReference(appendedReferences, key);
+    return blob.getLocation();
   }
 
   private void addReferenceRow(
@@ -412,11 +425,17 @@ public final class BlobStore implements KeyValueStore {
             batch.getArray(), batch.getKeyOffset(position), batch.getKeyLength(position));
     deletionFilter.addKey(keyChecksum);
     long location = batch.getBlobLocation(position);
-    int fileNumber = BlobReference.getFileNumber(location);
-    BlobFile file = location == 0 ? null : catalog.findFile(fileNumber);
+    if (location == 0) {
+      return;
+    }
+    BlobFile file = catalog.findFile(BlobReference.getFileNumber(location));
+    if (file == null || file.hasMovedBlobs) {
+      location = movedBlobs.removeMove(location);
+      file = catalog.findFile(BlobReference.getFileNumber(location));
+    }
     if (file != null && !file.isRetired()) {
       file.usage.removeBlob();
-      garbageMarks.addMark(fileNumber, GarbageMarks.computeMark((int) location, keyChecksum));
+      garbageMarks.addMark(file.number, GarbageMarks.computeMark((int) location, keyChecksum));
     }
   }
 

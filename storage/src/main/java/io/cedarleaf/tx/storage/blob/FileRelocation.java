@@ -70,7 +70,7 @@ final class FileRelocation {
       blobs.add(remainingBlobs.remove());
       stepBytes += blobs.getLast().getLength();
     }
-    store.beginRelocation(blobs.stream().map(IndexedBlob::key).toList());
+    store.beginRelocation(file, blobs);
     puts.clear();
     copyBlobs(selectLiveBlobs(blobs));
     store.finishRelocation(puts);

@@ -119,7 +119,7 @@ public final class MemoryStore implements KeyValueStore {
   /** Small, so that simulations drain often. */
   @Override
   public long getWriteBufferBytes() {
-    return 32 << 10;
+    return 20 << 10;
   }
 
   /** Small, so that simulations evict heads. */

@@ -90,6 +90,12 @@ final class SectionIndex {
     return bottomLink != 0;
   }
 
+  /** Loads the cache lines that copyAddresses needs first for an entry, which may be obsolete. */
+  int prefetchStack(long entry) {
+    return prefixes.prefetchEntry(PrefixTable.getPrefix(entry))
+        + nodes[nodes[getNode((int) entry)]];
+  }
+
   /** Returns the memory beyond that of an empty index. */
   long getGrownBytes() {
     return (long) Integer.BYTES * (nodes.length - MIN_NODES_LENGTH) + prefixes.getGrownBytes();

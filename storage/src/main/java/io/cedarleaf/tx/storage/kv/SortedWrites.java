@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The buffer must have had its last write. It works in small blocks, whose cache misses overlap.
  */
 final class SortedWrites {
-  private static final int BLOCK_WRITE_COUNT = 128;
+  private static final int BLOCK_WRITE_COUNT = 256;
+  private static final int BLOCK_PREFIX_COUNT = 64;
 
   private final WriteBuffer buffer;
   private final WriteArena writes;
@@ -81,7 +82,13 @@ final class SortedWrites {
     unsortedRanges.clear();
     nextIndex = 0;
     synchronized (buffer) {
-      while (nextEntryIndex < entryCount && addresses.size() < BLOCK_WRITE_COUNT - 2) {
+      int endIndex = Math.min(entryCount, nextEntryIndex + BLOCK_PREFIX_COUNT);
+      int sum = 0;
+      for (int index = nextEntryIndex; index < endIndex; index++) {
+        sum += section.prefetchStack(entries[index]);
+      }
+      buffer.prefetchResult = sum;
+      while (nextEntryIndex < endIndex && addresses.size() < BLOCK_WRITE_COUNT) {
         int start = addresses.size();
         if (!section.copyAddresses(PrefixTable.getPrefix(entries[nextEntryIndex++]), addresses)) {
           unsortedRanges.addInt(start);

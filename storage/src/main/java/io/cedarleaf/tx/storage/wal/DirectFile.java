@@ -35,12 +35,22 @@ final class DirectFile implements LogFile {
     this.channel = channel;
   }
 
-  /** Returns bufferedFile, which is open at path, if the file system has no direct I/O. */
+  /** Slow, since it reads the table of mounts. */
+  static boolean hasSmallBlocks(Path directory) {
+    try {
+      return BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
+    } catch (IOException | UnsupportedOperationException unsupported) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns bufferedFile, which is open at path, if the file system has no direct I/O. That must
+   * satisfy hasSmallBlocks.
+   */
   static LogFile openFile(Path path, LogFile bufferedFile) {
     try {
-      return BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0
-          ? new DirectFile(bufferedFile, FileChannel.open(path, READ, WRITE, findDirectOption()))
-          : bufferedFile;
+      return new DirectFile(bufferedFile, FileChannel.open(path, READ, WRITE, findDirectOption()));
     } catch (IOException
         | ReflectiveOperationException
         | UnsupportedOperationException unsupported) {

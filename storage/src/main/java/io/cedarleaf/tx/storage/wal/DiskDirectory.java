@@ -20,11 +20,13 @@ public final class DiskDirectory implements LogDirectory {
   private static final int MAX_HEAP_TRANSFER_BYTES = 256 << 10;
 
   private final Path path;
+  private final boolean hasSmallBlocks;
 
   /** Creates path and its missing parents durably. */
   public DiskDirectory(Path path) throws IOException {
     this.path = path;
     createDirectories(path.toAbsolutePath());
+    hasSmallBlocks = DirectFile.hasSmallBlocks(path);
   }
 
   @Override
@@ -47,7 +49,8 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public LogFile openDirectFile(String name) throws IOException {
-    return DirectFile.openFile(path.resolve(name), openFile(name));
+    LogFile file = openFile(name);
+    return hasSmallBlocks ? DirectFile.openFile(path.resolve(name), file) : file;
   }
 
   @Override

@@ -1,6 +1,7 @@
 # The JVM options of every node, except for its heap size. See journal/save-latency.md.
 # bin/cedartx sources this file, and LocalCluster loads it as Java properties.
-node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError"
+# The JVM writes its shared counters file during pauses, which a slow disk would lengthen.
+node_options="-XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+PerfDisableSharedMem"
 node_linux_options="-XX:+UseTransparentHugePages"
 # Half of the heap is young. What survives one collection is long-lived, and is copied once.
 node_collector_options="-XX:+UseG1GC -XX:NewRatio=1 -XX:MaxTenuringThreshold=0"

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.server.cluster.ConfigurationException;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.MetadataLoader;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
+import io.cedarleaf.tx.server.cpu.CoreReservation;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.ReplicaMarks;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
@@ -56,6 +57,7 @@ public final class Node implements Closeable {
   private final AdminService admin;
   private final CountDownLatch decommissioned = new CountDownLatch(1);
   private @Nullable LoopGroup loops;
+  private @Nullable NodeMonitor monitor;
 
   private Node(
       NodeConfig config,
@@ -99,6 +101,14 @@ public final class Node implements Closeable {
     }
   }
 
+  /** Starts a {@link CoreReservation}. This must be the only node of its process. */
+  public void reserveCores() {
+    LoopGroup loopGroup = requireNonNull(loops);
+    var reservation =
+        resources.register(new CoreReservation(loopGroup.getThreads().size(), loopGroup::isWarm));
+    requireNonNull(monitor).registerReservationMetric(reservation::isActive);
+  }
+
   /** Blocks until this node has stored a map in which it is decommissioned. */
   public void waitForDecommission() throws InterruptedException {
     decommissioned.await();
@@ -135,6 +145,7 @@ public final class Node implements Closeable {
     var monitor =
         new NodeMonitor(
             metrics, budget, admin::collectStatus, config.dataDirectory(), peerServer, security);
+    this.monitor = monitor;
     peerServer.serveReports(monitor::collectReport);
     // Its classes take over a second to load, which overlaps the recovery and the elections.
     CompletableFuture<ClientServer> clientServer =

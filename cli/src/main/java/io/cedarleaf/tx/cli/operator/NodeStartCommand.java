@@ -46,6 +46,7 @@ final class NodeStartCommand implements Callable<Integer> {
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     try {
       Node node = Node.start(config, options.getWarmUpDuration(), NodeStartCommand::haltProcess);
+      node.reserveCores();
       var shutdownHook = new Thread(() -> stopNode(node), "shutdown");
       Runtime.getRuntime().addShutdownHook(shutdownHook);
       node.waitForDecommission();

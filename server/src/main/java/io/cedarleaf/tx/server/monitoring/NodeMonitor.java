@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,14 @@ public final class NodeMonitor {
     return statusCollector
         .get()
         .thenApplyAsync(this::createReport, CommonPools.blockingTaskExecutor());
+  }
+
+  public void registerReservationMetric(BooleanSupplier isActive) {
+    GaugeWithCallback.builder()
+        .name("cedartx_cores_reserved")
+        .help("1 while each event loop has a core of its own")
+        .callback(gauge -> gauge.call(isActive.getAsBoolean() ? 1 : 0))
+        .register(registry);
   }
 
   private void registerBudgetMetrics(NodeMemoryBudget budget) {

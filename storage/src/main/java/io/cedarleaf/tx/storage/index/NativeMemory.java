@@ -1,12 +1,12 @@
 package io.cedarleaf.tx.storage.index;
 
+import static io.cedarleaf.tx.storage.os.CLibrary.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import org.agrona.BitUtil;
@@ -62,10 +62,5 @@ final class NativeMemory {
     } catch (Throwable error) {
       throw new IllegalStateException("cannot call free for address=" + memory.address(), error);
     }
-  }
-
-  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

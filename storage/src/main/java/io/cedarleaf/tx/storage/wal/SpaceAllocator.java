@@ -5,9 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
 
+import io.cedarleaf.tx.storage.os.CLibrary;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -41,16 +41,9 @@ final class SpaceAllocator {
     }
   }
 
-  @SuppressWarnings("restricted") // The launcher enables native access, which RocksDB needs too.
   private static @Nullable MethodHandle linkFunction(String name, MemoryLayout... parameters) {
-    if (!"Linux".equals(System.getProperty("os.name")) || ADDRESS.byteSize() != Long.BYTES) {
-      return null;
-    }
-    Linker linker = Linker.nativeLinker();
-    return linker
-        .defaultLookup()
-        .find(name)
-        .map(address -> linker.downcallHandle(address, FunctionDescriptor.of(JAVA_INT, parameters)))
-        .orElse(null);
+    return CLibrary.IS_LINUX_64
+        ? CLibrary.linkFunction(name, FunctionDescriptor.of(JAVA_INT, parameters))
+        : null;
   }
 }

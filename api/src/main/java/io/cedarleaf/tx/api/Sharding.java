@@ -20,7 +20,15 @@ public final class Sharding {
 
   /** Returns the CRC-32C of the partition's UTF-8 bytes. */
   public static int hashPartition(String partition) {
-    return computeChecksum(partition.getBytes(UTF_8));
+    byte[] bytes = partition.getBytes(UTF_8);
+    return hashPartition(bytes, 0, bytes.length);
+  }
+
+  /** Returns the hash of the partition whose UTF-8 encoding is a range of bytes. */
+  public static int hashPartition(byte[] bytes, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
   }
 
   public static int getSlot(String partition) {
@@ -55,7 +63,7 @@ public final class Sharding {
 
   /** Returns the shard of the partition whose UTF-8 encoding is a range of bytes. */
   public static int getShard(byte[] bytes, int offset, int length, int shardCount) {
-    return (computeChecksum(bytes, offset, length) & (SLOT_COUNT - 1)) % shardCount;
+    return (hashPartition(bytes, offset, length) & (SLOT_COUNT - 1)) % shardCount;
   }
 
   /** Returns the first partition, of prefix and a decimal number, that lies on shard. */
@@ -109,15 +117,5 @@ public final class Sharding {
   public static boolean isStaying(ClusterMap map, int group, int nodeId) {
     return getPlacement(map, group).getNodeIdsList().contains(nodeId)
         && getTargetNodes(map, group).contains(nodeId);
-  }
-
-  private static int computeChecksum(byte[] bytes) {
-    return computeChecksum(bytes, 0, bytes.length);
-  }
-
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
-    var checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 }

@@ -9,7 +9,8 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.wire.ByteRange;
 import io.cedarleaf.tx.api.wire.KeyView;
-import java.util.zip.CRC32C;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,6 +28,8 @@ public final class EncodedKey implements Comparable<EncodedKey> {
   public static final int OVERHEAD_BYTES = Integer.BYTES + 2;
 
   private static final DirectBuffer EMPTY_BUFFER = new UnsafeBuffer(new byte[0]);
+  private static final VarHandle BIG_ENDIAN_INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private DirectBuffer buffer = EMPTY_BUFFER;
@@ -35,28 +38,26 @@ public final class EncodedKey implements Comparable<EncodedKey> {
 
   /** Returns a key that owns its memory. */
   public static EncodedKey encodeKey(Key key) {
-    var output = new UnsafeBuffer(new byte[OVERHEAD_BYTES + Steps.getSizeBytes(key)]);
-    return new EncodedKey().wrap(output, 0, encodeKey(key, output, 0));
-  }
-
-  /** Writes key at outputOffset and returns the encoded length. */
-  public static int encodeKey(Key key, MutableDirectBuffer output, int outputOffset) {
     byte[] partition = key.getPartition().getBytes(UTF_8);
     byte[] item = key.getItem().getBytes(UTF_8);
-    output.putBytes(outputOffset + Integer.BYTES, partition);
-    output.putBytes(outputOffset + Integer.BYTES + partition.length + 1, item);
-    return encodeInPlace(output, outputOffset, partition.length, item.length);
+    byte[] output = new byte[OVERHEAD_BYTES + partition.length + item.length];
+    int itemOffset = encodePartition(partition, 0, partition.length, output, 0);
+    encodeString(item, 0, item.length, output, itemOffset);
+    return new EncodedKey().wrap(new UnsafeBuffer(output), 0, output.length);
   }
 
-  /** Writes key at outputOffset and returns the encoded length. */
-  public static int encodeKey(KeyView key, MutableDirectBuffer output, int outputOffset) {
+  /** Writes {@link #computeLength} bytes at outputOffset, and returns the offset of their end. */
+  public static int encodeKey(KeyView key, byte[] output, int outputOffset) {
     ByteRange partition = key.getPartition();
     ByteRange item = key.getItem();
-    int start = outputOffset + Integer.BYTES;
-    output.putBytes(start, partition.getArray(), partition.getOffset(), partition.getLength());
-    output.putBytes(
-        start + partition.getLength() + 1, item.getArray(), item.getOffset(), item.getLength());
-    return encodeInPlace(output, outputOffset, partition.getLength(), item.getLength());
+    int itemOffset =
+        encodePartition(
+            partition.getArray(),
+            partition.getOffset(),
+            partition.getLength(),
+            output,
+            outputOffset);
+    return encodeString(item.getArray(), item.getOffset(), item.getLength(), output, itemOffset);
   }
 
   public static int computeLength(KeyView key) {
@@ -184,25 +185,21 @@ public final class EncodedKey implements Comparable<EncodedKey> {
     return "(%s, %s)".formatted(key.getPartition(), key.getItem());
   }
 
-  /** The UTF-8 bytes of both strings are at their final offsets. */
-  private static int encodeInPlace(
-      MutableDirectBuffer output, int outputOffset, int partitionLength, int itemLength) {
-    int start = outputOffset + Integer.BYTES;
-    var checksum = new CRC32C();
-    for (int index = start; index < start + partitionLength; index++) {
-      checksum.update(output.getByte(index));
-    }
-    output.putInt(outputOffset, (int) checksum.getValue(), BIG_ENDIAN);
-    encodeString(output, start, partitionLength);
-    encodeString(output, start + partitionLength + 1, itemLength);
-    return OVERHEAD_BYTES + partitionLength + itemLength;
+  /** Writes the hash and the string, and returns the offset of their end. */
+  private static int encodePartition(
+      byte[] text, int offset, int length, byte[] output, int outputOffset) {
+    BIG_ENDIAN_INTS.set(output, outputOffset, Sharding.hashPartition(text, offset, length));
+    return encodeString(text, offset, length, output, outputOffset + Integer.BYTES);
   }
 
-  private static void encodeString(MutableDirectBuffer output, int start, int length) {
-    for (int index = start; index < start + length; index++) {
-      output.putByte(index, (byte) (output.getByte(index) + 1));
+  /** Returns the offset of the end. */
+  private static int encodeString(
+      byte[] text, int offset, int length, byte[] output, int outputOffset) {
+    for (int index = 0; index < length; index++) {
+      output[outputOffset + index] = (byte) (text[offset + index] + 1);
     }
-    output.putByte(start + length, (byte) 0);
+    output[outputOffset + length] = 0;
+    return outputOffset + length + 1;
   }
 
   private static long mixBits(long bits) {

@@ -286,7 +286,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void putStagedStep(TransactionId id, int stepIndex, ByteString digest, Step step) {
-    putRow(Table.METADATA, keys.createStagedKey(id, stepIndex, digest), step.toByteString());
+    store.openWrites().addPut(Table.METADATA, keys.createStagedKey(id, stepIndex, digest), step);
   }
 
   @Override

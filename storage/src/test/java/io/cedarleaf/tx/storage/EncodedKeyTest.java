@@ -6,15 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
-import org.agrona.ExpandableArrayBuffer;
+import io.cedarleaf.tx.api.wire.StepView;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class EncodedKeyTest {
   @Test
   void keepsContentAndShardAtAnyOffset() {
     Key key = Steps.key("note/é\0", "item😀");
-    var output = new ExpandableArrayBuffer();
-    var encoded = new EncodedKey().wrap(output, 3, encodeKey(key, output, 3));
+    byte[] output = new byte[64];
+    int endOffset = encodeKey(StepView.copyOf(Steps.add(key, 1)).getKey(), output, 3);
+    var encoded = new EncodedKey().wrap(new UnsafeBuffer(output), 3, endOffset - 3);
 
     assertThat(encoded).isEqualTo(encodeKey(key)).hasSameHashCodeAs(encodeKey(key));
     assertThat(encoded.copy().decodeKey()).isEqualTo(key);

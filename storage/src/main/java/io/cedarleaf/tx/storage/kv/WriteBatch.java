@@ -5,6 +5,8 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -62,6 +64,11 @@ public final class WriteBatch {
       Table table, byte[] key, int keyLength, DirectBuffer value, int offset, int length) {
     buffer.putBytes(addKey(Operation.PUT, table, key, 0, keyLength, length), value, offset, length);
     return this;
+  }
+
+  public void addPut(Table table, byte[] key, MessageLite value) {
+    int valueOffset = addKey(Operation.PUT, table, key, 0, key.length, value.getSerializedSize());
+    ProtoBuffers.writeMessage(value, buffer, valueOffset);
   }
 
   public WriteBatch addPut(Table table, byte[] key, ByteString value) {

@@ -317,7 +317,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     homeRequest.steps = shared.homeSteps;
     homeRequest.stepsLength = 0;
     if (homeGroupStart != NO_GROUP) {
-      steps.wrapGroup(homeGroupStart, shared.homeSteps);
+      steps.wrapGroup(homeGroupStart, shared.homeSteps, validator.scratch.steps);
       homeRequest.stepsLength = shared.homeSteps.capacity();
     }
     homeValidation = validator.validate(homeRequest, this);

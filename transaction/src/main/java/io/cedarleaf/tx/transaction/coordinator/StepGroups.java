@@ -77,14 +77,16 @@ final class StepGroups {
     }
   }
 
-  /** Points view at the group's step list, which is copied only if its steps are not adjacent. */
-  void wrapGroup(int groupStart, MutableDirectBuffer view) {
+  /**
+   * Points view at the group's step list, which is copied to scratch if its steps are not adjacent.
+   */
+  void wrapGroup(int groupStart, MutableDirectBuffer view, MutableDirectBuffer scratch) {
     int length = computeLength(groupStart);
     if (getOffset(groupStart) + length == getEndOffset(findGroupEnd(groupStart) - 1)) {
       view.wrap(steps, getOffset(groupStart), length);
     } else {
-      view.wrap(new byte[length]);
-      copyGroup(groupStart, view, 0);
+      copyGroup(groupStart, scratch, 0);
+      view.wrap(scratch, 0, length);
     }
   }
 

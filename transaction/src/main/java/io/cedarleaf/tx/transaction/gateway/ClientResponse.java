@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientResponse {
   private static final int NO_HINT = -1;
 
+  private final WireWriter writer = new WireWriter();
   private long requestId;
   private Request.BodyCase requestType = Request.BodyCase.BODY_NOT_SET;
   private int hintShard = NO_HINT;
@@ -78,7 +79,6 @@ public final class ClientResponse {
 
   /** Writes {@link #getSerializedSize} bytes. */
   public void writeTo(MutableDirectBuffer output, int offset) {
-    var writer = new WireWriter();
     writer.wrap(output, offset);
     writer.writeVarint(Response.REQUEST_ID_FIELD_NUMBER, requestId);
     if (hintShard != NO_HINT) {
@@ -99,6 +99,7 @@ public final class ClientResponse {
     } else {
       ProtoBuffers.writeMessage(message, output, writer.getOffset());
     }
+    writer.clear();
   }
 
   /** Returns the response as a client would parse it. */

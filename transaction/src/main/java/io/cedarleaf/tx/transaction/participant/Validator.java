@@ -13,7 +13,7 @@ public final class Validator {
   public final ClaimTable claims;
   public final Settler settler;
   public final RerunQueue reruns;
-  final ValidationScratch scratch;
+  public final ValidationScratch scratch;
 
   /** A validation that ended within its call, so that nothing else refers to it. */
   private @Nullable Validation freeValidation;

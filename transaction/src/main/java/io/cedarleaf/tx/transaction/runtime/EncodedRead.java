@@ -8,9 +8,7 @@ import io.cedarleaf.tx.api.wire.ViewList;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ReadCallEncoder;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A valid {@link ReadRequest} with its keys in encoded form. Immutable. */
@@ -43,12 +41,12 @@ public final class EncodedRead {
       length += Short.BYTES + EncodedKey.computeLength(keyViews.get(index));
     }
     byte[] keys = new byte[length];
-    var output = new UnsafeBuffer(keys);
     int offset = 0;
     for (int index = 0; index < keyViews.size(); index++) {
-      int keyLength = EncodedKey.encodeKey(keyViews.get(index), output, offset + Short.BYTES);
-      output.putShort(offset, (short) keyLength, ByteOrder.BIG_ENDIAN);
-      offset += Short.BYTES + keyLength;
+      int keyLength = EncodedKey.computeLength(keyViews.get(index));
+      keys[offset] = (byte) (keyLength >> Byte.SIZE);
+      keys[offset + 1] = (byte) keyLength;
+      offset = EncodedKey.encodeKey(keyViews.get(index), keys, offset + Short.BYTES);
     }
     return new EncodedRead(
         read.getSnapshot(),

@@ -10,7 +10,7 @@ import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.sbe.StepRecordEncoder;
 import org.agrona.MutableDirectBuffer;
 
-/** Encodes steps for a {@link StepReader}. */
+/** Encodes steps for a {@link StepReader}, into buffers that have a byte array. */
 public final class StepWriter {
   private final StepRecordEncoder encoder = new StepRecordEncoder();
 
@@ -37,7 +37,9 @@ public final class StepWriter {
         .conditionKind((byte) step.getExpectedVersion().getKindCase().getNumber());
     // The generated putKey would need a copy of the key.
     int keyOffset = encoder.limit() + StepRecordEncoder.keyHeaderLength();
-    int keyLength = EncodedKey.encodeKey(step.getKey(), output, keyOffset);
+    int keyLength = EncodedKey.computeLength(step.getKey());
+    output.checkLimit(keyOffset + keyLength); // Grows an expandable buffer.
+    EncodedKey.encodeKey(step.getKey(), output.byteArray(), output.wrapAdjustment() + keyOffset);
     output.putShort(encoder.limit(), (short) keyLength, LITTLE_ENDIAN);
     encoder.limit(keyOffset + keyLength);
     ByteRange value = getValue(step);

@@ -29,6 +29,11 @@ public final class WireWriter {
     offset = outputOffset;
   }
 
+  /** Drops the reference to the last buffer. */
+  public void clear() {
+    wrap(NO_BUFFER, 0);
+  }
+
   /** Returns the offset of the next byte to be written. */
   public int getOffset() {
     return offset;

@@ -30,8 +30,8 @@ public final class UnresolvedCommits {
   private static final int COMMIT_TIMESTAMP = 5;
   private static final int FIELD_COUNT = 6;
 
-  /** An array of up to this length does not shrink. */
-  private static final int RETAINED_LENGTH = 512;
+  /** While all arrays together have at most this length, none shrinks. */
+  private static final int RETAINED_LENGTH = 32 << 10;
 
   /** Receives a committed intent. */
   public interface Visitor {
@@ -51,6 +51,7 @@ public final class UnresolvedCommits {
   /** By participant shard: the number of fields in use. */
   private int[] lengths = {};
 
+  private long totalCapacity;
   private final long[] sortKey = new long[ID_LOW + 1];
   private boolean changed;
 
@@ -183,7 +184,8 @@ public final class UnresolvedCommits {
       lengths = Arrays.copyOf(lengths, shard + 1);
     }
     int capacity = fieldsByShard[shard].length;
-    if (length > capacity || capacity > Math.max(RETAINED_LENGTH, 16 * length)) {
+    if (length > capacity || (capacity > 16 * length && totalCapacity > RETAINED_LENGTH)) {
+      totalCapacity += 2 * length - capacity;
       fieldsByShard[shard] = Arrays.copyOf(fieldsByShard[shard], 2 * length);
     }
     lengths[shard] = length;

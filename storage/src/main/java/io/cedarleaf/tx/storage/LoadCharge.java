@@ -12,6 +12,9 @@ public final class LoadCharge {
   /** The records, and their serialized or merged form. */
   private static final int COPY_COUNT = 2;
 
+  /** A scan adds thousands of small parts, and each update of the budget is a contended write. */
+  private static final int MIN_INCREMENT_BYTES = 16 << 10;
+
   private final NodeMemoryBudget budget;
   private long sizeBytes;
   private long chargedBytes;
@@ -23,7 +26,13 @@ public final class LoadCharge {
   /** Throws OVERLOADED if the budget has no room for addedBytes more of the result. */
   public void addBytes(long addedBytes) {
     sizeBytes += addedBytes;
-    long totalBytes = budget.capCharge(COPY_COUNT * sizeBytes);
+    long requiredBytes = budget.capCharge(COPY_COUNT * sizeBytes);
+    if (requiredBytes <= chargedBytes) {
+      return;
+    }
+    // A small result is charged less than twice its requirement.
+    long incrementBytes = Math.min(chargedBytes, MIN_INCREMENT_BYTES);
+    long totalBytes = budget.capCharge(Math.max(requiredBytes, chargedBytes + incrementBytes));
     if (!budget.tryCharge(Use.LOADS, totalBytes - chargedBytes, totalBytes)) {
       throw new InvalidRequestException(
           RefusalCode.OVERLOADED, budget.describeShortage("the result"));

@@ -228,6 +228,18 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  void laterReadOfHotKeyWaitsForIntentsThatEarlierReadDidNotMeet() {
+    commitContendedAdds(20);
+    PendingResponse earlier = startRead(KEY);
+    commitContendedAdds(20);
+    PendingResponse later = startRead(KEY);
+    assertThat(earlier.isDone()).isFalse();
+
+    assertThat(earlier.awaitRecord().getCounter()).isEqualTo(20);
+    assertThat(later.awaitRecord().getCounter()).isEqualTo(40);
+  }
+
+  @Test
   void readOvertakenByHorizonExpires() {
     long snapshot = commit(PARTICIPANT, put(KEY, OLD, ABSENT));
     commit(PARTICIPANT, put(KEY, NEW, ANY));

@@ -61,7 +61,7 @@ public class Claim {
         .result();
   }
 
-  boolean isReleased() {
+  public boolean isReleased() {
     return released;
   }
 

@@ -6,13 +6,15 @@ import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.Settler;
 import io.cedarleaf.tx.transaction.intent.Waiter;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads that wait for the intents on one key. They share one pass over those intents per turn:
- * after a stall a hot counter has thousands of both, so work or memory per pair is not affordable.
+ * The reads that wait for the intents on one key. They share each pass over those intents: after a
+ * stall a hot counter has thousands of both, so work or memory per pair is not affordable.
  */
 final class ReadQueue implements Waiter {
   private static final int MAX_SCANNED_USE_COUNT = 8;
@@ -23,6 +25,11 @@ final class ReadQueue implements Waiter {
       new PriorityQueue<>(Comparator.comparingLong(SnapshotRead::getSnapshot));
   private long highestSnapshot;
   private boolean changed;
+
+  /** Includes every intent that blocks a read at collectedSnapshot. */
+  private final List<Intent> blockers = new ArrayList<>();
+
+  private long collectedSnapshot;
 
   /** The lowest snapshot that was blocked at the last pass. */
   private long blockedTimestamp = Long.MAX_VALUE;
@@ -87,15 +94,12 @@ final class ReadQueue implements Waiter {
   }
 
   private void awaitIntents() {
-    Intent lowest = null;
-    for (KeyUse use : key.getUses()) {
-      Intent intent = findBlockingIntent(use, highestSnapshot);
-      if (intent != null) {
-        settler.settleForReader(intent, highestSnapshot);
-        if (lowest == null || intent.getBlockedTimestamp() < lowest.getBlockedTimestamp()) {
-          lowest = intent;
-        }
-      }
+    // Whatever blocks collectedSnapshot blocks every later read too, so the newer intents of a hot
+    // key can wait for the next collection.
+    Intent lowest = key.getUseCount() > MAX_SCANNED_USE_COUNT ? pruneBlockers() : null;
+    if (lowest == null) {
+      collectBlockers();
+      lowest = pruneBlockers();
     }
     // No read can proceed before lowest is released or pushed.
     if (lowest != null && !lowest.equals(awaitedIntent)) {
@@ -103,6 +107,33 @@ final class ReadQueue implements Waiter {
       awaitedIntent = lowest;
     }
     blockedTimestamp = lowest == null ? Long.MAX_VALUE : lowest.getBlockedTimestamp();
+  }
+
+  private void collectBlockers() {
+    blockers.clear();
+    collectedSnapshot = highestSnapshot;
+    for (KeyUse use : key.getUses()) {
+      Intent intent = findBlockingIntent(use, collectedSnapshot);
+      if (intent != null) {
+        settler.settleForReader(intent, collectedSnapshot);
+        blockers.add(intent);
+      }
+    }
+  }
+
+  /** Removes the intents that no longer block, and returns the one that blocks the most reads. */
+  private @Nullable Intent pruneBlockers() {
+    Intent lowest = null;
+    for (int index = blockers.size() - 1; index >= 0; index--) {
+      Intent intent = blockers.get(index);
+      if (intent.isReleased() || intent.getBlockedTimestamp() > collectedSnapshot) {
+        blockers.set(index, blockers.getLast());
+        blockers.removeLast();
+      } else if (lowest == null || intent.getBlockedTimestamp() < lowest.getBlockedTimestamp()) {
+        lowest = intent;
+      }
+    }
+    return lowest;
   }
 
   private boolean canRemove(SnapshotRead read) {

@@ -87,6 +87,11 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/*/java/**/*.java</include>
+              <include>tools/benchmark/*.java</include>
+              <include>tools/tradeoffs/*.java</include>
+            </includes>
             <googleJavaFormat><version>1.36.1</version></googleJavaFormat>
             <removeUnusedImports/>
           </java>

@@ -43,7 +43,7 @@ final class LoopContext implements StorageEnvironment {
     this.entryPool = new EntryPool(bufferPool);
     this.options = options;
     this.environment = environment;
-    this.turnTask = () -> { depth++; runGuarded(endTurn); depth--; };
+    this.turnTask = () -> runGuarded(endTurn);
   }
 
   int getNodeId() {
@@ -101,7 +101,6 @@ final class LoopContext implements StorageEnvironment {
   void requestTurnEnd() {
     if (!turnScheduled) {
       turnScheduled = true;
-      turnStartNanos = environment.getNowNanos();
       environment.scheduleTurnEnd(turnTask);
     }
   }
@@ -109,26 +108,14 @@ final class LoopContext implements StorageEnvironment {
   /** Called last in a turn. Requests made during the end of the turn were ignored. */
   void finishTurn() {
     turnScheduled = false;
-    long micros = (environment.getNowNanos() - turnStartNanos) / 1000;
-    turnMicros[Math.min(8, 64 - Long.numberOfLeadingZeros(micros / 125))] += micros;
     countEvent(LoopEvent.LOOP_TURN);
   }
 
   /** Runs task now, as part of the current turn. */
   void runTask(Runnable task) {
     requestTurnEnd();
-    depth++;
     runGuarded(task);
-    if (X.slice > 0 && depth == 1 && !stopped && environment.getNowNanos() - turnStartNanos > X.slice) {
-      turnTask.run();
-      requestTurnEnd();
-    }
-    depth--;
   }
-
-  int depth;
-  long turnStartNanos;
-  final long[] turnMicros = new long[9];
 
   void stop() {
     stopped = true;
@@ -143,9 +130,6 @@ final class LoopContext implements StorageEnvironment {
   }
 
   void addEventCounts(Map<String, Long> counts) {
-    for (int i = 0; i < 9; i++) {
-      counts.merge("t" + i, turnMicros[i], Long::sum);
-    }
     for (LoopEvent event : LoopEvent.values()) {
       counts.merge(event.name().toLowerCase(Locale.ROOT), getCounter(event)[0], Long::sum);
     }

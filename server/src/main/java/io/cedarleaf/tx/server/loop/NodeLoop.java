@@ -313,20 +313,12 @@ public final class NodeLoop implements AutoCloseable {
     }
   }
 
-
   private void endTurn() {
     if (started) {
-      if (X.early > 0 && scheduler.flushFollowers()) {
-        disk.syncLog();
-        outbox.flush();
-      }
       snapshotReceiver.resumeInstalls();
       scheduler.unblockReplicas();
       int passCount = 0;
       do {
-        if (X.early > 0) {
-          localFrames.sendSiblingFrames(identity.nodeId());
-        }
         deliverOwnFrame();
         scheduler.advanceReplicas();
         transactions.finishTurn();
@@ -336,10 +328,9 @@ public final class NodeLoop implements AutoCloseable {
       disk.syncLog();
       outbox.flush();
       localFrames.sendSiblingFrames(identity.nodeId());
-      scheduler.advanceFollower(context);
     }
     context.finishTurn();
-    if (started && (scheduler.hasDueFollower() || scheduler.hasDirtyReplicas() || localFrames.hasOwnFrame())) {
+    if (started && (scheduler.hasDirtyReplicas() || localFrames.hasOwnFrame())) {
       context.requestTurnEnd();
     }
   }

@@ -307,13 +307,6 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     }
   }
 
-  boolean deferred;
-  long deferredNanos;
-
-  boolean hasFollowerWork() {
-    return isRunning() && !raft.isLeader() && raft.getAppliedIndex() < getApplicableIndex();
-  }
-
   /** Applies committed entries and completes confirmations. Returns false if the store is full. */
   boolean advanceReplica() {
     boolean completed = applyEntries();

@@ -40,58 +40,10 @@ final class ReplicaScheduler {
     // The list may grow during the iteration.
     for (int index = 0; index < dirtyReplicas.size(); index++) {
       ReplicaDriver replica = dirtyReplicas.get(index);
-      if (X.follow > 0 && replica.hasFollowerWork()) {
-        if (!replica.deferred) {
-          replica.deferred = true;
-          replica.deferredNanos = System.nanoTime();
-          followers.add(replica);
-        }
-        continue;
-      }
       if (!replica.advanceReplica() && !blockedReplicas.contains(replica)) {
         blockedReplicas.add(replica);
       }
     }
-  }
-
-  final java.util.ArrayDeque<ReplicaDriver> followers = new java.util.ArrayDeque<>();
-  boolean timer;
-
-  /** Applies one follower if it is old enough, and the turn was short or it is overdue. */
-  void advanceFollower(LoopContext context) {
-    if (followers.isEmpty()) {
-      return;
-    }
-    long now = System.nanoTime();
-    ReplicaDriver replica = followers.peek();
-    long age = now - replica.deferredNanos;
-    if (age < X.follow * 1000) {
-      return;
-    }
-    if (X.idle == 0 || now - context.turnStartNanos < X.idle || age > 20_000_000) {
-      followers.remove();
-      replica.deferred = false;
-      if (!replica.advanceReplica() && !blockedReplicas.contains(replica)) {
-        blockedReplicas.add(replica);
-      }
-      replica.markDirty();
-    }
-  }
-
-  boolean hasDueFollower() {
-    return !followers.isEmpty() && System.nanoTime() - followers.peek().deferredNanos >= X.follow * 1000;
-  }
-
-  boolean flushFollowers() {
-    boolean any = false;
-    for (int index = 0; index < dirtyReplicas.size(); index++) {
-      ReplicaDriver replica = dirtyReplicas.get(index);
-      if (!replica.getRaft().isLeader() && !replica.isClosed()) {
-        replica.getRaft().flush(replica);
-        any = true;
-      }
-    }
-    return any;
   }
 
   void startRoundIfDue() {

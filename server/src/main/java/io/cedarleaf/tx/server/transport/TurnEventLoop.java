@@ -48,6 +48,6 @@ public final class TurnEventLoop extends SingleThreadIoEventLoop {
   /** The poll blocks unless this is true. */
   @Override
   protected boolean hasTasks() {
-    return io.cedarleaf.tx.server.loop.X.spin > 0 || turnEndTask != null || isShuttingDown() || super.hasTasks();
+    return turnEndTask != null || isShuttingDown() || super.hasTasks();
   }
 }

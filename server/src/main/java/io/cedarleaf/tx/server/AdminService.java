@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.SetDrainingRequest;
+import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
@@ -24,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -149,9 +151,23 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
     getNodeStatus(NodeStatusRequest.getDefaultInstance(), observer);
   }
 
+  /** Returns the slowness of the first slow loop, or null if there is none. */
+  @Nullable Slowness findSlowness() {
+    LoopGroup current = loops;
+    if (current != null) {
+      for (LoopThread thread : current.getThreads()) {
+        Slowness slowness = thread.getSlowness();
+        if (slowness.getResource() != Slowness.Resource.NONE) {
+          return slowness;
+        }
+      }
+    }
+    return null;
+  }
+
   CompletableFuture<Boolean> checkReadiness() {
     LoopGroup current = loops;
-    return current == null || stopping || !current.isWarm()
+    return current == null || findSlowness() != null || stopping || !current.isWarm()
         ? CompletableFuture.completedFuture(false)
         : current.queryLoops(NodeLoop::isReady).thenApply(results -> !results.contains(false));
   }
@@ -171,6 +187,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       return CompletableFuture.completedFuture(status.build());
     }
     requireNonNull(peerServer).fillStatus(status);
+    Optional.ofNullable(findSlowness()).ifPresent(status::setSlowness);
     status
         .setNodeId(current.getNodeId())
         .setOutboundConnectionCount(

@@ -16,6 +16,7 @@ import com.linecorp.armeria.server.grpc.GrpcService;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
 import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
+import io.cedarleaf.tx.server.http.SlownessHeader;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.server.security.NodeSecurity;
@@ -106,6 +107,7 @@ final class ClientServer implements AutoCloseable {
     HttpApi.registerRoutes(builder, dispatcher, budget);
     // Runs before authentication: another cluster would report the client's token as unknown.
     builder.decorator(new ClusterIdGuard(clusterIdSupplier));
+    builder.decorator(new SlownessHeader(admin::findSlowness));
     server = builder.build();
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.server.loop.LoopEnvironment;
 import io.cedarleaf.tx.server.loop.LoopIdentity;
 import io.cedarleaf.tx.server.loop.LoopOptions;
@@ -65,6 +66,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final TurnEventLoop eventLoop;
   private final ExecutorService diskThreads;
   private final ExecutorService logThread;
+  private final CpuMeter cpuMeter = new CpuMeter();
   private final RandomGenerator random = new SplittableRandom();
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final Function<Integer, PeerLink> linkFactory = this::createLink;
@@ -73,7 +75,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final LongAdder sentByteCount = new LongAdder();
   private final LongAdder receivedFrameCount = new LongAdder();
   private final LongAdder receivedByteCount = new LongAdder();
-  private @Nullable NodeLoop loop;
+  private volatile @Nullable NodeLoop loop;
   private @Nullable WarmUpCluster inProcessNetwork;
   private volatile int publishedRequestCount;
   private volatile boolean stopped;
@@ -135,6 +137,12 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     var result = new CompletableFuture<T>();
     runOnLoop(target -> result.complete(query.apply(target)));
     return result;
+  }
+
+  /** Thread-safe. */
+  Slowness getSlowness() {
+    NodeLoop current = loop;
+    return current == null ? Slowness.getDefaultInstance() : current.getSlowness();
   }
 
   long getSentByteCount() {
@@ -224,6 +232,17 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   @Override
   public void recordStage(CommitStage stage, long durationNanos) {
     stageMetrics.recordStage(stage, durationNanos);
+  }
+
+  @Override
+  public boolean pollPacketLoss(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link != null && link.pollPacketLoss();
+  }
+
+  @Override
+  public double pollCpuUtilization() {
+    return cpuMeter.pollUtilization();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.server.proto.HealthProbe;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -46,6 +47,7 @@ public record Envelope(int sourceId, int targetId, Object message, @Nullable Fra
       case TRANSACTION -> new TransactionMessage().wrap(body);
       case SNAPSHOT -> ProtoBuffers.parseMessage(SnapshotMessage.parser(), body);
       case REPLICA_REPORT -> ProtoBuffers.parseMessage(ReplicaReport.parser(), body);
+      case HEALTH_PROBE -> ProtoBuffers.parseMessage(HealthProbe.parser(), body);
       case COMPARISON -> ProtoBuffers.parseMessage(ComparisonMessage.parser(), body);
       case LINK -> ProtoBuffers.parseMessage(LinkMessage.parser(), body);
       case MEMBERSHIP -> ProtoBuffers.parseMessage(MembershipMessage.parser(), body);

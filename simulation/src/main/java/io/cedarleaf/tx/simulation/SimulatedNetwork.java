@@ -47,6 +47,7 @@ public final class SimulatedNetwork {
   static final int MAX_CLIENT_COUNT = 64;
 
   private static final long MAX_REORDERING_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MAX_LATENESS_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final EventQueue events;
@@ -58,6 +59,7 @@ public final class SimulatedNetwork {
   private final long[][] lastArrivalNanos;
   private final int[][] blockCounts;
   private final long[][] extraDelayNanos;
+  private final double[] retransmissionProbabilities;
   private FrameObserver frameObserver = (_, _) -> {};
   private Conditions conditions = Conditions.RELIABLE;
 
@@ -71,6 +73,7 @@ public final class SimulatedNetwork {
     int hostCount = nodeCount + MAX_CLIENT_COUNT;
     lastArrivalNanos = new long[hostCount][hostCount];
     blockCounts = new int[hostCount][hostCount];
+    retransmissionProbabilities = new double[hostCount];
     extraDelayNanos = new long[hostCount][hostCount];
   }
 
@@ -86,6 +89,14 @@ public final class SimulatedNetwork {
   /** Adds delay to what sourceId sends to targetId from now on, in place of any earlier one. */
   public void setExtraDelay(int sourceId, int targetId, Duration delay) {
     extraDelayNanos[sourceId][targetId] = delay.toNanos();
+  }
+
+  /**
+   * Makes each packet of hostId wait with this probability for TCP's shortest retransmission
+   * timeout. Later packets of its link wait behind it.
+   */
+  public void setRetransmissionProbability(int hostId, double probability) {
+    retransmissionProbabilities[hostId] = probability;
   }
 
   /** Loses what sourceId sends to targetId, until each such call has been undone. */
@@ -250,6 +261,7 @@ public final class SimulatedNetwork {
             lastArrivalNanos[sourceId][targetId],
             events.getNowNanos()
                 + extraDelayNanos[sourceId][targetId]
+                + (drawEvent(retransmissionProbabilities[sourceId]) ? RETRANSMISSION_NANOS : 0)
                 + random.nextLong(minLatencyNanos, latencyNanos));
     lastArrivalNanos[sourceId][targetId] = arrivalNanos;
     return arrivalNanos - events.getNowNanos();

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.loop.ReplicaMarks;
@@ -43,6 +44,7 @@ public final class SimulatedNode {
   private long clockOffsetMicros;
   private double cpuCostFactor;
   private boolean diskStalled;
+  private long diskDelayNanos;
   private boolean diskFull;
   private boolean destroyed;
   private IntPredicate reachableHosts = _ -> true;
@@ -217,6 +219,21 @@ public final class SimulatedNode {
     if (!stalled && process != null) {
       process.resumeBackgroundTasks();
     }
+  }
+
+  /** Adds delay to every later storage task. */
+  public void setDiskDelay(Duration delay) {
+    diskDelayNanos = delay.toNanos();
+  }
+
+  /** Returns the resource in which a loop is slow, or NONE. */
+  public Slowness.Resource getSlowResource() {
+    return process == null
+        ? Slowness.Resource.NONE
+        : process.getLoops().stream()
+            .map(loop -> loop.getSlowness().getResource())
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
   }
 
   /** While full is true, writes fail, which ends the process. */
@@ -409,6 +426,10 @@ public final class SimulatedNode {
 
   long getEpochMicros() {
     return cluster.getEpochMicros() + clockOffsetMicros;
+  }
+
+  long getDiskDelayNanos() {
+    return diskDelayNanos;
   }
 
   boolean isDiskStalled() {

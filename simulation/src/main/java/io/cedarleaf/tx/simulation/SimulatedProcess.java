@@ -142,7 +142,9 @@ final class SimulatedProcess {
       stalled = false;
       long latencyNanos = cluster.getConfig().diskLatency().toNanos();
       long minLatencyNanos = cluster.isJitterEnabled() ? latencyNanos / 20 : latencyNanos - 1;
-      events.schedule(random.nextLong(minLatencyNanos, latencyNanos), () -> runTask(this::run));
+      events.schedule(
+          node.getDiskDelayNanos() + random.nextLong(minLatencyNanos, latencyNanos),
+          () -> runTask(this::run));
     }
 
     private void run() {
@@ -161,6 +163,8 @@ final class SimulatedProcess {
             (task, delayNanos) -> events.schedule(delayNanos, () -> runTask(task)),
             node::getCpuCostFactor);
     private long lastTaskNanos;
+    private long pollNanos = events.getNowNanos();
+    private long polledBusyNanos;
     private int publishedRequestCount;
 
     Environment(RandomGenerator loopRandom) {
@@ -175,6 +179,15 @@ final class SimulatedProcess {
     @Override
     public long getEpochMicros() {
       return node.getEpochMicros();
+    }
+
+    @Override
+    public double pollCpuUtilization() {
+      double utilization =
+          (double) (cpu.getBusyNanos() - polledBusyNanos) / (events.getNowNanos() - pollNanos);
+      polledBusyNanos = cpu.getBusyNanos();
+      pollNanos = events.getNowNanos();
+      return Math.min(1, utilization);
     }
 
     @Override

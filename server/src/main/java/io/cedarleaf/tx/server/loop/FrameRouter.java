@@ -4,6 +4,7 @@ import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.server.proto.HealthProbe;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -33,6 +34,7 @@ final class FrameRouter {
   private final SnapshotReceiver snapshotReceiver;
   private final MapAgent mapAgent;
   private final ReplicaComparator comparator;
+  private final HealthMonitor health;
 
   FrameRouter(
       LoopContext context,
@@ -44,6 +46,7 @@ final class FrameRouter {
       SnapshotSender snapshotSender,
       SnapshotReceiver snapshotReceiver,
       MapAgent mapAgent,
+      HealthMonitor health,
       ReplicaComparator comparator) {
     this.outbox = outbox;
     this.linkMonitor = linkMonitor;
@@ -52,6 +55,7 @@ final class FrameRouter {
     this.snapshotSender = snapshotSender;
     this.snapshotReceiver = snapshotReceiver;
     this.mapAgent = mapAgent;
+    this.health = health;
     this.comparator = comparator;
     identity = context.getIdentity();
     forwardedFrames = new LocalFrames(context, environment);
@@ -109,6 +113,9 @@ final class FrameRouter {
           replica.receiveReport(sourceId, ProtoBuffers.parseMessage(ReplicaReport.parser(), body));
         }
       }
+      case HEALTH_PROBE ->
+          health.receiveProbe(
+              sourceId, target, ProtoBuffers.parseMessage(HealthProbe.parser(), body));
       case COMPARISON -> {
         if (replica != null) {
           comparator.receiveMessage(

@@ -13,7 +13,6 @@ import io.cedarleaf.tx.storage.wal.RecoveredLog;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -22,18 +21,9 @@ import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The log and the store of one loop: one log sync per turn, and the detection of stalls. */
+/** The log and the store of one loop: one log sync per turn, and their delays. */
 final class LoopDisk implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LoopDisk.class);
-
-  /** A sync or a full store backlog that lasts this long is a stall. */
-  private static final long STALL_NANOS = Duration.ofMillis(750).toNanos();
-
-  /** So are this many 10 ms ticks in which no pending load ends. A pause adds no ticks. */
-  private static final int LOAD_STALL_TICKS = 75;
-
-  /** How long after a stall the disk counts as healthy again. */
-  private static final long QUARANTINE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final LoopContext context;
   private final WriteAheadLog log;
@@ -52,7 +42,7 @@ final class LoopDisk implements AutoCloseable {
   private long reportedSyncCount;
   private long appendedBytes;
   private long storeAvailableNanos;
-  private long healthyFromNanos;
+  private long maxSyncNanos;
   private long loadWaitTicks;
 
   /** Blocks while the log is recovered. */
@@ -77,7 +67,6 @@ final class LoopDisk implements AutoCloseable {
     store.setStoreCount(context.getIdentity().loopCount());
     installSpace = new InstallSpace(store, keyValueStore);
     storeAvailableNanos = context.getNowNanos();
-    healthyFromNanos = storeAvailableNanos;
   }
 
   WriteAheadLog getLog() {
@@ -165,27 +154,23 @@ final class LoopDisk implements AutoCloseable {
     return store.getBacklogBytes() >= context.getOptions().maxStoreBacklogBytes();
   }
 
-  void tick() {
-    long nowNanos = context.getNowNanos();
+  /**
+   * Returns the longest wait for a sync, for store backlog capacity or for any point load to end,
+   * including waits in progress, or 0 if there was none. Must be called once per tick.
+   */
+  long pollDelayNanos() {
+    long nowNanos = context.getTaskStartNanos();
     if (!isStoreBacklogFull()) {
       storeAvailableNanos = nowNanos;
     }
+    // A commit that waits for a load proposes nothing, so no log sync would reveal this delay.
     loadWaitTicks = store.pollLoadProgress() ? 0 : loadWaitTicks + 1;
-    if (isStoreStalled()
-        || (!syncStartNanos.isEmpty() && nowNanos - syncStartNanos.peekLong() > STALL_NANOS)) {
-      healthyFromNanos = nowNanos + QUARANTINE_NANOS;
-    }
-  }
-
-  boolean isStoreStalled() {
-    // A commit that waits for a load proposes nothing, so no log sync would reveal this stall.
-    return loadWaitTicks > LOAD_STALL_TICKS
-        || (isStoreBacklogFull() && context.getNowNanos() - storeAvailableNanos > STALL_NANOS);
-  }
-
-  /** Returns whether neither the log nor the store has stalled recently. */
-  boolean isHealthy() {
-    return context.getNowNanos() - healthyFromNanos >= 0;
+    long loadNanos = Math.max(0, loadWaitTicks - 1) * NodeLoop.TICK_NANOS;
+    long storeNanos = Math.max(nowNanos - storeAvailableNanos, loadNanos);
+    long pendingNanos = syncStartNanos.isEmpty() ? 0 : nowNanos - syncStartNanos.peekLong();
+    long syncNanos = Math.max(maxSyncNanos, pendingNanos);
+    maxSyncNanos = 0;
+    return Math.max(storeNanos, syncNanos);
   }
 
   @Override
@@ -200,8 +185,9 @@ final class LoopDisk implements AutoCloseable {
     for (; reportedSyncCount < log.getSyncCount(); reportedSyncCount++) {
       context.countEvent(LoopEvent.LOG_SYNC);
     }
-    context.recordStage(
-        CommitStage.SYNC, context.getTaskStartNanos() - syncStartNanos.removeLong());
+    long syncNanos = context.getTaskStartNanos() - syncStartNanos.removeLong();
+    maxSyncNanos = Math.max(maxSyncNanos, syncNanos);
+    context.recordStage(CommitStage.SYNC, syncNanos);
     for (int count = syncWriteCounts.removeInt(); count > 0; count--) {
       durabilityCallbacks.remove().run();
     }

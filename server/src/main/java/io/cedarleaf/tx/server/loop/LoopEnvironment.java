@@ -22,6 +22,14 @@ public interface LoopEnvironment {
   /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
   default void recordStage(CommitStage stage, long durationNanos) {}
 
+  /** Returns the fraction of the available CPU time that this loop used since the last call. */
+  double pollCpuUtilization();
+
+  /** Returns whether over 1% of the recent packets to nodeId are known to have been lost. */
+  default boolean pollPacketLoss(int nodeId) {
+    return false;
+  }
+
   /** Runs task after the tasks and network input that are ready now. At most one is pending. */
   void scheduleTurnEnd(Runnable task);
 

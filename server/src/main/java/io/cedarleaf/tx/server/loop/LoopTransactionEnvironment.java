@@ -14,6 +14,7 @@ final class LoopTransactionEnvironment implements Environment {
   private final LoopEnvironment environment;
   private final Outbox outbox;
   private final LoadGauge load;
+  private final HealthMonitor health;
   private final LocalFrames localFrames;
 
   LoopTransactionEnvironment(
@@ -21,11 +22,13 @@ final class LoopTransactionEnvironment implements Environment {
       LoopEnvironment environment,
       Outbox outbox,
       LocalFrames localFrames,
-      LoadGauge load) {
+      LoadGauge load,
+      HealthMonitor health) {
     this.context = context;
     this.environment = environment;
     this.outbox = outbox;
     this.load = load;
+    this.health = health;
     identity = context.getIdentity();
     this.localFrames = localFrames;
   }
@@ -43,6 +46,11 @@ final class LoopTransactionEnvironment implements Environment {
   @Override
   public boolean ownsGroup(int group) {
     return identity.ownsGroup(group);
+  }
+
+  @Override
+  public boolean isSlow() {
+    return health.isSlow();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
@@ -62,6 +63,7 @@ public final class NodeLoop implements AutoCloseable {
   private final LogCompactor compactor;
   private final ReplicaComparator comparator;
   private final FileScrubber scrubber;
+  private final HealthMonitor health;
   private final LeaderBalancer balancer;
   private final MapAgent mapAgent;
   private final MoveExecutor moves;
@@ -97,8 +99,9 @@ public final class NodeLoop implements AutoCloseable {
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
     linkMonitor = new LinkMonitor(context, outbox, localFrames, this::handleNodeDown);
+    health = new HealthMonitor(context, environment, disk, outbox, replicasByGroup.values());
     var transactionEnvironment =
-        new LoopTransactionEnvironment(context, environment, outbox, localFrames, load);
+        new LoopTransactionEnvironment(context, environment, outbox, localFrames, load, health);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
     snapshotSender = new SnapshotSender(context, outbox);
     snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
@@ -114,7 +117,15 @@ public final class NodeLoop implements AutoCloseable {
                 disk.getLog()::listFileChecks,
                 disk.getStore()::listFileChecks,
                 environment::listFileChecks));
-    balancer = new LeaderBalancer(context, disk, outbox, snapshotSender, replicasByGroup.values());
+    balancer =
+        new LeaderBalancer(
+            context,
+            disk,
+            health,
+            outbox,
+            snapshotSender,
+            transactions::pollCallCount,
+            replicasByGroup.values());
     var membershipEnvironment =
         new LoopMembershipEnvironment(context, environment, outbox, localFrames, disk.getMarks());
     mapAgent = new MapAgent(membershipEnvironment, map);
@@ -132,6 +143,7 @@ public final class NodeLoop implements AutoCloseable {
             snapshotSender,
             snapshotReceiver,
             mapAgent,
+            health,
             comparator);
   }
 
@@ -168,6 +180,11 @@ public final class NodeLoop implements AutoCloseable {
   /** While warm is false, the loop gets leadership only through an election. */
   public void setWarm(boolean warm) {
     context.setWarm(warm);
+  }
+
+  /** Returns the default instance unless this loop is far slower than its peers. Thread-safe. */
+  public Slowness getSlowness() {
+    return health.getSlowness();
   }
 
   public boolean isDraining() {
@@ -283,6 +300,7 @@ public final class NodeLoop implements AutoCloseable {
     // Ticks that a pause has skipped are not made up for: they would expire election timeouts
     // before the heartbeats that arrived meanwhile are read.
     long nowNanos = context.getNowNanos();
+    long lagNanos = nowNanos - nextTickNanos;
     long delayNanos = Math.clamp(nextTickNanos + TICK_NANOS - nowNanos, TICK_NANOS / 2, TICK_NANOS);
     skippedNanos += nowNanos + delayNanos - nextTickNanos - TICK_NANOS;
     long skippedTickCount = Math.max(0, skippedNanos / TICK_NANOS);
@@ -300,7 +318,7 @@ public final class NodeLoop implements AutoCloseable {
     frameBudget.tick();
     linkMonitor.tick();
     load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
-    disk.tick();
+    health.tick(tickNumber, lagNanos);
     compactor.tick(tickNumber);
     comparator.tick();
     balancer.tick(tickNumber);

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,25 +15,46 @@ final class PeerReports {
   private record Received(ReplicaReport report, long receivedNanos, long acceptingSinceNanos) {}
 
   private final Map<Integer, Received> reportsByNodeId = new HashMap<>();
+  private int slowNodeId = RaftReplica.NO_NODE;
 
   void addReport(int nodeId, ReplicaReport report, long nowNanos) {
     long sinceNanos = nowNanos - Math.max(0, getAcceptingNanos(nodeId, nowNanos));
     reportsByNodeId.put(nodeId, new Received(report, nowNanos, sinceNanos));
+    if (report.getSlow()) {
+      slowNodeId = nodeId;
+    } else if (nodeId == slowNodeId || !hasCurrentReport(slowNodeId, nowNanos)) {
+      slowNodeId = RaftReplica.NO_NODE;
+    }
+  }
+
+  /** Returns the last report of nodeId however old, or the default instance. */
+  ReplicaReport getReport(int nodeId) {
+    Received received = reportsByNodeId.get(nodeId);
+    return received == null ? ReplicaReport.getDefaultInstance() : received.report();
   }
 
   /** Returns the index that nodeId last reported, or 0. */
   long getIndex(int nodeId) {
-    Received received = reportsByNodeId.get(nodeId);
-    return received == null ? 0 : received.report().getIndex();
+    return getReport(nodeId).getIndex();
+  }
+
+  /** Returns a replica that reports being slow, or NO_NODE. */
+  int getSlowNodeId() {
+    return slowNodeId;
   }
 
   /** Returns for how long nodeId has accepted leadership without interruption, or -1. */
   long getAcceptingNanos(int nodeId, long nowNanos) {
     Received received = reportsByNodeId.get(nodeId);
-    return received == null
-            || !received.report().getAcceptsLeadership()
-            || nowNanos - received.receivedNanos() > MAX_AGE_NANOS
-        ? -1
-        : nowNanos - received.acceptingSinceNanos();
+    return received != null
+            && received.report().getAcceptsLeadership()
+            && hasCurrentReport(nodeId, nowNanos)
+        ? nowNanos - received.acceptingSinceNanos()
+        : -1;
+  }
+
+  private boolean hasCurrentReport(int nodeId, long nowNanos) {
+    Received received = reportsByNodeId.get(nodeId);
+    return received != null && nowNanos - received.receivedNanos() <= MAX_AGE_NANOS;
   }
 }

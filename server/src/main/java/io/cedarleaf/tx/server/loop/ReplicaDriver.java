@@ -458,7 +458,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   @Override
   public MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length) {
-    boolean canWait = bodyType == BodyType.APPEND_REQUEST && raft.isOutsideFastestQuorum(targetId);
+    boolean canWait = bodyType == BodyType.APPEND_REQUEST && isOutsideQuorum(targetId);
     Outbox.Urgency urgency = canWait ? Outbox.Urgency.NORMAL : Outbox.Urgency.IMMEDIATE;
     return host.getOutbox().reserveRecord(targetId, RecordKind.RAFT, group, length, urgency);
   }
@@ -492,6 +492,15 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   @Override
   public void sendSnapshot(int targetId, long term) {
     host.sendSnapshot(this, targetId, term);
+  }
+
+  /**
+   * A slow follower may have the highest match index now, and still be last with the next entry.
+   */
+  private boolean isOutsideQuorum(int nodeId) {
+    int slowId = peerReports.getSlowNodeId();
+    return (slowId == RaftReplica.NO_NODE || slowId == nodeId)
+        && raft.isOutsideFastestQuorum(nodeId);
   }
 
   private void finishWrite() {

@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public abstract class FrameChannel extends MessageChannel {
 
   private final LinkTimeouts timeouts;
   private final FrameReader validator = new FrameReader();
+  private final RetransmissionMeter retransmissions = new RetransmissionMeter();
 
   private @Nullable FrameListener receiver;
   private boolean answerDue;
@@ -93,6 +97,20 @@ public abstract class FrameChannel extends MessageChannel {
     return wasUsed;
   }
 
+  /** Returns false without epoll, which alone exposes TCP_INFO. */
+  final boolean pollPacketLoss() {
+    if (!isEstablished() || !(getChannel() instanceof EpollSocketChannel socket)) {
+      return false;
+    }
+    try {
+      EpollTcpInfo info = socket.tcpInfo();
+      return retransmissions.pollLoss((int) info.totalRetrans(), info.sndMss());
+    } catch (ChannelException e) {
+      // A sandbox may not implement TCP_INFO. Probes still see heavy loss.
+      return false;
+    }
+  }
+
   final void expectAnswer() {
     answerExpected = true;
     scheduleCheck();
@@ -137,6 +155,7 @@ public abstract class FrameChannel extends MessageChannel {
     }
     answerDue = false;
     framesReceivedSinceOutput = 0;
+    retransmissions.countFrame(frame.readableBytes());
     queueMessage(frame);
     return true;
   }

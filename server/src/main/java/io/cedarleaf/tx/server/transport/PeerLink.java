@@ -81,7 +81,7 @@ public final class PeerLink {
     if (acceptedChannel != null && acceptedChannel.isEstablished()) {
       if (frame.getBoolean(FrameLayout.TO_EACH_PROCESS_OFFSET) && connected) {
         acceptedChannel.writeFrame(frame.copy());
-      } else if (hello.getTargetNodeId() < hello.getSourceNodeId() || !connected) {
+      } else if (prefersAcceptedChannel()) {
         return acceptedChannel.writeFrame(frame);
       }
     }
@@ -95,6 +95,19 @@ public final class PeerLink {
           eventLoop, address, security, timeouts.get(), connection, connection::onClosed);
     }
     return connection.sendFrame(frame);
+  }
+
+  /** Returns whether the connection in use loses over 1% of the packets that this end sends. */
+  public boolean pollPacketLoss() {
+    FrameChannel channel =
+        acceptedChannel != null && acceptedChannel.isEstablished() && prefersAcceptedChannel()
+            ? acceptedChannel
+            : connection;
+    return channel != null && channel.pollPacketLoss();
+  }
+
+  private boolean prefersAcceptedChannel() {
+    return hello.getTargetNodeId() < hello.getSourceNodeId() || !connected;
   }
 
   private final class Connection extends FrameChannel {

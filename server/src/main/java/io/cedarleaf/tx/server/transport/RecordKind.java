@@ -13,6 +13,7 @@ public enum RecordKind {
   SNAPSHOT,
   REPLICA_REPORT,
   COMPARISON,
+  HEALTH_PROBE,
   MEMBERSHIP,
   LINK;
 

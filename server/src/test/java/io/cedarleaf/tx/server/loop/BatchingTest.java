@@ -156,6 +156,11 @@ final class BatchingTest {
     }
 
     @Override
+    public double pollCpuUtilization() {
+      return 0;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
       return new SplittableRandom(1);
     }

@@ -1,0 +1,126 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.proto.Slowness;
+import io.cedarleaf.tx.server.health.SlownessDetector;
+import io.cedarleaf.tx.server.proto.HealthProbe;
+import io.cedarleaf.tx.server.transport.RecordKind;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the delays and the CPU utilization of one loop, and probes the nodes of its groups. */
+final class HealthMonitor {
+  private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
+
+  /** The weight of one interval in the average utilization, which thus covers about a second. */
+  private static final double SMOOTHING_FACTOR = 0.25;
+
+  /** TCP's minimum. A lossy link stalls for this long about once a second, which few probes see. */
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final LoopContext context;
+  private final LoopEnvironment environment;
+  private final LoopDisk disk;
+  private final Outbox outbox;
+  private final Collection<ReplicaDriver> replicas;
+  private final SlownessDetector detector = new SlownessDetector();
+  private long intervalStartNanos;
+  private double utilization;
+
+  HealthMonitor(
+      LoopContext context,
+      LoopEnvironment environment,
+      LoopDisk disk,
+      Outbox outbox,
+      Collection<ReplicaDriver> replicas) {
+    this.context = context;
+    this.environment = environment;
+    this.disk = disk;
+    this.outbox = outbox;
+    this.replicas = replicas;
+    intervalStartNanos = context.getNowNanos();
+  }
+
+  /** Thread-safe. */
+  Slowness getSlowness() {
+    return detector.getSlowness();
+  }
+
+  boolean isSlow() {
+    return detector.isSlow();
+  }
+
+  boolean isInBackoff() {
+    return detector.isInBackoff(context.getTaskStartNanos());
+  }
+
+  double getUtilization() {
+    return utilization;
+  }
+
+  /** lagNanos is the time by which this tick is late. */
+  void tick(long tickNumber, long lagNanos) {
+    detector.addLocalSamples(Math.max(1, lagNanos), disk.pollDelayNanos());
+    // Probes share the frames of heartbeats. Without them, a warm-up does not count as slowness.
+    if (context.isWarm() && tickNumber % context.getOptions().raft().heartbeatTicks() == 0) {
+      sendProbes();
+    }
+    long nowNanos = context.getTaskStartNanos();
+    if (nowNanos - intervalStartNanos >= SlownessDetector.INTERVAL_NANOS) {
+      intervalStartNanos = nowNanos;
+      finishInterval(nowNanos);
+    }
+  }
+
+  void receiveProbe(int sourceId, int group, HealthProbe probe) {
+    long nowNanos = context.getTaskStartNanos();
+    if (!probe.hasDelays()) {
+      HealthProbe reply = probe.toBuilder().setDelays(detector.getDelays()).build();
+      outbox.sendMessage(sourceId, RecordKind.HEALTH_PROBE, group, reply);
+    } else if (probe.getIncarnation() == context.getIdentity().incarnation()) {
+      long roundTripNanos = nowNanos - probe.getSentNanos();
+      if (environment.pollPacketLoss(sourceId)) {
+        roundTripNanos = Math.max(roundTripNanos, RETRANSMISSION_TIMEOUT_NANOS);
+      }
+      detector.addProbeReply(sourceId, roundTripNanos, probe.getDelays(), nowNanos);
+    }
+  }
+
+  private void sendProbes() {
+    HealthProbe probe =
+        HealthProbe.newBuilder()
+            .setIncarnation(context.getIdentity().incarnation())
+            .setSentNanos(context.getTaskStartNanos())
+            .build();
+    var probedIds = new BitSet();
+    probedIds.set(context.getNodeId());
+    for (ReplicaDriver replica : replicas) {
+      for (int nodeId : replica.getMemberIds()) {
+        if (!probedIds.get(nodeId)) {
+          probedIds.set(nodeId);
+          outbox.sendMessage(nodeId, RecordKind.HEALTH_PROBE, replica.getGroup(), probe);
+        }
+      }
+    }
+  }
+
+  private void finishInterval(long nowNanos) {
+    double sample = environment.pollCpuUtilization();
+    utilization += SMOOTHING_FACTOR * (sample - utilization);
+    boolean wasSlow = detector.isSlow();
+    detector.finishInterval(Math.max(sample, utilization), nowNanos);
+    int loopIndex = context.getIdentity().loopIndex();
+    if (detector.isSlow() && !wasSlow) {
+      context.countEvent(LoopEvent.SLOWNESS_DETECTED);
+      logger.warn(
+          "Loop {} is far slower than its peers, and hands over its leaderships: {} delay of {} ms",
+          loopIndex,
+          getSlowness().getResource(),
+          getSlowness().getDelayMillis());
+    } else if (wasSlow && !detector.isSlow()) {
+      logger.info("Loop {} is no longer slow", loopIndex);
+    }
+  }
+}

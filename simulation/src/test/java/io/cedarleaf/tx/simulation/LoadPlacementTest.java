@@ -1,0 +1,60 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Leaders follow the measured CPU utilization, and a hot shard stays where it is. */
+class LoadPlacementTest {
+  private static final int SHARD_COUNT = 24;
+  private static final int SAVE_RATE = 100;
+
+  /** Makes SAVE_RATE load the loops, so that few requests need to be simulated. */
+  private static final double COST_FACTOR = 20;
+
+  private final PlacementTestCluster load =
+      new PlacementTestCluster(ClusterConfig.create(3, SHARD_COUNT), SAVE_RATE, 1);
+  private final SimulatedCluster cluster = load.cluster;
+  private final int viralNodeId = cluster.waitForLeader(load.getViralShard());
+
+  @Test
+  void movesOtherLeadersAwayFromABusyNodeAndThenRests() {
+    setCostFactors(COST_FACTOR);
+    cluster.getNode(viralNodeId).setCpuCostFactor(1.6 * COST_FACTOR);
+    long initialCount = load.getLeaderCount(viralNodeId);
+    load.runLoad(25);
+    long electionCount = load.getEventCount("leadership_started");
+    load.runLoad(10);
+
+    assertThat(load.getLeaderCount(viralNodeId)).isLessThan(initialCount - 2);
+    assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(viralNodeId);
+    assertThat(load.getEventCount("leadership_started")).isEqualTo(electionCount);
+    assertThat(load.getEventCount("slowness_detected")).isZero();
+  }
+
+  @Test
+  void returnsAllButTheHotShardToARestartedNode() {
+    setCostFactors(COST_FACTOR);
+    load.runLoad(2);
+    cluster.getNode(viralNodeId).kill();
+    load.runLoad(3);
+    int successorId = cluster.waitForLeader(load.getViralShard());
+    cluster.getNode(viralNodeId).start();
+    load.runLoad(15);
+
+    assertThat(load.getLeaderCount(viralNodeId)).isGreaterThanOrEqualTo(SHARD_COUNT / 3 - 1);
+    assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(successorId);
+  }
+
+  @Test
+  void evictsNobodyUnderOverload() {
+    setCostFactors(5 * COST_FACTOR);
+    load.runLoad(8);
+
+    assertThat(load.getEventCount("slowness_detected")).isZero();
+  }
+
+  private void setCostFactors(double factor) {
+    cluster.getNodes().forEach(node -> node.setCpuCostFactor(factor));
+  }
+}

@@ -200,9 +200,10 @@ public final class BlobStore implements KeyValueStore {
   @Override
   public List<FileCheck> listFileChecks(Runnable requestRepairFiles) {
     var checks = new ArrayList<>(rows.listFileChecks(requestRepairFiles));
+    var index = new BlobIndexReader();
     catalog.listUnretiredFiles().stream()
         .filter(BlobFile::isSealed)
-        .forEach(file -> checks.add(createFileCheck(file)));
+        .forEach(file -> checks.add(createFileCheck(file, index)));
     return checks;
   }
 
@@ -347,11 +348,11 @@ public final class BlobStore implements KeyValueStore {
     catalog.writeManifest();
   }
 
-  private FileCheck createFileCheck(BlobFile file) {
+  private FileCheck createFileCheck(BlobFile file, BlobIndexReader index) {
     return new FileCheck(
         options.directory() + "/" + BlobFile.formatName(file.number),
         file.getSizeBytes(),
-        new BlobVerifier(this, file),
+        new BlobVerifier(this, file, index),
         () -> {
           if (file.isRetired()) {
             return false;

@@ -1,8 +1,5 @@
 package io.cedarleaf.tx.storage.blob;
 
-import static java.util.Comparator.comparingInt;
-
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -11,8 +8,8 @@ import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Reads one sealed file sequentially, and reports the group of each damaged blob that a row refers
@@ -22,52 +19,50 @@ final class BlobVerifier implements FileCheck.Verifier {
   private final BlobStore store;
   private final BlobFile file;
   private final long sizeBytes;
-  private BlobIndexReader index = new BlobIndexReader();
+  private final BlobIndexReader index;
 
-  /** The indexes of the blobs that remain to be verified, in file order. */
-  private List<Integer> blobIndexes = List.of();
+  /** Each blob's offset above its number in index, in file order. Empty until the first step. */
+  private long[] sortedBlobs = {};
 
-  private byte[] bytes = {};
+  private int verifiedCount;
   private int damagedBlobCount;
 
-  BlobVerifier(BlobStore store, BlobFile file) {
+  /** Verifiers that run one after the other may share index. */
+  BlobVerifier(BlobStore store, BlobFile file, BlobIndexReader index) {
     this.store = store;
     this.file = file;
+    this.index = index;
     sizeBytes = file.getSizeBytes();
   }
 
   @Override
-  public long verifyBytes(long offset, int maxBytes) throws IOException {
-    if (blobIndexes.isEmpty()) {
+  public long verifyBytes(long offset, ByteBuffer buffer) throws IOException {
+    if (sortedBlobs.length == 0) {
       file.readIndex(index);
-      blobIndexes =
-          IntStream.range(0, index.getBlobCount())
-              .boxed()
-              .sorted(comparingInt(index::getOffset))
-              .toList();
+      sortedBlobs = new long[index.getBlobCount()];
+      Arrays.setAll(sortedBlobs, blob -> ((long) index.getOffset(blob) << Integer.SIZE) | blob);
+      Arrays.sort(sortedBlobs);
+      verifiedCount = 0;
     }
-    int start = index.getOffset(blobIndexes.getFirst());
-    int count = 1;
-    while (count < blobIndexes.size()
-        && index.getOffset(blobIndexes.get(count)) - start < maxBytes) {
-      count++;
-    }
-    List<Integer> step = blobIndexes.subList(0, count);
-    blobIndexes = blobIndexes.subList(count, blobIndexes.size());
-    int end = index.getOffset(step.getLast()) + index.getLength(step.getLast());
-    List<ByteString> keys = findUnverifiedKeys(step, start, end);
+    int first = verifiedCount;
+    int start = index.getOffset((int) sortedBlobs[first]);
+    do {
+      verifiedCount++;
+    } while (verifiedCount < sortedBlobs.length
+        && getEnd(verifiedCount) - start <= buffer.capacity());
+    int end = getEnd(verifiedCount - 1);
+    List<ByteString> keys =
+        findUnverifiedKeys(first, start, FileCheck.reserveBytes(buffer, end - start));
     if (!keys.isEmpty()) {
       try (View view = store.openRowSnapshot()) {
         keys.forEach(key -> verifyRow(view, key.toByteArray()));
       }
     }
-    if (!blobIndexes.isEmpty()) {
+    if (verifiedCount < sortedBlobs.length) {
       return end;
     }
     // The scrubber keeps its checks until the end of a pass.
-    bytes = new byte[0];
-    index = new BlobIndexReader();
-    blobIndexes = List.of();
+    sortedBlobs = new long[0];
     file.checkDirectoryEntry();
     if (damagedBlobCount > 0) {
       throw new CorruptBlobException(file.number, "has damagedBlobCount=" + damagedBlobCount);
@@ -75,20 +70,25 @@ final class BlobVerifier implements FileCheck.Verifier {
     return sizeBytes;
   }
 
-  private List<ByteString> findUnverifiedKeys(List<Integer> step, int start, int end)
+  private int getEnd(int rank) {
+    return index.getOffset((int) sortedBlobs[rank]) + index.getLength((int) sortedBlobs[rank]);
+  }
+
+  /** Reads the blobs from firstRank up to verifiedCount, which begin at start, into bytes. */
+  private List<ByteString> findUnverifiedKeys(int firstRank, int start, ByteBuffer bytes)
       throws IOException {
-    bytes = Bytes.ensureCapacity(bytes, end - start, (end - start) / 8);
+    boolean isReadable = true;
     try {
-      file.readBytes(start, ByteBuffer.wrap(bytes, 0, end - start));
+      file.readBytes(start, bytes);
     } catch (CorruptBlobException unreadableRange) {
-      return step.stream().map(index::copyKey).toList();
+      isReadable = false;
     }
     var keys = new ArrayList<ByteString>();
-    for (int blobIndex : step) {
-      var blob =
-          ByteBuffer.wrap(bytes, index.getOffset(blobIndex) - start, index.getLength(blobIndex));
-      if (!index.hasChecksum(blobIndex, BlobReference.computeChecksum(blob))) {
-        keys.add(index.copyKey(blobIndex));
+    for (int rank = firstRank; rank < verifiedCount; rank++) {
+      int blob = (int) sortedBlobs[rank];
+      bytes.limit(getEnd(rank) - start).position(index.getOffset(blob) - start);
+      if (!isReadable || !index.hasChecksum(blob, BlobReference.computeChecksum(bytes))) {
+        keys.add(index.copyKey(blob));
       }
     }
     return keys;

@@ -90,9 +90,9 @@ public final class RepairableStore implements KeyValueStore {
         .forEach(
             (file, check) -> {
               FileCheck.Verifier verifier =
-                  (offset, maxBytes) -> {
+                  (offset, buffer) -> {
                     try {
-                      return check.verifier().verifyBytes(offset, maxBytes);
+                      return check.verifier().verifyBytes(offset, buffer);
                     } catch (IOException error) {
                       // A compaction or a repair may have replaced the file since it was listed.
                       if (!mapFileChecks(repair).containsKey(file)) {

@@ -66,9 +66,9 @@ final class RocksFileVerifiers {
       };
     }
     var checksum = new CRC32C();
-    return (offset, maxBytes) -> {
-      long end = Math.min(sizeBytes, offset + maxBytes);
-      checksum.update(readRange(file, offset, end));
+    return (offset, buffer) -> {
+      long end = Math.min(sizeBytes, offset + buffer.capacity());
+      checksum.update(readRange(file, offset, end, buffer));
       if (end == sizeBytes && (int) checksum.getValue() != Ints.fromByteArray(expectedChecksum)) {
         throw new IOException("the file's checksum differs from that in the manifest");
       }
@@ -77,13 +77,13 @@ final class RocksFileVerifiers {
   }
 
   private static Verifier createManifestVerifier(Path file, long sizeBytes) {
-    return (offset, _) -> {
+    return (offset, buffer) -> {
       if (offset == 0) {
         verifyCurrentFile(file.resolveSibling("CURRENT"));
       }
       long end = Math.min(sizeBytes, offset + MANIFEST_BLOCK_BYTES);
       ByteBuffer block =
-          ByteBuffer.wrap(readRange(file, offset, end)).order(ByteOrder.LITTLE_ENDIAN);
+          readRange(file, offset, end, buffer).slice().order(ByteOrder.LITTLE_ENDIAN);
       while (block.remaining() >= RECORD_HEADER_BYTES) {
         if (!consumeValidRecord(block)) {
           throw new IOException("a record is damaged in the block at offset=" + offset);
@@ -122,11 +122,12 @@ final class RocksFileVerifiers {
     }
   }
 
-  private static byte[] readRange(Path file, long offset, long end) throws IOException {
+  private static ByteBuffer readRange(Path file, long offset, long end, ByteBuffer buffer)
+      throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      byte[] bytes = new byte[(int) (end - offset)];
+      ByteBuffer bytes = FileCheck.reserveBytes(buffer, (int) (end - offset));
       input.skipNBytes(offset);
-      ByteStreams.readFully(input, bytes);
+      ByteStreams.readFully(input, bytes.array(), bytes.arrayOffset(), bytes.limit());
       return bytes;
     }
   }

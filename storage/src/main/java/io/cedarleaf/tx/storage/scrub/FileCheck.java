@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage.scrub;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,14 +14,20 @@ public record FileCheck(String name, long sizeBytes, Verifier verifier, BooleanS
   /** A verifier returns this offset for a file that is no longer in use. */
   public static final long FILE_DELETED = Long.MAX_VALUE;
 
+  /** Returns the first length bytes of buffer, or a new buffer if it has fewer. */
+  public static ByteBuffer reserveBytes(ByteBuffer buffer, int length) {
+    return length <= buffer.capacity() ? buffer.clear().limit(length) : ByteBuffer.allocate(length);
+  }
+
   /** Reads one file in consecutive steps, on a background thread. */
   public interface Verifier {
     /**
-     * Verifies about maxBytes from offset, and returns the offset of the next step.
+     * Verifies about the capacity of buffer from offset on, and returns the offset of the next
+     * step. buffer is a heap buffer, which the step may overwrite.
      *
      * @throws java.nio.file.FileSystemException if the file cannot be opened now
      * @throws IOException of any other class if the file is damaged
      */
-    long verifyBytes(long offset, int maxBytes) throws IOException;
+    long verifyBytes(long offset, ByteBuffer buffer) throws IOException;
   }
 }

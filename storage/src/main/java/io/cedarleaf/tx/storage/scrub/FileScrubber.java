@@ -4,6 +4,7 @@ import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.kv.IoBudget;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +37,7 @@ public final class FileScrubber implements AutoCloseable {
   private final List<FileSource> sources;
   private final BackgroundTasks backgroundTasks;
   private final List<FileCheck> remainingChecks = new ArrayList<>();
+  private final ByteBuffer stepBuffer;
   private long passBytes;
   private long passEndNanos;
   private long passCount;
@@ -53,6 +55,7 @@ public final class FileScrubber implements AutoCloseable {
     this.environment = environment;
     this.random = random;
     this.sources = sources;
+    stepBuffer = ByteBuffer.allocate(options.stepBytes());
     backgroundTasks = new BackgroundTasks(environment);
     passEndNanos = environment.getNowNanos();
   }
@@ -114,7 +117,7 @@ public final class FileScrubber implements AutoCloseable {
   /** Runs on a background thread, and returns the continuation for the loop. */
   private Runnable runStep(FileCheck check, long offset) {
     try {
-      long nextOffset = check.verifier().verifyBytes(offset, options.stepBytes());
+      long nextOffset = check.verifier().verifyBytes(offset, stepBuffer);
       long readBytes = nextOffset == FileCheck.FILE_DELETED ? 0 : nextOffset - offset;
       return () -> {
         verifiedBytes += readBytes;

@@ -11,17 +11,18 @@ import java.nio.ByteBuffer;
 /** Verifies the header of segment and its frames below sizeBytes, which must be durable. */
 record SegmentVerifier(Segment segment, long sizeBytes) implements FileCheck.Verifier {
   @Override
-  public long verifyBytes(long offset, int maxBytes) throws IOException {
+  public long verifyBytes(long offset, ByteBuffer buffer) throws IOException {
     if (offset == 0) {
-      if (LogFormat.decodeSegmentHeader(readBytes(0, SEGMENT_HEADER_BYTES)) == null) {
+      if (LogFormat.decodeSegmentHeader(readBytes(0, SEGMENT_HEADER_BYTES, buffer)) == null) {
         throw new CorruptLogException("the header is damaged");
       }
       return SEGMENT_HEADER_BYTES;
     }
-    FrameHeader first = decodeHeader(readBytes(offset, FRAME_HEADER_BYTES), 0, offset);
-    long length = Math.min(maxBytes, sizeBytes - offset);
+    FrameHeader first = decodeHeader(readBytes(offset, FRAME_HEADER_BYTES, buffer), 0, offset);
+    long length = Math.min(buffer.capacity(), sizeBytes - offset);
     ByteBuffer bytes =
-        readBytes(offset, (int) Math.max(length, LogFormat.getFrameBytes(first.payloadBytes())));
+        readBytes(
+            offset, (int) Math.max(length, LogFormat.getFrameBytes(first.payloadBytes())), buffer);
     int index = 0;
     while (index + FRAME_HEADER_BYTES <= bytes.limit()) {
       FrameHeader header = decodeHeader(bytes, index, offset + index);
@@ -46,7 +47,9 @@ record SegmentVerifier(Segment segment, long sizeBytes) implements FileCheck.Ver
     return header;
   }
 
-  private ByteBuffer readBytes(long position, int length) throws IOException {
-    return LogRecovery.readBytes(segment.getFile(), position, length);
+  private ByteBuffer readBytes(long position, int length, ByteBuffer buffer) throws IOException {
+    ByteBuffer bytes = FileCheck.reserveBytes(buffer, length);
+    segment.getFile().read(position, bytes);
+    return bytes.flip();
   }
 }

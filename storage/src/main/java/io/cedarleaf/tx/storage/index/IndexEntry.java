@@ -17,7 +17,7 @@ final class IndexEntry {
   /** A counter's total, a block's address, or a blob's location. */
   private static final int CONTENT = 3;
 
-  /** A counter's unfolded count, or the length of a block. */
+  /** A counter's unfolded count, the length of a block, or the first block in the value cache. */
   private static final int SIZE = 4;
 
   private static final long ATTRIBUTE_MASK = 0xFFFF;
@@ -26,6 +26,7 @@ final class IndexEntry {
   private static final int HAS_BLOCK = 1 << 3;
   private static final int HAS_BLOB = 1 << 4;
   private static final int HAS_OLDER_LOG_ENTRY = 1 << 5;
+  private static final int HAS_CACHE_BLOCK = 1 << 6;
 
   private long[] words = {};
   private int start;
@@ -46,6 +47,10 @@ final class IndexEntry {
 
   long getDigestHigh() {
     return words[start + DIGEST_HIGH];
+  }
+
+  long getDigestLow() {
+    return words[start + ATTRIBUTES] & ~ATTRIBUTE_MASK;
   }
 
   boolean matchesDigest(KeyDigest digest) {
@@ -113,7 +118,16 @@ final class IndexEntry {
   }
 
   void setBlob(long location) {
-    setContent(HAS_BLOB, location, 0);
+    setContent(HAS_BLOB, location, getSize());
+  }
+
+  /** Returns -1 if the value has never been in the {@link ValueCache}. */
+  int getCacheBlock() {
+    return hasFlag(HAS_CACHE_BLOCK) ? getSize() : -1;
+  }
+
+  void setCacheBlock(int block) {
+    setContent(HAS_CACHE_BLOCK, getContent(), block);
   }
 
   boolean hasOlderLogEntry() {

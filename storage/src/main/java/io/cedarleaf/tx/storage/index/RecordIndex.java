@@ -49,7 +49,7 @@ public final class RecordIndex {
   private final IndexEntry previousVersion = new IndexEntry();
 
   /** Changes with each clear, since the store may then hold other bytes for the same version. */
-  private long cacheNamespace;
+  private long clearCount;
 
   /** The store has no row of a key that has no entry. */
   private boolean complete;
@@ -59,7 +59,6 @@ public final class RecordIndex {
 
   public RecordIndex(MemoryBudget budget, ValueCache valueCache) {
     this.valueCache = valueCache;
-    cacheNamespace = valueCache.createNamespace();
     arena = new ContentArena(budget);
     entries =
         new EntryTable(
@@ -67,7 +66,7 @@ public final class RecordIndex {
             evicted -> {
               complete = false;
               maxMissingVersion = Math.max(maxMissingVersion, evicted.getVersion());
-              freeBlock(evicted);
+              freeContent(evicted);
             });
   }
 
@@ -75,7 +74,7 @@ public final class RecordIndex {
   public void clear(boolean storeIsEmpty) {
     entries.clear();
     arena.clear();
-    cacheNamespace = valueCache.createNamespace();
+    clearCount++;
     Arrays.fill(previousVersions, 0);
     complete = storeIsEmpty;
     maxMissingVersion = storeIsEmpty ? 0 : Long.MAX_VALUE;
@@ -90,21 +89,22 @@ public final class RecordIndex {
     IndexEntry entry = replaceRecord(key, RecordKind.VALUE, timestamp);
     copyToBlock(entry, /* headerBytes= */ 0, value);
     if (!entry.hasBlock()) {
-      valueCache.putValue(cacheNamespace, digest, timestamp, value);
+      valueCache.putValue(entry, value);
     }
   }
 
   /** Like putValue, for a value that is the blob at location. */
   public void putBlob(EncodedKey key, long timestamp, ValueSlice value, long location) {
-    replaceRecord(key, RecordKind.VALUE, timestamp).setBlob(location);
-    valueCache.putValue(cacheNamespace, digest, timestamp, value);
+    IndexEntry entry = replaceRecord(key, RecordKind.VALUE, timestamp);
+    entry.setBlob(location);
+    valueCache.putValue(entry, value);
   }
 
   /** Returns an action that caches the values of a read from the store which starts now. */
   public Consumer<ReadResult> startValueLoad() {
-    long startNamespace = cacheNamespace;
+    long startClearCount = clearCount;
     return result -> {
-      if (startNamespace == cacheNamespace && result.getRecordsCount() <= MAX_CACHED_LOAD_COUNT) {
+      if (startClearCount == clearCount && result.getRecordsCount() <= MAX_CACHED_LOAD_COUNT) {
         result.getRecordsList().forEach(this::cacheLoadedValue);
       }
     };
@@ -129,7 +129,6 @@ public final class RecordIndex {
 
   public void putTombstone(EncodedKey key, long timestamp) {
     replaceRecord(key, RecordKind.ABSENT, timestamp);
-    valueCache.removeValue(cacheNamespace, digest);
   }
 
   public void putDelta(EncodedKey key, long timestamp, long amount) {
@@ -233,7 +232,7 @@ public final class RecordIndex {
       return true;
     }
     if (row.kind == RecordKind.VALUE && !entry.hasBlock()) {
-      boolean isCached = valueCache.readValue(cacheNamespace, digest, row.timestamp, valueView);
+      boolean isCached = valueCache.readValue(entry, valueView);
       row.value.wrap(valueView, 0, valueView.capacity(), NO_LOG_POSITION);
       return isCached;
     }
@@ -256,14 +255,12 @@ public final class RecordIndex {
 
   private void cacheLoadedValue(KeyRecord record) {
     if (record.getKind() == RecordKind.VALUE
-        && record.getValue().size() <= ValueCache.MAX_VALUE_BYTES
-        && findLargeValue(EncodedKey.encodeKey(record.getKey()), record.getVersion().getTimestamp())
-            != null) {
-      valueCache.putValue(
-          cacheNamespace,
-          digest,
-          record.getVersion().getTimestamp(),
-          ValueSlice.copyOf(record.getValue()));
+        && record.getValue().size() <= ValueCache.MAX_VALUE_BYTES) {
+      IndexEntry entry =
+          findLargeValue(EncodedKey.encodeKey(record.getKey()), record.getVersion().getTimestamp());
+      if (entry != null) {
+        valueCache.putValue(entry, ValueSlice.copyOf(record.getValue()));
+      }
     }
   }
 
@@ -309,9 +306,9 @@ public final class RecordIndex {
 
   private void startVersion(IndexEntry entry, RecordKind kind, long timestamp) {
     if (timestamp == entry.getVersion()) {
-      freeBlock(entry);
+      freeContent(entry);
     } else {
-      freeBlock(selectPreviousVersion());
+      freeContent(selectPreviousVersion());
       previousVersion.copyFrom(entry);
     }
     entry.resetRecord(kind, timestamp);
@@ -324,7 +321,7 @@ public final class RecordIndex {
 
   private void removePreviousVersion() {
     if (selectPreviousVersion().matchesDigest(digest)) {
-      freeBlock(previousVersion);
+      freeContent(previousVersion);
       previousVersion.clear();
     }
   }
@@ -344,10 +341,11 @@ public final class RecordIndex {
     }
   }
 
-  private void freeBlock(IndexEntry entry) {
+  private void freeContent(IndexEntry entry) {
     if (entry.hasBlock()) {
       arena.freeBlock(entry.getContent(), entry.getSize());
     }
+    valueCache.removeValue(entry);
   }
 
   /** Entries of one timestamp are ordered by their unsigned transaction ID and their step index. */

@@ -6,205 +6,187 @@ import static java.util.Objects.checkIndex;
 
 import io.cedarleaf.tx.storage.ValueSlice;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The newest values of one loop's keys that are too large for a {@link RecordIndex}, outside the
- * heap. A key's new value replaces its old one, so the memory holds no garbage, unlike a cache of
- * the log's pages. When it is full, values are evicted in hash order. Used on the loop alone.
+ * The values of one loop's {@link IndexEntry entries} that are too large for a {@link RecordIndex},
+ * outside the heap. A value leaves with its entry, so the memory holds no garbage, unlike a cache
+ * of the log's pages. When it is full, values are evicted in address order. Used on the loop alone.
  *
- * <p>A value is a chain of equal blocks, so any mix of sizes fits without fragmentation. The table
- * has buckets of a fixed size, so it is never rehashed.
+ * <p>A value takes equal blocks, so any mix of sizes fits without fragmentation. They hold a
+ * header, the numbers of the blocks after the first, and the bytes. The entry has the number of the
+ * first block, so any access waits for about two cache misses. An eviction leaves that number
+ * behind, and the header tells whether it is still valid.
  */
 public final class ValueCache {
   static final int MAX_VALUE_BYTES = 64 << 10;
-
   private static final int BLOCK_BYTES = 256;
-  private static final int NO_BLOCK = -1;
-  private static final int SLOTS_PER_BUCKET = 8;
-  private static final int BLOCKS_PER_BUCKET = 4 * SLOTS_PER_BUCKET;
-  private static final long NO_SLOT = -1;
 
-  // The fields of a slot, besides its tag. LENGTH is 0 in a free slot.
-  private static final int DIGEST_LOW = 0;
-  private static final int VERSION = 8;
-  private static final int FIRST_BLOCK = 16;
-  private static final int LENGTH = 20;
-  private static final int SLOT_BYTES = 24;
+  // The fields of a header.
+  private static final int DIGEST_HIGH = 0;
+  private static final int DIGEST_LOW = 8;
+  private static final int VERSION = 16;
+  private static final int LENGTH = 24;
+  private static final int HEADER_BYTES = 28;
 
-  /** The memory for one bucket, and for its share of the blocks. */
-  private static final int BUCKET_TOTAL_BYTES =
-      SLOTS_PER_BUCKET * (Long.BYTES + SLOT_BYTES)
-          + BLOCKS_PER_BUCKET * (Integer.BYTES + BLOCK_BYTES);
+  /** Includes a block's share of freeBlocks and firstBlocks. */
+  private static final int BLOCK_TOTAL_BYTES = BLOCK_BYTES + Integer.BYTES + 1;
 
   private final LongSupplier limitBytes;
   private final UnsafeBuffer blockView = new UnsafeBuffer();
   private byte[] scratch = {};
 
-  /** The high word of each slot's digest. A bucket's tags share a cache line. */
-  private MemorySegment tags = MemorySegment.NULL;
+  /** Those of the value in use. */
+  private final int[] valueBlocks = new int[countBlocks(MAX_VALUE_BYTES)];
 
-  private MemorySegment slots = MemorySegment.NULL;
-  private MemorySegment nextBlocks = MemorySegment.NULL;
+  /** The blocks that start with a header. A value's bytes could imitate one. */
+  private final BitSet firstBlocks = new BitSet();
+
   private MemorySegment blocks = MemorySegment.NULL;
-  private long bucketCount;
   private int blockCount;
+
+  /** A stack of block numbers. */
+  private MemorySegment freeBlocks = MemorySegment.NULL;
+
+  private int freeCount;
 
   /** The blocks from this one on have never been used, and so take no physical memory. */
   private int firstUnusedBlock;
 
-  private int firstFreeBlock = NO_BLOCK;
-  private long evictionSlot;
-  private long namespaceCount;
+  private int evictedBlock;
 
   /** limitBytes is read at the first value. */
   public ValueCache(LongSupplier limitBytes) {
     this.limitBytes = limitBytes;
   }
 
-  /** Returns a number under which no value has been stored. */
-  long createNamespace() {
-    return namespaceCount++;
-  }
-
-  /** Replaces the key's value, or only removes it if value is empty or too large. */
-  void putValue(long namespace, KeyDigest digest, long version, ValueSlice value) {
-    if (bucketCount == 0) {
+  /** entry is a value without a block. Only removes its old value if value is too large. */
+  void putValue(IndexEntry entry, ValueSlice value) {
+    if (blockCount == 0) {
       allocateMemory();
     }
-    removeValue(namespace, digest);
+    removeValue(entry);
     int length = value.getLength();
-    if (length == 0 || length > Math.min(MAX_VALUE_BYTES, (long) blockCount * BLOCK_BYTES)) {
+    int count = countBlocks(length);
+    if (length > MAX_VALUE_BYTES || count > blockCount) {
       return;
     }
-    long slot = selectSlot(digest);
-    freeSlot(slot);
-    int firstBlock = NO_BLOCK;
-    int lastBlock = NO_BLOCK;
-    for (int start = 0; start < length; start += BLOCK_BYTES) {
-      int block = allocateBlock();
-      if (start == 0) {
-        firstBlock = block;
-      } else {
-        nextBlocks.setAtIndex(JAVA_INT, lastBlock, block);
-      }
-      lastBlock = block;
-      int pieceBytes = Math.min(BLOCK_BYTES, length - start);
-      wrapBlock(block).putBytes(0, value.getBuffer(), value.getOffset() + start, pieceBytes);
+    evictValues(count);
+    for (int index = 0; index < count; index++) {
+      valueBlocks[index] = allocateBlock();
     }
-    tags.setAtIndex(JAVA_LONG, slot, digest.getHigh());
-    slots.set(JAVA_LONG, slot * SLOT_BYTES + DIGEST_LOW, digest.getLow() + namespace);
-    slots.set(JAVA_LONG, slot * SLOT_BYTES + VERSION, version);
-    slots.set(JAVA_INT, slot * SLOT_BYTES + FIRST_BLOCK, firstBlock);
-    slots.set(JAVA_INT, slot * SLOT_BYTES + LENGTH, length);
+    blocks.set(JAVA_LONG, getAddress(DIGEST_HIGH), entry.getDigestHigh());
+    blocks.set(JAVA_LONG, getAddress(DIGEST_LOW), entry.getDigestLow());
+    blocks.set(JAVA_LONG, getAddress(VERSION), entry.getVersion());
+    blocks.set(JAVA_INT, getAddress(LENGTH), length);
+    for (int index = 1; index < count; index++) {
+      blocks.set(JAVA_INT, getAddress(getNumberOffset(index)), valueBlocks[index]);
+    }
+    for (int start = 0; start < length; ) {
+      int pieceBytes = wrapPiece(getNumberOffset(count) + start, length - start);
+      blockView.putBytes(0, value.getBuffer(), value.getOffset() + start, pieceBytes);
+      start += pieceBytes;
+    }
+    firstBlocks.set(valueBlocks[0]);
+    entry.setCacheBlock(valueBlocks[0]);
   }
 
-  void removeValue(long namespace, KeyDigest digest) {
-    long slot = findSlot(namespace, digest);
-    if (slot != NO_SLOT) {
-      freeSlot(slot);
+  void removeValue(IndexEntry entry) {
+    if (hasValue(entry)) {
+      freeValue(entry.getCacheBlock());
     }
   }
 
-  /** Makes view a view of that version's value until the next call, or returns false. */
-  boolean readValue(long namespace, KeyDigest digest, long version, DirectBuffer view) {
-    long slot = findSlot(namespace, digest);
-    if (slot == NO_SLOT || slots.get(JAVA_LONG, slot * SLOT_BYTES + VERSION) != version) {
+  /** Makes view a view of entry's value until the next call, or returns false. */
+  boolean readValue(IndexEntry entry, DirectBuffer view) {
+    if (!hasValue(entry)) {
       return false;
     }
-    int length = getLength(slot);
+    int length = listBlocks(entry.getCacheBlock());
     if (length > scratch.length) {
       scratch = new byte[Math.min(2 * length, MAX_VALUE_BYTES)];
     }
-    int block = getFirstBlock(slot);
-    for (int start = 0; start < length; start += BLOCK_BYTES) {
-      wrapBlock(block).getBytes(0, scratch, start, Math.min(BLOCK_BYTES, length - start));
-      block = nextBlocks.getAtIndex(JAVA_INT, block);
+    int valueOffset = getNumberOffset(countBlocks(length));
+    for (int start = 0; start < length; ) {
+      int pieceBytes = wrapPiece(valueOffset + start, length - start);
+      blockView.getBytes(0, scratch, start, pieceBytes);
+      start += pieceBytes;
     }
     view.wrap(scratch, 0, length);
     return true;
   }
 
   private void allocateMemory() {
-    bucketCount =
-        Math.clamp(
-            limitBytes.getAsLong() / BUCKET_TOTAL_BYTES, 1, Integer.MAX_VALUE / BLOCKS_PER_BUCKET);
-    blockCount = (int) bucketCount * BLOCKS_PER_BUCKET;
-    tags = NativeMemory.allocateZeros(bucketCount * SLOTS_PER_BUCKET * Long.BYTES);
-    slots = NativeMemory.allocateZeros(bucketCount * SLOTS_PER_BUCKET * SLOT_BYTES);
-    nextBlocks = NativeMemory.allocateZeros((long) blockCount * Integer.BYTES);
+    blockCount = Math.clamp(limitBytes.getAsLong() / BLOCK_TOTAL_BYTES, 1, Integer.MAX_VALUE - 1);
+    freeBlocks = NativeMemory.allocateZeros((long) blockCount * Integer.BYTES);
     blocks = NativeMemory.allocateZeros((long) blockCount * BLOCK_BYTES);
   }
 
-  private long findSlot(long namespace, KeyDigest digest) {
-    long firstSlot = getFirstSlot(digest);
-    for (long slot = firstSlot; bucketCount > 0 && slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
-      if (tags.getAtIndex(JAVA_LONG, slot) == digest.getHigh()
-          && slots.get(JAVA_LONG, slot * SLOT_BYTES + DIGEST_LOW) == digest.getLow() + namespace
-          && getLength(slot) > 0) {
-        return slot;
+  private boolean hasValue(IndexEntry entry) {
+    int block = entry.getCacheBlock();
+    long address = (long) block * BLOCK_BYTES;
+    return block >= 0
+        && firstBlocks.get(block)
+        && blocks.get(JAVA_LONG, address + DIGEST_HIGH) == entry.getDigestHigh()
+        && blocks.get(JAVA_LONG, address + DIGEST_LOW) == entry.getDigestLow()
+        && blocks.get(JAVA_LONG, address + VERSION) == entry.getVersion();
+  }
+
+  /** Fills valueBlocks, and returns the length of the value. */
+  private int listBlocks(int firstBlock) {
+    valueBlocks[0] = firstBlock;
+    int length = blocks.get(JAVA_INT, getAddress(LENGTH));
+    for (int index = 1, count = countBlocks(length); index < count; index++) {
+      valueBlocks[index] = blocks.get(JAVA_INT, getAddress(getNumberOffset(index)));
+    }
+    return length;
+  }
+
+  /**
+   * The next value gets the blocks in the same order, and so finds the first in the CPU's cache.
+   */
+  private void freeValue(int firstBlock) {
+    firstBlocks.clear(firstBlock);
+    for (int index = countBlocks(listBlocks(firstBlock)) - 1; index >= 0; index--) {
+      freeBlocks.setAtIndex(JAVA_INT, freeCount++, valueBlocks[index]);
+    }
+  }
+
+  private void evictValues(int minFreeCount) {
+    while (freeCount + (blockCount - firstUnusedBlock) < minFreeCount) {
+      evictedBlock = firstBlocks.nextSetBit(evictedBlock + 1);
+      if (evictedBlock >= 0) {
+        freeValue(evictedBlock);
       }
     }
-    return NO_SLOT;
-  }
-
-  /** Returns a free slot of the key's bucket, or else the one to evict. */
-  private long selectSlot(KeyDigest digest) {
-    long firstSlot = getFirstSlot(digest);
-    for (long slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
-      if (tags.getAtIndex(JAVA_LONG, slot) == 0) {
-        return slot;
-      }
-    }
-    return firstSlot + Math.floorMod(digest.getLow(), SLOTS_PER_BUCKET);
-  }
-
-  private long getFirstSlot(KeyDigest digest) {
-    return Math.unsignedMultiplyHigh(digest.getHigh(), bucketCount) * SLOTS_PER_BUCKET;
-  }
-
-  /** Keeps the order of the chain, so that a value of the same size gets consecutive blocks. */
-  private void freeSlot(long slot) {
-    int length = getLength(slot);
-    if (length == 0) {
-      return;
-    }
-    int lastBlock = getFirstBlock(slot);
-    for (int end = BLOCK_BYTES; end < length; end += BLOCK_BYTES) {
-      lastBlock = nextBlocks.getAtIndex(JAVA_INT, lastBlock);
-    }
-    nextBlocks.setAtIndex(JAVA_INT, lastBlock, firstFreeBlock);
-    firstFreeBlock = getFirstBlock(slot);
-    tags.setAtIndex(JAVA_LONG, slot, 0);
-    slots.set(JAVA_INT, slot * SLOT_BYTES + LENGTH, 0);
   }
 
   private int allocateBlock() {
-    if (firstFreeBlock == NO_BLOCK && firstUnusedBlock < blockCount) {
-      return firstUnusedBlock++;
-    }
-    while (firstFreeBlock == NO_BLOCK) {
-      evictionSlot = (evictionSlot + 1) % (bucketCount * SLOTS_PER_BUCKET);
-      freeSlot(evictionSlot);
-    }
-    int block = firstFreeBlock;
-    firstFreeBlock = nextBlocks.getAtIndex(JAVA_INT, block);
-    return block;
+    return freeCount > 0 ? freeBlocks.getAtIndex(JAVA_INT, --freeCount) : firstUnusedBlock++;
   }
 
-  private UnsafeBuffer wrapBlock(int block) {
+  /** Wraps up to maxBytes from offset, as far as they are in one block, and returns their count. */
+  private int wrapPiece(int offset, int maxBytes) {
+    int pieceBytes = Math.min(maxBytes, BLOCK_BYTES - offset % BLOCK_BYTES);
     blockView.wrap(
-        blocks.address() + (long) checkIndex(block, blockCount) * BLOCK_BYTES, BLOCK_BYTES);
-    return blockView;
+        blocks.address() + checkIndex(getAddress(offset), blocks.byteSize()), pieceBytes);
+    return pieceBytes;
   }
 
-  private int getFirstBlock(long slot) {
-    return slots.get(JAVA_INT, slot * SLOT_BYTES + FIRST_BLOCK);
+  /** Returns where the byte at offset of the concatenated valueBlocks is in blocks. */
+  private long getAddress(int offset) {
+    return (long) valueBlocks[offset / BLOCK_BYTES] * BLOCK_BYTES + offset % BLOCK_BYTES;
   }
 
-  private int getLength(long slot) {
-    return slots.get(JAVA_INT, slot * SLOT_BYTES + LENGTH);
+  /** The value's bytes start where the number after its last block would. */
+  private static int getNumberOffset(int blockIndex) {
+    return HEADER_BYTES + (blockIndex - 1) * Integer.BYTES;
+  }
+
+  private static int countBlocks(int length) {
+    return Math.ceilDiv(HEADER_BYTES - Integer.BYTES + length, BLOCK_BYTES - Integer.BYTES);
   }
 }

@@ -12,6 +12,8 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ValueSlice;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -23,16 +25,15 @@ class ValueCacheTest {
   private static final int CACHE_BYTES = 4 << 20;
 
   private final Random random = new Random(1);
-  private final RecordIndex index =
-      new RecordIndex(
-          new MemoryBudget(() -> 64 << 20, /* poisonsMemory= */ true),
-          new ValueCache(() -> CACHE_BYTES));
+  private RecordIndex index = createIndex(CACHE_BYTES);
 
   @Test
   void returnsOnlyTheNewestBytesAndStaysWithinItsLimit() {
     var valuesByKey = new HashMap<Integer, ByteString>();
+    var versionsByKey = new HashMap<Integer, Integer>();
     for (int version = 1; version <= 5_000; version++) {
       int key = random.nextInt(1_000);
+      versionsByKey.put(key, version);
       valuesByKey.put(key, putValue(key, version, 300 + random.nextInt(1 << random.nextInt(18))));
     }
 
@@ -40,7 +41,8 @@ class ValueCacheTest {
     for (var entry : valuesByKey.entrySet()) {
       ByteString value = findValue(entry.getKey());
       assertThat(value).isIn(entry.getValue(), null);
-      cachedBytes += value == null ? 0 : value.size();
+      ByteString previous = findValue(entry.getKey(), versionsByKey.get(entry.getKey()) - 1);
+      cachedBytes += (value == null ? 0 : value.size()) + (previous == null ? 0 : previous.size());
     }
     assertThat(cachedBytes).isBetween(CACHE_BYTES * 3L / 4, (long) CACHE_BYTES);
   }
@@ -83,7 +85,46 @@ class ValueCacheTest {
     index.startValueLoad().accept(createResult(1, oldValue));
 
     assertThat(findValue(0)).isEqualTo(newValue);
-    assertThat(index.findNewestRow(EncodedKey.encodeKey(createKey(0)), 1)).isNull();
+    assertThat(findValue(0, /* snapshot= */ 1)).isEqualTo(oldValue);
+  }
+
+  @Test
+  void returnsNoOtherVersionThatHasTakenTheBlocksOfAnEvictedOne() {
+    index = createIndex(/* cacheBytes= */ 1_100);
+    putValue(0, 1, 900);
+    ByteString newValue = putValue(0, 2, 900);
+
+    assertThat(findValue(0, /* snapshot= */ 1)).isNull();
+    assertThat(findValue(0)).isEqualTo(newValue);
+  }
+
+  @Test
+  void ignoresBytesThatImitateTheHeaderOfAnEvictedValue() {
+    index = createIndex(/* cacheBytes= */ 1_100);
+    putValue(1, 1, 300);
+    putValue(0, 1, 300);
+    var digest = new KeyDigest();
+    digest.computeDigest(EncodedKey.encodeKey(createKey(0)));
+    var bytes = ByteBuffer.allocate(900).order(ByteOrder.nativeOrder());
+    // A header and three block numbers precede the bytes.
+    for (int offset = 256 - 40; offset < bytes.capacity(); offset += 256) {
+      bytes.position(offset).putLong(digest.getHigh()).putLong(digest.getLow() & ~0xFFFF);
+      bytes.putLong(1).putInt(10);
+    }
+
+    index.putValue(
+        EncodedKey.encodeKey(createKey(2)),
+        1,
+        ValueSlice.copyOf(ByteString.copyFrom(bytes.array())));
+
+    assertThat(findValue(0)).isNull();
+    assertThat(findValue(1)).isNull();
+  }
+
+  private static RecordIndex createIndex(long cacheBytes) {
+    return new RecordIndex(
+        new MemoryBudget(() -> 64 << 20, /* poisonsMemory= */ true),
+        new ValueCache(() -> cacheBytes));
   }
 
   private ByteString putValue(int key, long version, int length) {
@@ -95,8 +136,12 @@ class ValueCacheTest {
   }
 
   private ByteString findValue(int key) {
-    CachedRow row = index.findNewestRow(EncodedKey.encodeKey(createKey(key)), Long.MAX_VALUE);
-    return row == null ? null : row.getValue().toByteString();
+    return findValue(key, Long.MAX_VALUE);
+  }
+
+  private ByteString findValue(int key, long snapshot) {
+    CachedRow row = index.findNewestRow(EncodedKey.encodeKey(createKey(key)), snapshot);
+    return row == null || row.getKind() == RecordKind.ABSENT ? null : row.getValue().toByteString();
   }
 
   private static ReadResult createResult(long version, ByteString value) {

@@ -17,7 +17,7 @@ final class IndexEntry {
   /** A counter's total, a block's address, or a blob's location. */
   private static final int CONTENT = 3;
 
-  /** A counter's unfolded count, the length of a block, or the first block in the value cache. */
+  /** A counter's unfolded count, the length of a block, or an address in the value cache. */
   private static final int SIZE = 4;
 
   private static final long ATTRIBUTE_MASK = 0xFFFF;
@@ -26,7 +26,9 @@ final class IndexEntry {
   private static final int HAS_BLOCK = 1 << 3;
   private static final int HAS_BLOB = 1 << 4;
   private static final int HAS_OLDER_LOG_ENTRY = 1 << 5;
-  private static final int HAS_CACHE_BLOCK = 1 << 6;
+  private static final int HAS_CACHED_VALUE = 1 << 6;
+  private static final int CACHE_SIZE_CLASS_SHIFT = 8;
+  private static final long CACHE_SIZE_CLASS_MASK = 0xFF << CACHE_SIZE_CLASS_SHIFT;
 
   private long[] words = {};
   private int start;
@@ -47,10 +49,6 @@ final class IndexEntry {
 
   long getDigestHigh() {
     return words[start + DIGEST_HIGH];
-  }
-
-  long getDigestLow() {
-    return words[start + ATTRIBUTES] & ~ATTRIBUTE_MASK;
   }
 
   boolean matchesDigest(KeyDigest digest) {
@@ -118,16 +116,25 @@ final class IndexEntry {
   }
 
   void setBlob(long location) {
-    setContent(HAS_BLOB, location, getSize());
+    setContent(HAS_BLOB, location, words[start + SIZE]);
   }
 
-  /** Returns -1 if the value has never been in the {@link ValueCache}. */
-  int getCacheBlock() {
-    return hasFlag(HAS_CACHE_BLOCK) ? getSize() : -1;
+  /** Returns -1 if the value has no slot in the {@link ValueCache}, not even an evicted one. */
+  long getCacheAddress() {
+    return hasFlag(HAS_CACHED_VALUE) ? words[start + SIZE] : -1;
   }
 
-  void setCacheBlock(int block) {
-    setContent(HAS_CACHE_BLOCK, getContent(), block);
+  int getCacheSizeClass() {
+    return (int) (words[start + ATTRIBUTES] & CACHE_SIZE_CLASS_MASK) >> CACHE_SIZE_CLASS_SHIFT;
+  }
+
+  /** Follows clearCachedValue. */
+  void setCachedValue(long address, int sizeClass) {
+    setContent(HAS_CACHED_VALUE | (sizeClass << CACHE_SIZE_CLASS_SHIFT), getContent(), address);
+  }
+
+  void clearCachedValue() {
+    words[start + ATTRIBUTES] &= ~(HAS_CACHED_VALUE | CACHE_SIZE_CLASS_MASK);
   }
 
   boolean hasOlderLogEntry() {

@@ -12,8 +12,6 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ValueSlice;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -89,36 +87,13 @@ class ValueCacheTest {
   }
 
   @Test
-  void returnsNoOtherVersionThatHasTakenTheBlocksOfAnEvictedOne() {
+  void returnsNoOtherVersionThatHasTakenTheSlotOfAnEvictedOne() {
     index = createIndex(/* cacheBytes= */ 1_100);
     putValue(0, 1, 900);
     ByteString newValue = putValue(0, 2, 900);
 
     assertThat(findValue(0, /* snapshot= */ 1)).isNull();
     assertThat(findValue(0)).isEqualTo(newValue);
-  }
-
-  @Test
-  void ignoresBytesThatImitateTheHeaderOfAnEvictedValue() {
-    index = createIndex(/* cacheBytes= */ 1_100);
-    putValue(1, 1, 300);
-    putValue(0, 1, 300);
-    var digest = new KeyDigest();
-    digest.computeDigest(EncodedKey.encodeKey(createKey(0)));
-    var bytes = ByteBuffer.allocate(900).order(ByteOrder.nativeOrder());
-    // A header and three block numbers precede the bytes.
-    for (int offset = 256 - 40; offset < bytes.capacity(); offset += 256) {
-      bytes.position(offset).putLong(digest.getHigh()).putLong(digest.getLow() & ~0xFFFF);
-      bytes.putLong(1).putInt(10);
-    }
-
-    index.putValue(
-        EncodedKey.encodeKey(createKey(2)),
-        1,
-        ValueSlice.copyOf(ByteString.copyFrom(bytes.array())));
-
-    assertThat(findValue(0)).isNull();
-    assertThat(findValue(1)).isNull();
   }
 
   private static RecordIndex createIndex(long cacheBytes) {

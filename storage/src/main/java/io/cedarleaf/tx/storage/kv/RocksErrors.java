@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.storage.kv;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -28,5 +30,9 @@ final class RocksErrors {
     return Throwables.getRootCause(error) instanceof RocksDBException rocks
         && rocks.getStatus() != null
         && rocks.getStatus().getCode() == code;
+  }
+
+  static UncheckedIOException wrapError(Exception error) {
+    return new UncheckedIOException(new IOException("RocksDB: " + error.getMessage(), error));
   }
 }

@@ -30,6 +30,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
@@ -70,7 +71,7 @@ final class RequestStream implements Subscriber<HttpObject>, ResponseReceiver {
   private final MessageDeframer deframer;
   private final ResponseBacklog backlog;
   private final HttpResponseWriter output = HttpResponse.streaming();
-  private final SendScheduler sendScheduler;
+  private final AtomicBoolean sendScheduled = new AtomicBoolean();
   private @Nullable Subscription input;
 
   /** The part of the body that is being read. Between tasks, it is null unless input is paused. */
@@ -100,7 +101,6 @@ final class RequestStream implements Subscriber<HttpObject>, ResponseReceiver {
     String encoding = context.request().headers().get(GrpcHeaderNames.GRPC_ENCODING, "identity");
     deframer = new MessageDeframer(context.alloc(), memory, encoding);
     backlog = new ResponseBacklog(context.alloc(), memory, unary);
-    sendScheduler = new SendScheduler(callThread, this::sendResponses);
   }
 
   HttpResponse serveCall(HttpRequest request) {
@@ -123,7 +123,6 @@ final class RequestStream implements Subscriber<HttpObject>, ResponseReceiver {
       memory.recordInput(data.length());
     }
     readInput();
-    sendResponses();
   }
 
   @Override
@@ -141,7 +140,11 @@ final class RequestStream implements Subscriber<HttpObject>, ResponseReceiver {
 
   @Override
   public void acceptResponse(ClientResponse response, Executor afterTurn) {
-    sendScheduler.recordResponse(backlog.addResponse(response), afterTurn);
+    backlog.addResponse(response);
+    if (!sendScheduled.get() && sendScheduled.compareAndSet(false, true)) {
+      long startNanos = System.nanoTime();
+      afterTurn.execute(() -> callThread.execute(() -> sendResponses(startNanos)));
+    }
   }
 
   private void readInput() {
@@ -232,14 +235,10 @@ final class RequestStream implements Subscriber<HttpObject>, ResponseReceiver {
     }
   }
 
-  private void sendResponses() {
-    if (!outputBlocked && backlog.getSizeBytes() > 0) {
-      long firstResponseNanos = backlog.getFirstResponseNanos();
-      long addedCount = backlog.getAddedCount();
-      sendScheduler.recordSend(addedCount, requestCount - addedCount);
-      writeMessages();
-      stageMetrics.recordStage(CommitStage.REPLY, System.nanoTime() - firstResponseNanos);
-    }
+  private void sendResponses(long firstResponseNanos) {
+    sendScheduled.set(false);
+    writeMessages();
+    stageMetrics.recordStage(CommitStage.REPLY, System.nanoTime() - firstResponseNanos);
   }
 
   private void writeMessages() {

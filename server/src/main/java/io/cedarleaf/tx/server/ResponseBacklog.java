@@ -28,7 +28,6 @@ final class ResponseBacklog {
   private final WireWriter writer = new WireWriter();
   private long sizeBytes;
   private long addedCount;
-  private long firstResponseNanos;
   private boolean closed;
 
   /** A message is a Response if unary is set, and otherwise a ResponseBatch. */
@@ -38,19 +37,15 @@ final class ResponseBacklog {
     this.unary = unary;
   }
 
-  /** Returns the number of responses that were ever added. */
-  synchronized long addResponse(ClientResponse response) {
+  synchronized void addResponse(ClientResponse response) {
     if (closed) {
-      return addedCount;
+      return;
     }
-    if (messages.isEmpty()) {
-      firstResponseNanos = System.nanoTime();
-    }
+    addedCount++;
     if (!tryWriteResponse(response, RequestExecutor.isReadOnly(response.getRequestType()))) {
       String message = memory.getBudget().describeShortage("the result");
       tryWriteResponse(response.toRefusal(RefusalCode.OVERLOADED, message), /* refusable= */ false);
     }
-    return ++addedCount;
   }
 
   /**
@@ -73,11 +68,6 @@ final class ResponseBacklog {
   /** Returns the number of responses that were ever added. */
   synchronized long getAddedCount() {
     return addedCount;
-  }
-
-  /** Returns when the backlog last ceased to be empty. */
-  synchronized long getFirstResponseNanos() {
-    return firstResponseNanos;
   }
 
   /** Discards the present and all later responses. */

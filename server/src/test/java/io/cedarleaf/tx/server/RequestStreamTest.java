@@ -108,26 +108,6 @@ class RequestStreamTest {
   }
 
   @Test
-  void sendsEachResponseWhileManyRequestsStayUnanswered() throws Exception {
-    var receivers = new CompletableFuture<ResponseReceiver>();
-    TestCall call =
-        startCall(
-            "identity",
-            (_, receiver) -> {
-              receivers.complete(receiver);
-              return 1_000;
-            });
-    call.sendBatch(List.of());
-    ResponseReceiver receiver = receivers.get(30, SECONDS);
-    call.stream.request(Integer.MAX_VALUE);
-
-    for (int index = 0; index < 100; index++) {
-      answerRequest(receiver, Request.BodyCase.COMMIT, Response.getDefaultInstance());
-      assertThat(call.receivedBatches.tryAcquire(30, SECONDS)).isTrue();
-    }
-  }
-
-  @Test
   void failsCallWithTooManyRequestsInBatch() {
     TestCall call = startCall("identity", this::dispatchBatch);
     call.sendBatch(Collections.nCopies(65_537, Request.getDefaultInstance()));
@@ -360,7 +340,6 @@ class RequestStreamTest {
   private static final class TestCall
       implements ClientResponseObserver<RequestBatch, ResponseBatch> {
     final List<ResponseBatch> batches = new ArrayList<>();
-    final Semaphore receivedBatches = new Semaphore(0);
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private ClientCallStreamObserver<RequestBatch> stream;
 
@@ -384,7 +363,6 @@ class RequestStreamTest {
     @Override
     public void onNext(ResponseBatch batch) {
       batches.add(batch);
-      receivedBatches.release();
     }
 
     @Override

@@ -133,6 +133,24 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
     execute(() -> action.accept(requireNonNull(loop)));
   }
 
+  /** Like runOnLoop, and then releases buffer, also if a stopped loop skips action. */
+  void runAndRelease(Consumer<NodeLoop> action, ByteBuf buffer) {
+    executeAndRelease(() -> action.accept(requireNonNull(loop)), buffer);
+  }
+
+  private void executeAndRelease(Runnable task, ByteBuf buffer) {
+    try {
+      eventLoop.execute(
+          () -> {
+            runGuarded(task);
+            buffer.release();
+          });
+    } catch (RejectedExecutionException e) {
+      buffer.release();
+      reportFatalError(e);
+    }
+  }
+
   <T> CompletableFuture<T> queryLoop(Function<NodeLoop, T> query) {
     var result = new CompletableFuture<T>();
     runOnLoop(target -> result.complete(query.apply(target)));
@@ -357,12 +375,12 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       return;
     }
     sibling.queuedSiblingFrameCount.incrementAndGet();
-    sibling.execute(
+    sibling.executeAndRelease(
         () -> {
           sibling.queuedSiblingFrameCount.decrementAndGet();
           sibling.deliverFrame(frame);
-          frame.release();
-        });
+        },
+        frame);
   }
 
   private void dropFrame(ByteBuf frame) {

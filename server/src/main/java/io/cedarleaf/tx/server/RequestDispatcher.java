@@ -43,6 +43,10 @@ final class RequestDispatcher implements RequestExecutor {
   private static final int REQUEST_TAG =
       (RequestBatch.REQUESTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+  /** The ID or the first key selects the loop, which decodes the rest. */
+  private static final ThreadLocal<RequestView> ROUTING_VIEW =
+      ThreadLocal.withInitial(() -> new RequestView(/* maxElementCount= */ 1));
+
   /** Receives responses on the threads that produce them. */
   interface ResponseReceiver {
     /** A task given to afterTurn runs once the responses that are ready now have been passed. */
@@ -94,9 +98,9 @@ final class RequestDispatcher implements RequestExecutor {
   int executeRequest(ByteBuf request, @Nullable Grant grant, ResponseReceiver receiver) {
     int offset = request.arrayOffset() + request.readerIndex();
     var dispatch = new Dispatch(request, grant, receiver);
-    dispatch.addRequest(
-        new RequestView(/* maxElementCount= */ 1)
-            .wrap(request.array(), offset, request.readableBytes()));
+    RequestView view = ROUTING_VIEW.get();
+    dispatch.addRequest(view.wrap(request.array(), offset, request.readableBytes()));
+    view.releaseBytes();
     dispatch.enqueueBatches();
     return 1;
   }
@@ -111,11 +115,22 @@ final class RequestDispatcher implements RequestExecutor {
    */
   int executeBatch(ByteBuf batch, @Nullable Grant grant, ResponseReceiver receiver)
       throws IOException {
+    var dispatch = new Dispatch(batch, grant, receiver);
+    RequestView view = ROUTING_VIEW.get();
+    int requestCount;
+    try {
+      requestCount = addRequests(batch, view, dispatch);
+    } finally {
+      view.releaseBytes();
+    }
+    dispatch.enqueueBatches();
+    return requestCount;
+  }
+
+  private static int addRequests(ByteBuf batch, RequestView view, Dispatch dispatch)
+      throws IOException {
     int batchOffset = batch.arrayOffset() + batch.readerIndex();
     var input = CodedInputStream.newInstance(batch.array(), batchOffset, batch.readableBytes());
-    var dispatch = new Dispatch(batch, grant, receiver);
-    // The ID or the first key selects the loop, which decodes the rest.
-    var view = new RequestView(/* maxElementCount= */ 1);
     int requestCount = 0;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       if (tag != REQUEST_TAG) {
@@ -131,7 +146,6 @@ final class RequestDispatcher implements RequestExecutor {
       input.skipRawBytes(length);
       dispatch.addRequest(view.wrap(batch.array(), offset, length));
     }
-    dispatch.enqueueBatches();
     return requestCount;
   }
 
@@ -242,10 +256,9 @@ final class RequestDispatcher implements RequestExecutor {
     }
 
     void enqueueRequests() {
-      dispatch.buffer.retain();
       enqueueNanos = System.nanoTime();
       budget.forceCharge(Use.REQUESTS, smallChargeBytes + largeChargeBytes);
-      queue.thread().runOnLoop(this::submitRequests);
+      queue.thread().runAndRelease(this::submitRequests, dispatch.buffer.retain());
     }
 
     private void submitRequests(NodeLoop loop) {
@@ -262,7 +275,6 @@ final class RequestDispatcher implements RequestExecutor {
         loop.submit(request, this);
       }
       queue.view().releaseBytes();
-      dispatch.buffer.release();
     }
 
     @Override

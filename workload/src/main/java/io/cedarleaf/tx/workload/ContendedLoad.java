@@ -23,16 +23,21 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/** Clients that each increment one value by read-modify-write, with the client's reruns. */
+/**
+ * Increments of one value by read-modify-write with the client's reruns, in a closed or open loop.
+ */
 final class ContendedLoad implements Load {
   private final RunContext context;
   private final Statistics statistics;
   private final BlockingClient client;
   private final Key key;
   private final BitSet writtenValues = new BitSet();
+  private final Semaphore updatePermits = new Semaphore(WorkloadOptions.MAX_IN_FLIGHT_COUNT);
   private long commitCount;
 
   /** Each completes with its client's commit count in the measured window. */
@@ -47,6 +52,11 @@ final class ContendedLoad implements Load {
 
   @Override
   public void generateLoad(long startNanos) throws InterruptedException {
+    int rate = context.options().rates.getFirst();
+    if (rate > 0) {
+      generateOpenLoop(startNanos, rate);
+      return;
+    }
     clients =
         IntStream.range(0, context.options().concurrency)
             .mapToObj(
@@ -55,8 +65,30 @@ final class ContendedLoad implements Load {
     TimeUnit.NANOSECONDS.sleep(statistics.getEndNanos() - System.nanoTime());
   }
 
+  private void generateOpenLoop(long startNanos, int rate) throws InterruptedException {
+    long dueNanos = startNanos;
+    for (long count = 1; dueNanos - statistics.getEndNanos() < 0; count++) {
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
+      updatePermits.acquire();
+      var update = new Update(dueNanos);
+      var _ =
+          CompletableFuture.supplyAsync(update::runUpdate, Thread::startVirtualThread)
+              .whenComplete(
+                  (_, error) -> {
+                    if (error != null) {
+                      context
+                          .violations()
+                          .addViolation("an update could not be checked: %s", error);
+                    }
+                    updatePermits.release();
+                  });
+      dueNanos = startNanos + (long) (count * 1e9 / rate);
+    }
+  }
+
   @Override
   public void verifyRun(GeneratorResult.Builder result) {
+    updatePermits.acquireUninterruptibly(WorkloadOptions.MAX_IN_FLIGHT_COUNT);
     try {
       clients.forEach(commits -> result.addClientCommitCounts(commits.join()));
     } catch (CompletionException exception) {
@@ -70,7 +102,7 @@ final class ContendedLoad implements Load {
   private long runClient() {
     long measuredCount = 0;
     while (System.nanoTime() - statistics.getEndNanos() < 0) {
-      if (new Update().runUpdate() && statistics.isMeasured(System.nanoTime())) {
+      if (new Update(System.nanoTime()).runUpdate() && statistics.isMeasured(System.nanoTime())) {
         measuredCount++;
       }
     }
@@ -106,9 +138,13 @@ final class ContendedLoad implements Load {
 
   /** One call of run. */
   private final class Update {
-    private final long dueNanos = System.nanoTime();
+    private final long dueNanos;
     private int attemptCount;
     private int value;
+
+    Update(long dueNanos) {
+      this.dueNanos = dueNanos;
+    }
 
     /** Returns whether the client was told that the update committed. */
     boolean runUpdate() {

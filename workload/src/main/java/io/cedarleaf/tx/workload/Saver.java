@@ -32,6 +32,9 @@ import java.util.random.RandomGenerator;
 final class Saver {
   private static final long MAX_DUPLICATE_DELAY_NANOS = 20_000_000;
 
+  /** A closed-loop client that saved again at once would overload the cluster with refusals. */
+  private static final long REFUSAL_BACKOFF_NANOS = 100_000_000;
+
   private final RunContext context;
   private final Statistics statistics;
   private final RealTimeEvidence realTime;
@@ -199,6 +202,12 @@ final class Saver {
             // A status query after each refusal would add load to an overloaded cluster.
             boolean leftNoState =
                 response.hasRefusal() && stallNanos == 0 && duplicateDelayNanos == 0;
+            if (leftNoState && context.options().concurrency > 0) {
+              return context
+                  .requester()
+                  .runAfterDelay(
+                      REFUSAL_BACKOFF_NANOS, () -> completedFuture(response.getOutcome()));
+            }
             return isFinal(response.getOutcome()) || leftNoState
                 ? completedFuture(response.getOutcome())
                 : resolveOutcome();

@@ -227,8 +227,8 @@ public final class WorkloadOptions {
         "a run with several generators needs a run ID and a result file");
     if (profile == Profile.CONTENDED) {
       checkArgument(
-          rate == 0 && readRate == 0 && generatorCount == 1 && threadCount <= 1 && !preload,
-          "profile contended takes a concurrency, and no rate, read rate, preload,"
+          rates.size() == 1 && readRate == 0 && generatorCount == 1 && threadCount <= 1 && !preload,
+          "profile contended takes a concurrency or one rate, and no read rate, preload,"
               + " thread count or generator count");
       checkArgument(!homeOnCounter, "profile contended has no counter to put the home on");
     } else {

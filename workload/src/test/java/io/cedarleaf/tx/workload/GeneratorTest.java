@@ -199,6 +199,20 @@ class GeneratorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"NONE, true", "DROP_SAVE, false"})
+  void updatesContendedValueInOpenLoop(Fault fault, boolean expected) throws Exception {
+    WorkloadOptions options =
+        new WorkloadOptions(Profile.CONTENDED)
+            .setRate(400)
+            .setWarmUp(Duration.ZERO)
+            .setDuration(Duration.ofMillis(500));
+    WorkloadReport report = runWorkload(new FakeStore(fault), options);
+
+    assertThat(report.verified()).as(report.formatText()).isEqualTo(expected);
+    assertThat(report.committed()).isBetween(1L, 200L);
+  }
+
+  @ParameterizedTest
   @CsvSource({"NONE, true", "LOSE_REPLY, true", "DROP_SAVE, false", "IGNORE_CONDITIONS, false"})
   void detectsLostUpdatesOfContendedValue(Fault fault, boolean expected) throws Exception {
     WorkloadOptions options =

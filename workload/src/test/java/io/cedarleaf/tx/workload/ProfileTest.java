@@ -68,7 +68,8 @@ class ProfileTest {
         .hasMessage("rate is 0; expected 1 to 1000000");
     assertThatThrownBy(new WorkloadOptions(Profile.ZIPF)::validateOptions)
         .hasMessageContaining("exactly one of rate and concurrency");
-    assertThatThrownBy(new WorkloadOptions(Profile.CONTENDED).setRate(1)::validateOptions)
+    assertThatThrownBy(
+            new WorkloadOptions(Profile.CONTENDED).setRate(1).setReadRate(1)::validateOptions)
         .hasMessageContaining("contended takes a concurrency");
     assertThatThrownBy(
             new WorkloadOptions(Profile.ZIPF).setRate(1).setGenerator(0, 2)::validateOptions)

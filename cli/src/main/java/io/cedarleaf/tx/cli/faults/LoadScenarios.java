@@ -1,8 +1,10 @@
 package io.cedarleaf.tx.cli.faults;
 
+import com.google.common.math.Quantiles;
 import io.cedarleaf.tx.workload.Profile;
 import io.cedarleaf.tx.workload.WorkloadOptions;
 import io.cedarleaf.tx.workload.WorkloadReport;
+import io.cedarleaf.tx.workload.WorkloadReport.Second;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +22,13 @@ final class LoadScenarios {
 
   private static final int CLIENT_COUNT = 500;
   private static final double MIN_CONTENDED_RATIO = 0.7;
-  private static final double MIN_GOODPUT_RATIO = 0.9;
+  private static final double MIN_GOODPUT_RATIO = 0.95;
+
+  /** Above this, the capacity was underestimated, and the run proves little. */
+  private static final double MAX_GOODPUT_RATIO = 1.1;
+
+  private static final int PHASE_SECONDS = 10;
+  private static final int RECOVERY_SECONDS = 2;
   private static final int OVERLOAD_FACTOR = 3;
 
   private final ScenarioRun run;
@@ -62,31 +70,33 @@ final class LoadScenarios {
         FaultInjector.runProgram("taskset", "-a", "-p", "-c", nodeCpus.get(), Long.toString(pid));
       }
     }
+    // The warm-up outlasts the time for which a new leader queues requests instead of refusing.
     double capacity =
         Math.max(
-            measureThroughput(/* warmUpSeconds= */ 15, /* concurrency= */ 1_024),
-            measureThroughput(/* warmUpSeconds= */ 1, /* concurrency= */ 2_048));
+            measureThroughput(/* warmUpSeconds= */ 40, /* concurrency= */ 2_048),
+            measureThroughput(/* warmUpSeconds= */ 2, /* concurrency= */ 8_192));
     int lightRate = (int) (capacity / 4);
-    double p99Before =
-        run.runLoad(createOptions(Profile.UNIFORM, 1, 4).setRate(lightRate)).commitP99Ms();
-    List<Long> memoryBefore = readPeakMemoryMib();
     int offeredRate = (int) (OVERLOAD_FACTOR * capacity);
+    List<Long> memoryBefore = readPeakMemoryMib();
     WorkloadReport overload =
-        run.runLoad(createOptions(Profile.UNIFORM, 0, 15).setRate(offeredRate));
-    double p99After =
-        run.runLoad(run.recordLoad(createOptions(Profile.UNIFORM, 1, 4).setRate(lightRate)))
-            .commitP99Ms();
+        run.runLoad(
+            createOptions(Profile.UNIFORM, 2, PHASE_SECONDS)
+                .setRates(List.of(lightRate, offeredRate, offeredRate, lightRate))
+                .setTimelineFile(run.resolveFile("overload.timeline")));
+    run.runLoad(run.recordLoad(createOptions(Profile.UNIFORM, 1, 4).setRate(lightRate)));
 
+    List<Second> during = overload.series().subList(PHASE_SECONDS, 3 * PHASE_SECONDS);
+    double goodput = during.stream().mapToLong(Second::commits).average().orElseThrow();
     run.addFinding(
-        overload.committedPerSecond() > MIN_GOODPUT_RATIO * capacity,
-        "capacity %.0f/s, offered %d/s, goodput %.0f/s: ratio %.2f (limit %.2f); thousands by"
-            + " second %s",
+        goodput >= MIN_GOODPUT_RATIO * capacity && goodput <= MAX_GOODPUT_RATIO * capacity,
+        "capacity %.0f/s, offered %d/s, goodput %.0f/s: ratio %.2f (limit %.2f, invalid above %.2f); thousands by second %s",
         capacity,
         offeredRate,
-        overload.committedPerSecond(),
-        overload.committedPerSecond() / capacity,
+        goodput,
+        goodput / capacity,
         MIN_GOODPUT_RATIO,
-        overload.series().stream().map(second -> second.commits() / 1_000).toList());
+        MAX_GOODPUT_RATIO,
+        during.stream().map(second -> second.commits() / 1_000).toList());
     run.addFinding(
         overload.refusals() == overload.failedSaves(),
         "%d refused, %d unknown, %d aborted, %d not sent",
@@ -94,23 +104,33 @@ final class LoadScenarios {
         overload.unknowns(),
         overload.aborts(),
         overload.dropped());
+    checkRecovery(overload.series());
     run.injector.waitUntilHealthy();
+    run.printMeasurement(
+        "peak resident MiB with 1 GiB of heap: %s before, %s after"
+            .formatted(memoryBefore, readPeakMemoryMib()));
+  }
+
+  private void checkRecovery(List<Second> series) {
+    double p99Before =
+        Quantiles.median()
+            .compute(series.stream().limit(PHASE_SECONDS).map(Second::commitP99Ms).toList());
+    List<Second> after = series.subList(3 * PHASE_SECONDS + RECOVERY_SECONDS, series.size());
+    long failedCount = after.stream().mapToLong(Second::failed).sum();
     run.addFinding(
-        true,
-        "no node exceeded its 1 GiB heap; peak resident MiB %s before, %s after",
-        memoryBefore,
-        readPeakMemoryMib());
-    run.addFinding(
-        p99After <= Math.max(25, 2 * p99Before),
-        "p99 at %d/s: %.1f ms before, %.1f ms after (limit: twice that, or 25)",
-        lightRate,
+        after.getFirst().commitP99Ms() <= Math.max(25, 2 * p99Before) && failedCount == 0,
+        "p99 %.1f ms before, %.1f ms %d s after (limit: twice that, or 25), and then %d failures",
         p99Before,
-        p99After);
+        after.getFirst().commitP99Ms(),
+        RECOVERY_SECONDS,
+        failedCount);
   }
 
   private double measureThroughput(int warmUpSeconds, int concurrency)
       throws IOException, InterruptedException {
-    return run.runLoad(createOptions(Profile.UNIFORM, warmUpSeconds, 5).setConcurrency(concurrency))
+    return run.runLoad(
+            createOptions(Profile.UNIFORM, warmUpSeconds, PHASE_SECONDS)
+                .setConcurrency(concurrency))
         .committedPerSecond();
   }
 

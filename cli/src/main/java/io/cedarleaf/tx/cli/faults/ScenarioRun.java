@@ -189,6 +189,15 @@ final class ScenarioRun implements AutoCloseable {
     }
   }
 
+  /** Prints a figure that has no limit. */
+  void printMeasurement(String description) {
+    (output.isJson() ? output.getErr() : output.getOut()).println("      " + description);
+  }
+
+  Path resolveFile(String name) {
+    return directory.resolve(name);
+  }
+
   synchronized List<Finding> getFindings() {
     return List.copyOf(findings);
   }

@@ -134,6 +134,14 @@ final class RunCommand implements Callable<Integer> {
   private Optional<Duration> batchDelay;
 
   @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      showDefaultValue = NEVER,
+      description = "The timeout of each request. Default: 10 s.")
+  private Optional<Duration> timeout;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       showDefaultValue = NEVER,
@@ -208,6 +216,7 @@ final class RunCommand implements Callable<Integer> {
     }
     ClientOptions defaults = endpoints.createClientOptions();
     ClientOptions clientOptions = batchDelay.map(defaults::withBatchDelay).orElse(defaults);
+    clientOptions = timeout.map(clientOptions::withTimeout).orElse(clientOptions);
     return printReport(
         output, Workload.runWorkload(clientOptions, options, output.getErr()::println));
   }

@@ -181,6 +181,7 @@
     <field name="groupNumber" id="3" type="int32"/>
     <field name="callerLoopIndex" id="4" type="int16" description="-1 in a reply."/>
     <field name="messageType" id="5" type="MessageType"/>
+    <field name="congested" id="6" type="uint8" description="1 in the reply of a loop that is congested."/>
   </sbe:message>
 
   <sbe:message name="ResolveCall" id="33" description="Tells a participant that its intent is committed.">

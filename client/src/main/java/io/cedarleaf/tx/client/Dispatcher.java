@@ -15,7 +15,6 @@ import io.cedarleaf.tx.api.wire.RequestView;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -56,7 +55,6 @@ final class Dispatcher implements Transport.Listener {
   private final Router router;
   private final ClusterBinding binding;
   private final LoadLimiter limiter;
-  private final Set<Node> limitedNodes = new LinkedHashSet<>();
   private final Queue<Call> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -248,7 +246,7 @@ final class Dispatcher implements Transport.Listener {
       return;
     }
     Node node = router.chooseNode(call, null);
-    if (node != null && node.window.shouldShed(node.callCount, nowNanos)) {
+    if (node != null && node.window.shouldShed(node.callCount)) {
       completeCall(
           call,
           Responses.createRefusal(
@@ -280,8 +278,6 @@ final class Dispatcher implements Transport.Listener {
         checkProgress(call);
       }
     }
-    limitedNodes.removeIf(node -> !node.window.isLimiting(nowNanos));
-    limitedNodes.forEach(node -> node.window.growWindow(options.maxOutstandingRequests()));
     router.resetSearch();
     checkCalls();
     outbox.flush();
@@ -389,6 +385,8 @@ final class Dispatcher implements Transport.Listener {
     if (!unknown && !response.hasRefusal()) {
       router.recordServed(call, node, response.hasLeaderHint(), nowNanos);
       limiter.recordCompletion();
+      Node firstNode = requireNonNull(call.firstNode);
+      firstNode.window.recordServed(firstNode.callCount - 1);
       completeCall(call, response);
       return;
     }
@@ -405,8 +403,7 @@ final class Dispatcher implements Transport.Listener {
     boolean retryable = code == RefusalCode.UNAVAILABLE;
     if (code == RefusalCode.OVERLOADED) {
       Node firstNode = requireNonNull(call.firstNode);
-      firstNode.window.recordOverload(firstNode.callCount, call.sentNanos, nowNanos);
-      limitedNodes.add(firstNode);
+      firstNode.window.recordOverload(firstNode.callCount);
       // Without the budget, a node that refuses its backlog would receive it twice more.
       retryable =
           call.hasUnknownOutcome()

@@ -201,6 +201,7 @@ class DispatcherTest {
   void shedsLoadAfterOverloadAndRecovers() {
     var client = cluster.createConnectedClient();
     cluster.handler = request -> OVERLOADED;
+    assertThat(countFailures(client, 20)).isEqualTo(20);
     var refused = client.commit(ID, STEPS);
     cluster.advanceMillis(200);
     assertThatThrownBy(() -> refused.getNow(null)).hasCauseInstanceOf(OverloadedException.class);
@@ -212,6 +213,9 @@ class DispatcherTest {
   @Test
   void shedsNoCallToAnotherNodeThanTheOverloadedOne() {
     var client = cluster.createConnectedClient();
+    cluster.handler = request -> OVERLOADED;
+    assertThat(countFailures(client, 16)).isEqualTo(16);
+    cluster.sends.clear();
     LeaderHint hint = LeaderHint.newBuilder().setNodeId(2).build();
     cluster.handler =
         request ->

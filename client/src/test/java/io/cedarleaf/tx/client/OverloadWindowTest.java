@@ -5,28 +5,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class OverloadWindowTest {
-  private static final long SECOND_NANOS = 1_000_000_000;
-
   private final OverloadWindow window = new OverloadWindow();
 
   @Test
-  void lowersTheWindowOncePerRoundTrip() {
-    window.recordOverload(1_000, /* sentNanos= */ 0, SECOND_NANOS);
-    window.recordOverload(1_000, /* sentNanos= */ 0, 2 * SECOND_NANOS);
-    assertThat(window.shouldShed(799, 2 * SECOND_NANOS)).isFalse();
-    assertThat(window.shouldShed(800, 2 * SECOND_NANOS)).isTrue();
+  void shedsNothingWhileAFifthOfTheCallsIsRefused() {
+    for (int round = 0; round < 1_000; round++) {
+      recordResponses(1, 4, 1_000);
+    }
 
-    window.recordOverload(800, /* sentNanos= */ 2 * SECOND_NANOS, 3 * SECOND_NANOS);
-    assertThat(window.shouldShed(640, 3 * SECOND_NANOS)).isTrue();
+    assertThat(window.shouldShed(100_000)).isFalse();
   }
 
   @Test
-  void keepsTheWindowOnlyWhileItIsReached() {
-    window.recordOverload(1_000, 0, 0);
-    for (int second = 1; second <= 10; second++) {
-      assertThat(window.shouldShed(800, second * SECOND_NANOS)).isTrue();
-    }
+  void fallsByOneForEachRefusalAndRisesByOneForThreeServedCalls() {
+    recordResponses(216, 0, 1_000);
+    assertThat(window.shouldShed(799)).isFalse();
+    assertThat(window.shouldShed(800)).isTrue();
 
-    assertThat(window.shouldShed(50_000, 12 * SECOND_NANOS)).isFalse();
+    recordResponses(0, 301, 800);
+    assertThat(window.shouldShed(900)).isFalse();
+    assertThat(window.shouldShed(901)).isTrue();
+  }
+
+  @Test
+  void endsOnceItIsUnused() {
+    recordResponses(16, 0, 1_000);
+    recordResponses(0, 1, 100);
+
+    assertThat(window.shouldShed(100_000)).isFalse();
+  }
+
+  private void recordResponses(int refusedCount, int servedCount, int activeCount) {
+    for (int count = 0; count < refusedCount; count++) {
+      window.recordOverload(activeCount);
+    }
+    for (int count = 0; count < servedCount; count++) {
+      window.recordServed(activeCount);
+    }
   }
 }

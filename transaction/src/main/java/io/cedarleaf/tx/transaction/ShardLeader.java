@@ -46,6 +46,7 @@ final class ShardLeader {
   private final AbortDetailEraser detailEraser;
   private final Supplier<Proposer> proposers;
   private boolean serving;
+  private long unappliedBytes;
 
   /** The last tick did not exceed the read ceiling, and no other is requested yet. */
   private boolean needsFloor;
@@ -121,6 +122,7 @@ final class ShardLeader {
   void stop() {
     leadership.stop();
     coordinator.stop();
+    addUnappliedBytes(-unappliedBytes);
   }
 
   long getTerm() {
@@ -137,12 +139,20 @@ final class ShardLeader {
   }
 
   @Nullable DirectBuffer takeProposal() {
-    return leadership.proposals.takeEntry();
+    DirectBuffer entry = leadership.proposals.takeEntry();
+    addUnappliedBytes(entry == null ? 0 : entry.capacity());
+    return entry;
+  }
+
+  private void addUnappliedBytes(long sizeBytes) {
+    unappliedBytes += sizeBytes;
+    leadership.context.congestion.addUnappliedBytes(sizeBytes);
   }
 
   void applyEntry(long index, DirectBuffer buffer, int offset, int length, long logPosition) {
     leadership.state.applyEntry(index, buffer, offset, length, logPosition, proposers);
     leadership.appliedIndex = index;
+    addUnappliedBytes(-length);
   }
 
   void handleCall(TransactionMessage message, Responder responder) {

@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -131,39 +130,72 @@ class SchedulingTest extends Scenario {
   }
 
   @Test
-  void sustainedOverloadIsRefusedEarlyAndAdmittedRequestsCommit() {
-    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
-    List<PendingResponse> commits = new ArrayList<>();
-    // The shard commits only every 150 ms, and each time gets more than the limit admits.
-    for (int round = 0; round < 8; round++) {
-      home.holdCommits();
-      for (int count = 0; count < 1_000; count++) {
-        commits.add(submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1))));
-      }
-      cluster.advanceMillis(150);
-      home.commitOnce();
-    }
-    home.releaseCommits();
-
-    List<Response> responses = commits.stream().map(PendingResponse::awaitResponse).toList();
-    long refusedCount =
-        responses.stream()
-            .filter(response -> response.getRefusal().getCode() == OVERLOADED)
-            .count();
-    assertThat(refusedCount).isPositive();
-    assertThat(read(HOME_KEY).getCounter()).isPositive().isEqualTo(commits.size() - refusedCount);
-  }
-
-  @Test
-  void stalledShardFillsOnlyHalfOfCapacity() {
+  void stalledShardLeavesAQuarterOfTheCapacityToOthers() {
     TestNode gateway = addLimitedGateway(4, 1_000_000);
-    home.holdCommits();
-    submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
-    submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
+    network.hold(TestNetwork.isTo(home.getLeader()));
+    for (int count = 0; count < 3; count++) {
+      submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
+    }
     cluster.advanceMillis(1_000);
 
     submit(gateway, createCommit(id, add(HOME_KEY, 1))).awaitRefusal(UNAVAILABLE);
     submit(gateway, createCommit(createId(OTHER), add(KEY, 1))).awaitCommit();
+  }
+
+  @Test
+  void commitsThatWaitForASilentParticipantLeaveCreditsOfTheirHomeToOthers() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    network.hold(TestNetwork.isTo(participant.getLeader()));
+    for (int count = 0; count < 1_000; count++) {
+      submit(gateway, createCommit(createId(HOME), add(KEY, 1)));
+    }
+    PendingResponse unrelated = submit(gateway, createCommit(id, add(HOME_KEY, 1)));
+    cluster.advanceMillis(600);
+
+    assertThat(unrelated.isDone()).isTrue();
+    unrelated.awaitCommit();
+    assertThat(cluster.getEventCount(Event.ATTEMPT_STARTED)).isLessThan(200);
+  }
+
+  @Test
+  void waitingRequestIsAnsweredByItsDeadlineBehindOthersWithLongerTimeouts() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    home.holdCommits();
+    for (int count = 0; count < 500; count++) {
+      submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
+    }
+    PendingResponse urgent =
+        submit(gateway, createCommit(id, add(HOME_KEY, 1)).setTimeoutMillis(100));
+    cluster.advanceMillis(100);
+
+    assertThat(urgent.isDone()).isTrue();
+    urgent.awaitRefusal(OVERLOADED);
+  }
+
+  @Test
+  void largeRequestsWaitApartFromSmallOnes() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    Step large = append(HOME_KEY, ByteString.copyFrom(new byte[600 << 10]));
+    home.holdCommits();
+    for (int count = 0; count < 10; count++) {
+      submit(gateway, createCommit(createId(HOME), large));
+    }
+    assertThat(cluster.getEventCount(Event.ATTEMPT_STARTED)).isEqualTo(4);
+
+    submit(gateway, createCommit(id, add(KEY, 1)));
+    assertThat(cluster.getEventCount(Event.ATTEMPT_STARTED)).isEqualTo(5);
+  }
+
+  @Test
+  void lateCallsAreNotAllResent() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    home.holdCommits();
+    for (int count = 0; count < 32; count++) {
+      submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
+    }
+    cluster.advanceMillis(600);
+
+    assertThat(cluster.getEventCount(Event.CALL_RESENT)).isBetween(1L, 10L);
   }
 
   @Test

@@ -130,9 +130,9 @@ class TimestampTest extends Scenario {
 
   @Test
   void readSeesCommitsThatExhaustedOffsetsOfOneTick() {
-    // One gateway starts only about a hundred requests at once.
+    // One gateway starts only 32 requests at once.
     List<TestNode> gateways =
-        Stream.generate(() -> cluster.addGateway(TransactionOptions.DEFAULT)).limit(50).toList();
+        Stream.generate(() -> cluster.addGateway(TransactionOptions.DEFAULT)).limit(200).toList();
     List<PendingResponse> commits = new ArrayList<>();
     for (int count = 0; count < Timestamps.TICK_SPACING + 1_000; count++) {
       TestNode gateway = gateways.get(count % gateways.size());

@@ -1,214 +1,266 @@
 package io.cedarleaf.tx.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the client requests of one loop as fast as the cluster finishes them. The others wait in a
- * bounded queue, which absorbs a burst or a failover; under sustained overload they are refused.
+ * Starts a client request once it has passed the {@link CreditQueue} of each shard that it names.
+ * Reads and writes have separate queues, and all large requests share one.
  */
 final class Admission {
-  /** A shard on which requests wait and none succeeds for this long is taken to be down. */
-  private static final long STALL_NANOS = SECONDS.toNanos(1);
-
-  /** A queue delay above this means overload, if every shard is making progress. */
-  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
-
-  /** A shard without progress for this long may be electing a leader. */
-  private static final long FAILOVER_SUSPICION_NANOS = MILLISECONDS.toNanos(300);
-
-  /** The queue delay that is allowed during a failover, and while the new leaders warm up. */
-  private static final long FAILOVER_DELAY_NANOS = SECONDS.toNanos(3);
-
-  private static final long FAILOVER_NANOS = SECONDS.toNanos(8);
-
-  /** The queue delay that is allowed until no request has been refused for OVERLOAD_MILLIS. */
-  private static final long OVERLOADED_DELAY_NANOS = MILLISECONDS.toNanos(100);
-
-  private static final long OVERLOAD_MILLIS = 3_000;
-  private static final int MAX_STALLED_COST = 8_192;
+  /** A newer leader may still be compiling its code, so its congestion is expected to end. */
+  private static final long LEADER_WARM_UP_NANOS = SECONDS.toNanos(30);
 
   private final LoopContext context;
+  private final Router router;
   private final Consumer<ClientRequest> starter;
-  private final ConcurrencyLimit limit;
-  private final AdmissionQueue queue = new AdmissionQueue();
-  private final int[] requestCounts;
-  private final long[] progressNanos;
+
+  /** The writes and then the reads of each shard, and last the large requests. Created lazily. */
+  private final @Nullable CreditQueue[] queues;
+
+  /** Includes every busy queue, so that an idle tick does not visit all. */
+  private final BitSet activeQueues = new BitSet();
+
   private int requestCount;
   private long requestBytes;
-  private long overloadEndNanos;
+  private long lastTickNanos;
+  private long periodEndNanos;
+  private boolean hasFinishedRead;
+  private boolean hasFinishedWrite;
 
-  /** When a shard was last seen without progress, or with a new leader. */
-  private long lastStallNanos;
-
-  private long knownLeaderChangeCount;
+  /** No waiting request has an earlier deadline. */
+  private long earliestDeadlineNanos;
 
   /** Each request that is given to starter must be given to {@link #releaseRequest} later. */
-  Admission(LoopContext context, Consumer<ClientRequest> starter) {
+  Admission(LoopContext context, Router router, Consumer<ClientRequest> starter) {
     this.context = context;
+    this.router = router;
     this.starter = starter;
-    this.limit =
-        new ConcurrencyLimit(context, Math.max(1, context.options.maxRequestCount() * 3 / 4));
-    this.requestCounts = new int[context.map.getShardsCount()];
-    this.progressNanos = new long[context.map.getShardsCount()];
-    this.overloadEndNanos = context.getNowNanos();
-    this.lastStallNanos = context.getNowNanos() - FAILOVER_NANOS;
+    queues = new CreditQueue[2 * context.map.getShardsCount() + 1];
+    lastTickNanos = context.getNowNanos();
+    periodEndNanos = lastTickNanos;
+    earliestDeadlineNanos = lastTickNanos;
   }
 
-  void addRequest(ClientRequest client) {
+  void addRequest(ClientRequest request) {
     TransactionOptions options = context.options;
-    if (requestCount >= options.maxRequestCount() || requestBytes >= options.maxRequestBytes()) {
-      refuseOverloaded(
-          client,
-          "the node has %d requests of %d bytes on one event loop; the limits are %d and %d"
-              .formatted(
-                  requestCount,
-                  requestBytes,
-                  options.maxRequestCount(),
-                  options.maxRequestBytes()));
-      return;
-    }
+    boolean isFull =
+        requestCount >= options.maxRequestCount() || requestBytes >= options.maxRequestBytes();
     requestCount++;
-    requestBytes += client.sizeBytes;
-    queue.add(client);
-    startRequests();
+    requestBytes += request.sizeBytes;
+    if (isFull) {
+      String message =
+          "an event loop of the node is at its limit of %d requests or %d bytes"
+              .formatted(options.maxRequestCount(), options.maxRequestBytes());
+      refuseRequest(request, Messages.createRefusal(RefusalCode.OVERLOADED, message));
+    } else if (context.hasPassed(request.deadlineNanos)) {
+      String message = "the request timed out before an event loop of the node had time for it";
+      refuseRequest(request, Messages.createRefusal(RefusalCode.OVERLOADED, message));
+    } else {
+      advanceRequest(request);
+    }
   }
 
-  void releaseRequest(ClientRequest client, Response response) {
-    removeRequest(client);
-    limit.release(client.cost);
-    long nowNanos = context.getNowNanos();
+  void releaseRequest(ClientRequest request, Response response) {
+    requestCount--;
+    requestBytes -= request.sizeBytes;
     Outcome outcome = response.getOutcome();
-    boolean answered =
+    boolean isAnswered =
         response.hasOutcome()
             ? outcome.getStatus() != TransactionStatus.UNKNOWN
                 && outcome.getReason() != AbortReason.ABORT_REASON_UNAVAILABLE
-            : !response.hasRefusal();
-    for (int shard : client.shards) {
-      requestCounts[shard]--;
-      if (answered) {
-        progressNanos[shard] = nowNanos;
-      }
-    }
-    // A conflict may have been delayed on purpose, and a wait for an election is no sign of load.
-    boolean waitedForElection =
-        nowNanos - client.startNanos > FAILOVER_SUSPICION_NANOS
-            && client.startNanos - lastStallNanos < 0
-            && !context.hasPassed(lastStallNanos + FAILOVER_SUSPICION_NANOS);
-    if (answered && outcome.getStatus() != TransactionStatus.ABORTED && !waitedForElection) {
-      limit.recordLatency(nowNanos - client.startNanos, client.type == Request.BodyCase.COMMIT);
-    }
-    startRequests();
-  }
-
-  void tick(long leaderChangeCount) {
-    // An election can be over before its shard is suspected.
-    if (leaderChangeCount != knownLeaderChangeCount) {
-      knownLeaderChangeCount = leaderChangeCount;
-      lastStallNanos = context.getNowNanos();
-    }
-    limit.tick();
-    for (int shard = 0; shard < requestCounts.length && limit.getCost() > 0; shard++) {
-      if (hasNoProgress(shard, FAILOVER_SUSPICION_NANOS)) {
-        lastStallNanos = context.getNowNanos();
-      }
-    }
-    startRequests();
-    queue.removeOldest(this::hasWaitedTooLong, this::refuseDelayed);
-  }
-
-  private void startRequests() {
-    while (!queue.isEmpty() && limit.hasCapacity()) {
-      ClientRequest client = queue.remove();
-      if (hasWaitedTooLong(client)) {
-        refuseDelayed(client);
-      } else if (!refuseIfStalled(client)) {
-        startRequest(client);
-      }
+            : response.getRefusal().getCode() != RefusalCode.UNAVAILABLE;
+    hasFinishedRead |= isAnswered && request.type == Request.BodyCase.READ;
+    hasFinishedWrite |= isAnswered && request.type != Request.BodyCase.READ;
+    // With more concurrency, requests would miss their deadlines. A conflict is held on purpose.
+    boolean isLate =
+        outcome.getStatus() != TransactionStatus.ABORTED
+            && context.hasPassed(request.startNanos + request.getMaxWaitNanos());
+    for (int index = 0; index < request.creditedShards.length; index++) {
+      CreditQueue queue = getQueue(request, index);
+      queue.releaseCredits(request.cost, isAnswered, isLate || isCongested(request, queue));
+      startWaitingRequests(queue);
     }
   }
 
-  private void startRequest(ClientRequest client) {
-    client.startNanos = context.getNowNanos();
-    if (client.type == Request.BodyCase.COMMIT) {
+  private boolean isCongested(ClientRequest request, CreditQueue queue) {
+    boolean congested = context.congestion.isCongested();
+    if (queue.shard != CreditQueue.ALL_SHARDS) {
+      return congested || router.isCongested(queue.shard);
+    }
+    for (int shard : request.shards) {
+      congested |= router.isCongested(shard);
+    }
+    return congested;
+  }
+
+  void tick() {
+    long nowNanos = context.getNowNanos();
+    boolean periodEnded = context.hasPassed(periodEndNanos);
+    boolean deadlinePassed = context.hasPassed(earliestDeadlineNanos);
+    if (deadlinePassed) {
+      earliestDeadlineNanos = context.getDeadlineNanos(Limits.MAX_TIMEOUT_MILLIS);
+    }
+    for (int index = activeQueues.nextSetBit(0);
+        index >= 0;
+        index = activeQueues.nextSetBit(index + 1)) {
+      CreditQueue queue = getQueue(index);
+      refuseExpiredRequests(queue, deadlinePassed);
+      queue.updateShedding(nowNanos - lastTickNanos, hasNewLeader(queue));
+      if (periodEnded) {
+        finishPeriod(queue, index % 2 == 1 ? hasFinishedRead : hasFinishedWrite);
+      }
+      activeQueues.set(index, queue.isBusy());
+    }
+    lastTickNanos = nowNanos;
+    if (periodEnded) {
+      periodEndNanos = nowNanos + CreditQueue.PERIOD_NANOS;
+      hasFinishedRead = false;
+      hasFinishedWrite = false;
+    }
+  }
+
+  private void finishPeriod(CreditQueue queue, boolean isFinishing) {
+    if (queue.shard == CreditQueue.ALL_SHARDS) {
+      queue.extendCredits(isFinishing);
+    } else {
+      // A loop that forwards its commits to their homes gets no other reply from a participant.
+      router.probeIfSilent(queue.shard, CreditQueue.PERIOD_NANOS);
+      if (isAnswering(queue) && !router.isCongested(queue.shard)) {
+        queue.extendCredits(isFinishing);
+      }
+    }
+    startWaitingRequests(queue);
+  }
+
+  private boolean isAnswering(CreditQueue queue) {
+    return queue.shard == CreditQueue.ALL_SHARDS
+        || router.hasReplied(queue.shard, 2 * CreditQueue.PERIOD_NANOS);
+  }
+
+  private boolean hasNewLeader(CreditQueue queue) {
+    return queue.shard != CreditQueue.ALL_SHARDS
+        && router.getLeaderAgeNanos(queue.shard) < LEADER_WARM_UP_NANOS;
+  }
+
+  /**
+   * A waiting request holds no credit, so a stalled shard delays only the requests that name it.
+   */
+  private void advanceRequest(ClientRequest request) {
+    while (request.passedQueueCount < request.creditedShards.length) {
+      int index = request.creditedShards.length - ++request.passedQueueCount;
+      CreditQueue queue = getQueue(request, index);
+      if (!queue.hasCredit() || !queue.waitingRequests.isEmpty()) {
+        activeQueues.set(getQueueIndex(request, index));
+        enqueueRequest(request, queue);
+        return;
+      }
+    }
+    request.startNanos = context.getNowNanos();
+    if (request.type == Request.BodyCase.COMMIT) {
       context.environment.recordStage(
-          CommitStage.ADMISSION, client.startNanos - client.arrivalNanos);
+          CommitStage.ADMISSION, request.startNanos - request.arrivalNanos);
     }
-    limit.acquire(client.cost);
-    for (int shard : client.shards) {
-      if (requestCounts[shard]++ == 0) {
-        progressNanos[shard] = client.startNanos;
-      }
+    for (int index = 0; index < request.creditedShards.length; index++) {
+      getQueue(request, index).acquireCredits(request.cost);
     }
-    starter.accept(client);
+    starter.accept(request);
   }
 
-  private boolean hasWaitedTooLong(ClientRequest client) {
-    long delayNanos = context.getNowNanos() - client.arrivalNanos;
-    return delayNanos > getMaxDelayNanos()
-        || delayNanos > (client.deadlineNanos - client.arrivalNanos) / 2;
-  }
-
-  private long getMaxDelayNanos() {
-    if (!context.hasPassed(overloadEndNanos)) {
-      return OVERLOADED_DELAY_NANOS;
+  private void enqueueRequest(ClientRequest request, CreditQueue queue) {
+    // The last quarter of each limit is reserved for the requests that need not wait.
+    TransactionOptions options = context.options;
+    if (requestCount > options.maxRequestCount() - options.maxRequestCount() / 4
+        || requestBytes - request.sizeBytes > options.maxRequestBytes() / 4 * 3
+        || !queue.offerRequest(request)) {
+      refuseRequest(request, createRefusal(queue));
+    } else {
+      addDeadline(request);
     }
-    return context.hasPassed(lastStallNanos + FAILOVER_NANOS)
-        ? MAX_DELAY_NANOS
-        : FAILOVER_DELAY_NANOS;
   }
 
-  private void refuseDelayed(ClientRequest client) {
-    // A request with a short timeout of its own is no sign of overload.
-    if (context.hasPassed(client.arrivalNanos + getMaxDelayNanos())) {
-      overloadEndNanos = context.getDeadlineNanos(OVERLOAD_MILLIS);
+  private void startWaitingRequests(CreditQueue queue) {
+    while (!queue.waitingRequests.isEmpty() && queue.hasCredit()) {
+      advanceRequest(queue.waitingRequests.remove());
     }
-    removeRequest(client);
-    refuseOverloaded(client, "requests arrive faster than the cluster finishes them");
   }
 
-  private void refuseOverloaded(ClientRequest client, String message) {
-    context.countEvent(Event.OVERLOADED);
-    client.refuse(Messages.createRefusal(RefusalCode.OVERLOADED, message));
-  }
-
-  /** Requests for shards that are down may fill at most half of the capacity. */
-  private boolean refuseIfStalled(ClientRequest client) {
-    if (limit.getCost() < Math.min(MAX_STALLED_COST, context.options.maxRequestCount() / 2)) {
-      return false;
+  /** The order of a queue is that of the deadlines, unless timeouts differ. */
+  private void refuseExpiredRequests(CreditQueue queue, boolean checksAll) {
+    List<ClientRequest> expired = new ArrayList<>();
+    if (checksAll) {
+      queue.waitingRequests.removeIf(request -> isExpired(request) && expired.add(request));
+      queue.waitingRequests.forEach(this::addDeadline);
     }
-    for (int shard : client.shards) {
-      if (hasNoProgress(shard, STALL_NANOS)) {
-        removeRequest(client);
-        client.refuse(
-            Messages.createRefusal(
-                RefusalCode.UNAVAILABLE,
-                "shard %d is not answering%s".formatted(shard, context.describeDataLoss())));
-        return true;
-      }
+    while (!queue.waitingRequests.isEmpty() && isExpired(queue.waitingRequests.element())) {
+      expired.add(queue.waitingRequests.remove());
     }
-    return false;
+    expired.forEach(request -> refuseRequest(request, createRefusal(queue)));
   }
 
-  private boolean hasNoProgress(int shard, long durationNanos) {
-    return requestCounts[shard] > 0 && context.hasPassed(progressNanos[shard] + durationNanos);
+  private boolean isExpired(ClientRequest request) {
+    return context.hasPassed(request.arrivalNanos + request.getMaxWaitNanos());
   }
 
-  private void removeRequest(ClientRequest client) {
+  private void addDeadline(ClientRequest request) {
+    if (request.deadlineNanos - earliestDeadlineNanos < 0) {
+      earliestDeadlineNanos = request.deadlineNanos;
+    }
+  }
+
+  private Response createRefusal(CreditQueue queue) {
+    return isAnswering(queue)
+        ? queue.overloadRefusal
+        : Messages.createRefusal(
+            RefusalCode.UNAVAILABLE,
+            "shard " + queue.shard + " is not answering" + context.describeDataLoss());
+  }
+
+  private void refuseRequest(ClientRequest request, Response refusal) {
     requestCount--;
-    requestBytes -= client.sizeBytes;
+    requestBytes -= request.sizeBytes;
+    if (refusal.getRefusal().getCode() == RefusalCode.OVERLOADED) {
+      context.countEvent(Event.OVERLOADED);
+    }
+    request.refuse(refusal);
+  }
+
+  private int getQueueIndex(ClientRequest request, int index) {
+    int shard = request.creditedShards[index];
+    return shard == CreditQueue.ALL_SHARDS
+        ? queues.length - 1
+        : 2 * shard + (request.type == Request.BodyCase.READ ? 1 : 0);
+  }
+
+  private CreditQueue getQueue(ClientRequest request, int index) {
+    return getQueue(getQueueIndex(request, index));
+  }
+
+  private CreditQueue getQueue(int queueIndex) {
+    CreditQueue queue = queues[queueIndex];
+    if (queue == null) {
+      int shard = queueIndex == queues.length - 1 ? CreditQueue.ALL_SHARDS : queueIndex / 2;
+      queue = new CreditQueue(context, shard);
+      queues[queueIndex] = queue;
+    }
+    return queue;
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.gateway;
 
+import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -12,6 +13,7 @@ import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,20 @@ final class ClientRequest {
 
   private static final int KEYS_PER_COST_UNIT = 5;
 
+  /** A request of a higher cost is large. So is a scan or a page of a backup, at this cost. */
+  private static final int MAX_SMALL_COST = 8;
+
+  private static final int[] ALL_SHARDS = {CreditQueue.ALL_SHARDS};
+
   final long requestId;
   final Request.BodyCase type;
   final ResponseSink sink;
 
   /** The shards that the request names. The first is the one that a forwarded request goes to. */
   final int[] shards;
+
+  /** The distinct shards whose credits the request needs. */
+  final int[] creditedShards;
 
   final int sizeBytes;
 
@@ -42,7 +52,12 @@ final class ClientRequest {
   final long arrivalNanos;
   final long deadlineNanos;
 
-  /** When the request left the admission queue. */
+  /** The number of credit queues that the request has entered or passed, from the last shard on. */
+  int passedQueueCount;
+
+  long enqueuedNanos;
+
+  /** When the request got its credits. */
   long startNanos;
 
   /** The position among the gateway's started requests, or NOT_ACTIVE. */
@@ -71,13 +86,19 @@ final class ClientRequest {
         };
     this.shards = findShards(request, context.map.getShardsCount());
     this.sizeBytes = request.getBytes().getLength();
-    this.cost = 1 + sizeBytes / BYTES_PER_COST_UNIT + shards.length / KEYS_PER_COST_UNIT;
+    boolean isPage = type == Request.BodyCase.SCAN || type == Request.BodyCase.MAINTENANCE;
+    this.cost =
+        (isPage ? MAX_SMALL_COST : 1)
+            + sizeBytes / BYTES_PER_COST_UNIT
+            + shards.length / KEYS_PER_COST_UNIT;
+    this.creditedShards = isPage || cost > MAX_SMALL_COST ? ALL_SHARDS : removeDuplicates(shards);
     this.arrivalNanos = context.getNowNanos();
     this.deadlineNanos =
         context.getDeadlineNanos(
-            request.getTimeoutMillis() == 0
-                ? Limits.DEFAULT_TIMEOUT_MILLIS
-                : request.getTimeoutMillis());
+                request.getTimeoutMillis() == 0
+                    ? Limits.DEFAULT_TIMEOUT_MILLIS
+                    : request.getTimeoutMillis())
+            - sink.getQueuedNanos();
   }
 
   private static int[] findShards(RequestView request, int shardCount) {
@@ -93,13 +114,35 @@ final class ClientRequest {
       return new int[] {request.getPreferredGroup(shardCount)};
     }
     ViewList<StepView> steps = request.getCommit().getSteps();
-    int[] shards = new int[1 + steps.size()];
-    shards[0] = request.getPreferredGroup(shardCount);
+    int homeShard = request.getPreferredGroup(shardCount);
+    int[] shards = new int[Math.max(1, steps.size())];
+    int count = 0;
+    shards[count++] = homeShard;
     for (int index = 0; index < steps.size(); index++) {
       KeyView key = steps.get(index).getKey();
-      shards[1 + index] = key.isPresent() ? key.getShard(shardCount) : shards[0];
+      int shard = key.isPresent() ? key.getShard(shardCount) : homeShard;
+      if (shard != homeShard) {
+        shards = Ints.ensureCapacity(shards, count + 1, 0);
+        shards[count++] = shard;
+      }
+    }
+    // The usual commit has one step on its home shard, and fills the array.
+    return count == shards.length ? shards : Arrays.copyOf(shards, count);
+  }
+
+  /** Keeps the order. Returns shards itself if it has no duplicate. */
+  private static int[] removeDuplicates(int[] shards) {
+    for (int index = 1; index < shards.length; index++) {
+      if (Ints.indexOf(shards, shards[index]) < index) {
+        return Arrays.stream(shards).distinct().toArray();
+      }
     }
     return shards;
+  }
+
+  /** Returns how long the request may wait for credits, which is half its timeout. */
+  long getMaxWaitNanos() {
+    return (deadlineNanos - arrivalNanos) / 2;
   }
 
   /** Requires the type COMMIT. */

@@ -39,7 +39,7 @@ public final class Gateway {
     this.router = router;
     this.ticks = ticks;
     this.readSender = new ReadSender(context, router, ticks);
-    this.admission = new Admission(context, this::startRequest);
+    this.admission = new Admission(context, router, this::startRequest);
     this.earliestDeadlineNanos = context.getNowNanos();
   }
 
@@ -149,7 +149,8 @@ public final class Gateway {
   }
 
   public void tick() {
-    admission.tick(router.getLeaderChangeCount());
+    context.congestion.recordTick(context.getNowNanos());
+    admission.tick();
     if (!context.hasPassed(earliestDeadlineNanos)) {
       return;
     }

@@ -142,7 +142,8 @@ public final class Messenger {
         .callId(callId)
         .term(0)
         .callerLoopIndex((short) environment.getLoopIndex())
-        .messageType(type);
+        .messageType(type)
+        .congested((short) 0);
   }
 
   private void writeReplyHeader(MutableDirectBuffer buffer, Responder responder, MessageType type) {
@@ -152,6 +153,7 @@ public final class Messenger {
         .callId(responder.callId())
         .term(responder.term())
         .callerLoopIndex((short) NO_LOOP)
-        .messageType(type);
+        .messageType(type)
+        .congested((short) (context.congestion.isCongested() ? 1 : 0));
   }
 }

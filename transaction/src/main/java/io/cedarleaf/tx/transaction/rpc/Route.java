@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 final class Route {
   final int shard;
   final Messenger messenger;
-  final CallBacklog backlog;
   int leaderId;
 
   /** The term in which leaderId leads, or 0 if leaderId is a guess. */
@@ -17,17 +16,26 @@ final class Route {
 
   long nextProbeNanos;
 
+  /** The calls that were answered soon after a resend, since the last check for timeouts. */
+  int recoveredCallCount;
+
   /** When the leader last answered a call. */
   long replyNanos;
+
+  /** Whether that answer had the congestion mark. */
+  boolean congested;
+
+  /** When this loop learned of the leader. */
+  long leaderNanos;
 
   @Nullable PendingCall oldestCall;
   private @Nullable PendingCall newestCall;
 
-  Route(int shard, int leaderId, Messenger messenger, CallBacklog backlog, long replyNanos) {
+  Route(int shard, int leaderId, Messenger messenger, long replyNanos) {
     this.shard = shard;
     this.leaderId = leaderId;
     this.messenger = messenger;
-    this.backlog = backlog;
+    this.leaderNanos = replyNanos;
     this.replyNanos = replyNanos;
     this.nextProbeNanos = replyNanos;
   }

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.transaction.rpc;
 
 import static com.google.common.base.Verify.verify;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.Sharding;
@@ -16,7 +15,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -33,6 +31,7 @@ public final class Router {
 
   private static final long RESEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
   private static final int MAX_RESEND_DOUBLINGS = 3;
+  private static final int MIN_RESENDS_PER_CHECK = 2;
 
   /** Extends the resend timeout by the time that a call takes at 10 MB/s. */
   private static final long RESEND_NANOS_PER_BYTE = 100;
@@ -78,7 +77,6 @@ public final class Router {
   private final LoopContext context;
 
   private final Long2ObjectHashMap<PendingCall> callsById = new Long2ObjectHashMap<>();
-  private final LongPredicate backlogSender = this::sendIfActive;
   private final List<Route> routes = new ArrayList<>();
 
   /** Includes every shard that has calls, so that an idle tick does not visit all routes. */
@@ -86,7 +84,6 @@ public final class Router {
 
   private final long probeCallId;
   private long tickCount;
-  private long leaderChangeCount;
 
   public Router(LoopContext context, Messenger messenger) {
     this.context = context;
@@ -95,8 +92,7 @@ public final class Router {
     long replyNanos = context.getNowNanos() - PROBE_INTERVAL_NANOS;
     for (int shard = 0; shard < context.map.getShardsCount(); shard++) {
       int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
-      routes.add(
-          new Route(shard, preferredLeaderId, messenger, new CallBacklog(context), replyNanos));
+      routes.add(new Route(shard, preferredLeaderId, messenger, replyNanos));
     }
   }
 
@@ -104,9 +100,27 @@ public final class Router {
     return routes.get(shard).leaderId;
   }
 
-  /** Returns how often this loop has learned of a shard's new leader. */
-  public long getLeaderChangeCount() {
-    return leaderChangeCount;
+  /** Returns whether the last reply of the leader of shard had the congestion mark. */
+  public boolean isCongested(int shard) {
+    return routes.get(shard).congested;
+  }
+
+  /** Returns whether the leader of shard has answered a call within the last durationNanos. */
+  public boolean hasReplied(int shard, long durationNanos) {
+    return !context.hasPassed(routes.get(shard).replyNanos + durationNanos);
+  }
+
+  /** Returns for how long this loop has known the leader of shard. */
+  public long getLeaderAgeNanos(int shard) {
+    return context.getNowNanos() - routes.get(shard).leaderNanos;
+  }
+
+  /** Requests a reply from the leader of shard, unless one is recent or a call is pending. */
+  public void probeIfSilent(int shard, long durationNanos) {
+    if (routes.get(shard).oldestCall == null && !hasReplied(shard, durationNanos)) {
+      long deadlineNanos = context.getNowNanos() + durationNanos;
+      call(shard, PROBE, () -> !context.hasPassed(deadlineNanos), _ -> {});
+    }
   }
 
   /** Starts to search for the next leader of each shard that nodeId led. */
@@ -127,20 +141,14 @@ public final class Router {
   public void startCall(int shard, PendingCall pending) {
     verify(pending.route == null, "the call to shard=%s is pending already", shard);
     Route route = routes.get(shard);
-    if (route.oldestCall == null) {
-      route.backlog.reset();
-    }
     pending.dueNanos = context.getNowNanos() + getProbeIntervalNanos();
     pending.timeoutCount = 0;
     pending.inDoubt = false;
     assignCallId(pending);
     route.addCall(pending);
     activeShards.set(shard);
-    if (route.serving && !route.backlog.isCongested()) {
+    if (route.serving) {
       sendCall(route, pending);
-    } else {
-      route.backlog.addCall(pending.callId);
-      sendBacklog(route);
     }
   }
 
@@ -177,22 +185,20 @@ public final class Router {
     PendingCall pending = callsById.remove(callId);
     if (pending != null) {
       route.removeCall(pending);
+      if (pending.timeoutCount > 0
+          && !context.hasPassed(pending.sentNanos + RESEND_TIMEOUT_NANOS)) {
+        route.recoveredCallCount++;
+      }
     }
     if (sourceNodeId == route.leaderId) {
       route.replyNanos = context.getNowNanos();
+      route.congested = reply.isCongested();
     }
     if (reply.getTerm() > route.term
         || (callId == probeCallId && (reply.getTerm() == route.term || !route.serving))) {
       setLeader(route, sourceNodeId, reply.getTerm());
     }
-    if (pending == null) {
-      return;
-    }
-
-    // The reply to a repeated call may be that of any of its sends, which only overrates a leader.
-    route.backlog.recordReply(pending.sentNanos);
-    sendBacklog(route);
-    if (pending.isActive()) {
+    if (pending != null && pending.isActive()) {
       pending.onReply(reply);
     }
   }
@@ -211,18 +217,17 @@ public final class Router {
     } else if (pending != null && refused) {
       if (sourceNodeId == route.leaderId) {
         route.serving = false;
-      } else {
-        route.backlog.addCall(pending.callId);
-        sendBacklog(route);
+      } else if (route.serving && pending.isActive()) {
+        sendCall(route, pending);
       }
     }
   }
 
-  /** Queues the calls that no leader has, and after a change of leader all others too. */
+  /** Sends the calls that no leader has, and after a change of leader all others too. */
   private void setLeader(Route route, int leaderId, long term) {
     boolean changed = leaderId != route.leaderId || (term != route.term && route.term != 0);
     if (changed) {
-      leaderChangeCount++;
+      route.leaderNanos = context.getNowNanos();
     }
     route.leaderId = leaderId;
     route.term = term;
@@ -231,25 +236,9 @@ public final class Router {
       if ((changed || pending.targetNodeId == PendingCall.NOT_SENT) && pending.isActive()) {
         // The backoff was for the previous leader.
         pending.timeoutCount = 0;
-        route.backlog.addCall(pending.callId);
+        sendCall(route, pending);
       }
     }
-    sendBacklog(route);
-  }
-
-  private void sendBacklog(Route route) {
-    if (route.serving) {
-      route.backlog.sendCalls(backlogSender);
-    }
-  }
-
-  private boolean sendIfActive(long callId) {
-    PendingCall pending = callsById.get(callId);
-    if (pending == null || !pending.isActive()) {
-      return false;
-    }
-    sendCall(requireNonNull(pending.route), pending);
-    return true;
   }
 
   private void sendCall(Route route, PendingCall pending) {
@@ -277,8 +266,6 @@ public final class Router {
         continue;
       }
       long overdueNanos = context.hasPassed(route.nextProbeNanos) ? checkCalls(route) : -1;
-      route.backlog.refillCredit();
-      sendBacklog(route);
       // The first probe corrects a stale route. Until an election can have happened, more would
       // only add to the load that makes a leader slow.
       long silenceNanos =
@@ -296,12 +283,15 @@ public final class Router {
   }
 
   /**
-   * Of the overdue calls, drops the inactive ones and queues those that timed out. Returns the
+   * Of the overdue calls, drops the inactive ones and resends those that timed out. Returns the
    * longest time by which a call is overdue, or -1.
    */
   private long checkCalls(Route route) {
     long nowNanos = context.getNowNanos();
     route.nextProbeNanos = nowNanos + getProbeIntervalNanos();
+    // A late call is rarely lost, and a slow leader must not get all of them twice.
+    int resendCredit = MIN_RESENDS_PER_CHECK + 2 * route.recoveredCallCount;
+    route.recoveredCallCount = 0;
     long overdueNanos = -1;
     PendingCall next = route.oldestCall;
     while (next != null && nowNanos - next.dueNanos >= 0) {
@@ -313,16 +303,19 @@ public final class Router {
       }
       long waitNanos = nowNanos - pending.sentNanos;
       overdueNanos = Math.max(overdueNanos, nowNanos - pending.dueNanos);
-      long timeoutNanos =
-          RESEND_TIMEOUT_NANOS << Math.min(pending.timeoutCount, MAX_RESEND_DOUBLINGS);
+      // A congested leader is more likely to be working on the call than to have lost it.
+      int doublingCount = pending.timeoutCount + (route.congested ? MAX_RESEND_DOUBLINGS : 0);
+      long timeoutNanos = RESEND_TIMEOUT_NANOS << Math.min(doublingCount, MAX_RESEND_DOUBLINGS);
       if (route.serving
+          && resendCredit > 0
           && pending.targetNodeId != PendingCall.NOT_SENT
           && waitNanos >= timeoutNanos
           && waitNanos - timeoutNanos >= pending.sentBytes * RESEND_NANOS_PER_BYTE) {
-        pending.timeoutCount += route.backlog.addCall(pending.callId) ? 1 : 0;
+        resendCredit--;
+        pending.timeoutCount++;
+        sendCall(route, pending);
       }
     }
-    route.backlog.retainCalls(callsById.keySet());
     return overdueNanos;
   }
 }

@@ -76,6 +76,11 @@ public final class TransactionMessage {
     return header.term();
   }
 
+  /** Returns whether the loop that sent a reply asks its callers for less work. */
+  boolean isCongested() {
+    return header.congested() != 0;
+  }
+
   int getCallerLoopIndex() {
     return header.callerLoopIndex();
   }

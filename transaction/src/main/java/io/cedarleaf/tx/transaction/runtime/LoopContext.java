@@ -19,6 +19,7 @@ final class LoopContext {
   public final Environment environment;
 
   public final TransactionOptions options;
+  public final CongestionDetector congestion;
   public final StepDigester digester = new StepDigester();
   public final DataLossReports dataLossReports = new DataLossReports();
 
@@ -34,6 +35,7 @@ final class LoopContext {
     this.environment = environment;
     this.map = map;
     this.options = options;
+    this.congestion = new CongestionDetector(environment.getNowNanos());
     // A reply to a call of an earlier start must not match a call of this one.
     this.nextCallId = environment.getIncarnation();
   }

@@ -129,7 +129,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Answers 200 once every replica on the node has recovered and knows its leader.
+      summary: Answers 200 once every replica on the node has recovered and knows its leader, unless the node is slow.
       security: []
       responses:
         '200': {$ref: '#/components/responses/Text'}

@@ -1,0 +1,46 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.Headers;
+import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real node that runs for only a quarter of the time, as operators and clients see it. */
+class StarvedNodeTest {
+  private static final String STARVATION_SCRIPT =
+      "while kill -STOP $0; do sleep 0.3; kill -CONT $0; sleep 0.1; done";
+
+  @Test
+  void handsOverItsLeadersAndReportsBeingSlow(@TempDir Path directory) throws Exception {
+    var cluster = new TestCluster(directory, 3, 6);
+    Process starver = null;
+    try {
+      cluster.start();
+      long pid = cluster.processes.getNode(2).findProcess().orElseThrow().pid();
+      starver = new ProcessBuilder("sh", "-c", STARVATION_SCRIPT, Long.toString(pid)).start();
+      ClusterStatus status =
+          cluster.processes.waitUntil(
+              s -> s.getNode(2).state() == NodeState.SLOW && s.getNode(2).leaderCount() == 0,
+              LocalCluster.START_TIMEOUT);
+
+      assertThat(status.findUnsafeStopReason(0)).isPresent();
+      assertThat(cluster.send(2, "GET", "/metrics", "").text())
+          .containsPattern("cedartx_node_slow\\{resource=\"\\w+\"} 1");
+      var readiness =
+          (HttpURLConnection)
+              URI.create("http://" + cluster.getEndpoint(2) + "/readyz").toURL().openConnection();
+      assertThat(readiness.getResponseCode()).isEqualTo(503);
+      assertThat(readiness.getHeaderField(Headers.SLOW_RESOURCE)).isIn("cpu", "disk", "network");
+    } finally {
+      if (starver != null) {
+        starver.destroyForcibly();
+      }
+      cluster.processes.kill();
+    }
+  }
+}

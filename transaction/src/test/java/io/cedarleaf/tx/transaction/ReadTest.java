@@ -240,6 +240,21 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  void resentReadJoinsTheLoadOfItsFirstSend() {
+    commit(PARTICIPANT, put(KEY, OLD, ABSENT));
+    participant.getLeader().store.invalidateHeads();
+    participant.getLeader().holdLoads("readRecords");
+    long loadCount = cluster.getEventCount(Event.READ_FROM_STORE);
+    PendingResponse slowRead = startRead(KEY);
+    cluster.advanceMillis(2_000);
+    participant.getLeader().releaseLoads();
+
+    assertThat(slowRead.awaitRecord().getValue()).isEqualTo(OLD);
+    assertThat(cluster.getEventCount(Event.CALL_RESENT)).isPositive();
+    assertThat(cluster.getEventCount(Event.READ_FROM_STORE)).isEqualTo(loadCount + 1);
+  }
+
+  @Test
   void readOvertakenByHorizonExpires() {
     long snapshot = commit(PARTICIPANT, put(KEY, OLD, ABSENT));
     commit(PARTICIPANT, put(KEY, NEW, ANY));

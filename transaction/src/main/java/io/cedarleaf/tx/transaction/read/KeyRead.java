@@ -13,7 +13,6 @@ import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
-import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.KeyListReader;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -103,7 +102,6 @@ final class KeyRead extends SnapshotRead {
 
   /** Takes counters from memory even so: in the store, a hot one may have many deltas to add up. */
   private void readFromStore() {
-    leadership.context.countEvent(Event.READ_FROM_STORE);
     ReadRequest.Builder storeRead =
         ReadRequest.newBuilder()
             .setSnapshot(getSnapshot())
@@ -121,11 +119,12 @@ final class KeyRead extends SnapshotRead {
         storeRead.addKeys(keys.getKey().decodeKey());
       }
     }
-    leadership.store.readRecords(
-        storeRead.build(),
-        counterBytes,
-        getRemainingMillis(),
-        leadership.guardCallback(response -> sendStoredResult(response, counters, counterIndexes)));
+    long reservedBytes = counterBytes;
+    loadOnce(
+        callback ->
+            leadership.store.readRecords(
+                storeRead.build(), reservedBytes, getRemainingMillis(), callback),
+        response -> sendStoredResult(response, counters, counterIndexes));
   }
 
   private void sendStoredResult(

@@ -42,9 +42,9 @@ final class RangeRead extends SnapshotRead {
 
   @Override
   void readRecords() {
-    leadership.store.scanRecords(
-        scan.toBuilder().setSnapshot(getSnapshot()).build(),
-        getRemainingMillis(),
-        leadership.guardCallback(this::sendResponse));
+    ScanRequest request = scan.toBuilder().setSnapshot(getSnapshot()).build();
+    loadOnce(
+        callback -> leadership.store.scanRecords(request, getRemainingMillis(), callback),
+        this::sendResponse);
   }
 }

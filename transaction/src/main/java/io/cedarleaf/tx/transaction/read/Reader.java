@@ -9,9 +9,11 @@ import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Starts the reads on one shard leader, and holds those that intents block. */
 public final class Reader {
@@ -24,6 +26,10 @@ public final class Reader {
   final Validator validator;
   final Leadership leadership;
   final ReadCeiling ceiling;
+
+  /** The calls for which the store is reading. Never iterated. */
+  final Set<Responder> loadingCalls = new HashSet<>();
+
   final ReadScratch scratch;
 
   private final Map<SnapshotRead, StaleWait> staleWaits = new LinkedHashMap<>();

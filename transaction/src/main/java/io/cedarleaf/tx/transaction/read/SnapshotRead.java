@@ -11,6 +11,7 @@ import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.timestamp.TickWaiter;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,22 @@ abstract class SnapshotRead implements TickWaiter {
     finished = true;
     leadership.context.countEvent(Event.READ_STALE);
     responder.sendReply(Reply.newBuilder().setBlockedTimestamp(blockedTimestamp));
+  }
+
+  /**
+   * Runs load with the callback to give to the store, unless the store is reading for an earlier
+   * send of this call. The reply to that send answers this one too.
+   */
+  final void loadOnce(Consumer<Consumer<Response>> load, Consumer<Response> callback) {
+    if (reader.loadingCalls.add(responder)) {
+      leadership.context.countEvent(Event.READ_FROM_STORE);
+      load.accept(
+          leadership.guardCallback(
+              response -> {
+                reader.loadingCalls.remove(responder);
+                callback.accept(response);
+              }));
+    }
   }
 
   final void sendResponse(Response response) {

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.runtime;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.wire.ByteRange;
@@ -24,7 +25,18 @@ public final class StepWriter {
 
   /** Writes step, which must be valid, to output at offset, and returns the offset of its end. */
   public int writeStep(Step step, int stepIndex, MutableDirectBuffer output, int offset) {
-    return writeStep(StepView.copyOf(step), stepIndex, output, offset);
+    // A view needs a serialized copy, so the value, which comes last, bypasses it.
+    int valueOffset =
+        writeStep(
+            StepView.copyOf(step.toBuilder().clearValue().build()), stepIndex, output, offset);
+    ByteString value = step.getValue();
+    if (!value.isEmpty()) {
+      output.checkLimit(valueOffset + value.size());
+      output.putInt(
+          valueOffset - StepRecordEncoder.valueHeaderLength(), value.size(), LITTLE_ENDIAN);
+      value.copyTo(output.byteArray(), output.wrapAdjustment() + valueOffset);
+    }
+    return valueOffset + value.size();
   }
 
   public int writeStep(StepView step, int stepIndex, MutableDirectBuffer output, int offset) {

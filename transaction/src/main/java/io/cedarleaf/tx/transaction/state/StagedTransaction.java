@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.state;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.StagedStep;
@@ -81,7 +82,7 @@ public final class StagedTransaction {
 
   /** Returns the steps in index order, without their content. The caller must not modify them. */
   public Collection<StagedStep> getSteps() {
-    return sortSteps();
+    return stepCount == 1 ? parseSteps(0) : sortSteps();
   }
 
   /** Only an OPEN record has at most one step at each index. */
@@ -127,15 +128,20 @@ public final class StagedTransaction {
     conditionSnapshot = Math.min(conditionSnapshot, addition.getConditionSnapshot());
   }
 
+  /** Concatenates the fields in the order of their numbers, so the steps need no parsing. */
   ByteString encodeRecord() {
     return OpenRecord.newBuilder()
         .setId(getId())
         .setDeadline(deadline)
-        .addAllSteps(parseSteps(0))
-        .setSizeBytes(sizeBytes)
-        .setConditionSnapshot(conditionSnapshot)
         .build()
-        .toByteString();
+        .toByteString()
+        .concat(UnsafeByteOperations.unsafeWrap(encodedSteps, 0, stepsLength))
+        .concat(
+            OpenRecord.newBuilder()
+                .setSizeBytes(sizeBytes)
+                .setConditionSnapshot(conditionSnapshot)
+                .build()
+                .toByteString());
   }
 
   private NavigableSet<StagedStep> sortSteps() {

@@ -28,4 +28,21 @@ class StagingTableTest {
     table.remove(1, 0);
     assertThat(table.isFull()).isFalse();
   }
+
+  @Test
+  void encodesARecordAsTheGeneratedCodeDoes() {
+    var record =
+        OpenRecord.newBuilder()
+            .setId(TransactionIds.createId(1, 2))
+            .setDeadline(3)
+            .setSizeBytes(4)
+            .setConditionSnapshot(5);
+    for (int index : new int[] {7, 6}) {
+      record.addSteps(
+          StagedStep.newBuilder().setStepIndex(index).setKey(Steps.key("note", "k".repeat(200))));
+    }
+
+    assertThat(new StagedTransaction(record.build()).encodeRecord())
+        .isEqualTo(record.build().toByteString());
+  }
 }

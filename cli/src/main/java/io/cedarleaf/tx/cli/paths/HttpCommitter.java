@@ -12,17 +12,16 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Commits over HTTP/1.1 as a client without routing would: a random UUID, to a random node. The
- * newer HttpClient needs so much CPU time that it limits the rate.
+ * Commits over HTTP/1.1 as a client without routing would, to a random node. The newer HttpClient
+ * needs so much CPU time that it limits the rate.
  */
-final class HttpCommitter implements Saves.Committer {
+final class HttpCommitter {
   private static final int MAX_SEND_COUNT = 3;
 
   private final JsonMapper mapper = new JsonMapper();
@@ -36,8 +35,8 @@ final class HttpCommitter implements Saves.Committer {
     System.setProperty("http.maxConnections", Integer.toString(clientCount));
   }
 
-  @Override
-  public long commitSteps(List<Step> steps) throws IOException {
+  /** Returns the commit timestamp. */
+  long commitSteps(String id, List<Step> steps) throws IOException {
     ObjectNode body = mapper.createObjectNode();
     ArrayNode array = body.putArray("steps");
     for (Step step : steps) {
@@ -57,7 +56,7 @@ final class HttpCommitter implements Saves.Committer {
       }
     }
     int index = ThreadLocalRandom.current().nextInt(endpoints.size());
-    String url = "http://" + endpoints.get(index) + "/v1/transactions/" + UUID.randomUUID();
+    String url = "http://" + endpoints.get(index) + "/v1/transactions/" + id;
     byte[] content = mapper.writeValueAsBytes(body);
     Reply reply;
     int sendCount = 0;

@@ -40,6 +40,7 @@ public final class PathsCommand implements Callable<Integer> {
     BESIDE_MANY_STEPS,
     OWN_ID,
     HTTP,
+    HTTP_GENERATED_ID,
     STAGED,
     SCAN,
     LOG_TAIL,
@@ -82,6 +83,9 @@ public final class PathsCommand implements Callable<Integer> {
     Saves.Committer direct = steps -> commitSteps(client, client.generateId(steps), steps);
     Saves.Committer ownId =
         steps -> commitSteps(client, TransactionIds.parseId("save-" + UUID.randomUUID()), steps);
+    Saves.Committer httpOwnId = steps -> http.commitSteps(UUID.randomUUID().toString(), steps);
+    Saves.Committer httpGeneratedId =
+        steps -> http.commitSteps(TransactionIds.formatId(client.generateId(steps)), steps);
     Saves.Committer staged = steps -> stageAndCommit(client, steps);
     var small = new Saves(client, 1, 1024, direct);
     var largeValue = new Saves(client, 1, 1 << 20, direct);
@@ -90,7 +94,9 @@ public final class PathsCommand implements Callable<Integer> {
     return switch (path) {
       case SAVE -> createClosedLoop(small, SAVE_CLIENT_COUNT);
       case OWN_ID -> createClosedLoop(new Saves(client, 1, 1024, ownId), SAVE_CLIENT_COUNT);
-      case HTTP -> createClosedLoop(new Saves(client, 1, 1024, http), SAVE_CLIENT_COUNT);
+      case HTTP -> createClosedLoop(new Saves(client, 1, 1024, httpOwnId), SAVE_CLIENT_COUNT);
+      case HTTP_GENERATED_ID ->
+          createClosedLoop(new Saves(client, 1, 1024, httpGeneratedId), SAVE_CLIENT_COUNT);
       case STAGED -> createClosedLoop(new Saves(client, 1, 1024, staged), SAVE_CLIENT_COUNT);
       case LARGE_VALUE -> createClosedLoop(largeValue, 8);
       case MANY_STEPS -> createClosedLoop(manySteps, 8);

@@ -88,3 +88,41 @@ CPU per save of the generator's driver, client and network threads, alternately 
 | 114, 104 µs | 74, 94, 81 µs |
 
 The changes were not measured separately. In the three runs with equal latency the gain was about 14%.
+
+## What the port's threads still cost
+
+In a profile of `cedarleaf` at 15,000 saves/s they had 7.7% of the nodes' samples: writing packets 2.8, sleeping and waking 1.7,
+reading packets and HTTP/2 1.6, and routing the requests 0.9. They made 4.8% of the allocation, all of it per batch and none kept
+beyond the batch's responses. A quarter was a new view for routing each batch, which is now reused.
+
+**Sending responses with the next input lost** ("Send a busy stream's responses when its next requests arrive", reverted). With 16 or more
+requests unanswered, responses waited until a batch woke the port's thread anyway, for at most 1 ms and a quarter of those requests. Two clusters
+ran at the same time, one with it and one without, on a machine with two to three runnable threads per core. Both were overloaded. Three windows of 10 s each:
+
+| Offered saves/s | Port µs per save, with | Without | Sleeps of the port's threads per save, with | Without |
+|---:|---|---|---|---|
+| 5,000 | 39, 43, 33 | 36, 40, 28 | 0.16, 0.22, 0.20 | 0.12, 0.19, 0.16 |
+| 8,000 | 19, 21, 21 | 17, 18, 18 | 0.05, 0.07, 0.09 | 0.04, 0.05, 0.07 |
+
+The number of writes hardly changed, because delayed loops already make large batches, and the timer added wake-ups. An idle machine, with
+its short turns, may differ; it was not measured. The most to gain there is the difference between all nodes up and one down, 12 µs per save.
+
+The generator's profile has the same shape: 38% network threads, 37% the client's thread including the checks of the replies, and 18% the driver.
+Nothing in the client's own code is above 4%, and it was not changed.
+
+**The leaked buffers** that tests logged were batches queued for a loop that had halted or closed. Such a loop skips its tasks, and the release was
+part of the task. Frames between loops had the same defect.
+
+## HTTP and the kind of ID
+
+The benchmark compared HTTP under random UUIDs with the Java client under generated IDs. A random ID usually makes a fourth shard the home, and needs
+a lookup of its final record: that lookup alone was 7% of an HTTP save. `http_generated_id` now separates the two. Server CPU per save in µs, in
+order of time on one warm cluster for each row, with the machine overloaded:
+
+| Cluster | `save` | `own_id` | `http` | `http_generated_id` |
+|---|---|---|---|---|
+| First | 204, 186 | 262, 267 | 389, 432 | |
+| Second | 179, 197 | 357, 304 | 384, 616 | 413, 357 |
+
+Under the same kind of ID the ratios are 1.1 to 2.0 and 1.8 to 2.3; across the kinds, 1.9 to 3.1. The port's threads have 27% of an HTTP save: system calls 8.4, parsing and
+formatting JSON 3.8, and most of the rest Armeria and Netty, with no part above 1.5. The timers, header copies and futures of our own code add up to about 3%, and were left.

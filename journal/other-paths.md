@@ -127,3 +127,13 @@ the batching of frames. In the first old run the virtual CPUs waited 378 s for t
 Worse than in the two undisturbed old runs, with no cause found: the rate of scans, the p50 of an unloaded read (0.99 ms against
 0.55 and 0.78), and the p50 of small saves at 5,000/s (4.4 to 4.7 ms against 3.3 and 3.9). During scans one thread, apparently
 the generator's, used a whole core, and no node thread more than half.
+
+## The two regressions
+
+The unloaded read waited for the round pacer, which [has been removed](turn-pacing.md#the-slow-read).
+
+The slow scans did not recur, and their cause at `aa41022` was not found. On an overloaded machine, alternately, the new data path served 1,714 and 849 scans/s at
+2,006 and 1,947 µs, and `4b2d922` 1,313 and 410 at 2,164 and 3,473 µs. The profile did show a new cost. Each record was charged to the memory budget twice,
+with an atomic update of a shared counter, which took a tenth of a scan's samples. The charge now grows in steps of up to 16 KiB.
+
+After 25 s of fully staged saves, the JIT compiler still had 29% of the samples. `tools/benchmark/paths` therefore warms up the HTTP and staging code first.

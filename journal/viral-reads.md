@@ -62,3 +62,18 @@ The second row is best only because the simulated loop never saturates.
 One run each at 10,000 saves/s on 3 x 3 cores, with a load average above 50 on 32 cores. Both were overloaded and void, so only the ratios say anything. In three windows of 4 s, the median viral read took 2.2, 2.2 and 2.6 times a note's without the hint, and 1.1, 1.4 and 1.4 times with it. The run with the hint committed less, 8,550 against 9,590 saves/s, but its JIT compiler took 228 µs per save against 77, and its loops 201 against 199. **Whether the hint lowers the saturation throughput is still open.**
 
 One run of `hot-counter` at 12,000 adds/s and 10,000 reads/s, with one loop per node, was void too (load average 60, commit p99 340 ms), but verified without a failure in its measured phase. The counter's loop used 0.70 cores, and the others 0.68 and 0.64. The passes over the counter's intents took 0.02 cores, and settle requests were 0.09 per save. 50,000 adds/s was not run with processes.
+
+## The passes over the intents
+
+With processes at 50,000 adds/s, on an overloaded machine, the counter's loop used 0.80 cores and the other eight 0.48 to 0.54. Its largest item, at 10.7%, was the pass over
+the counter's intents, which ran in each turn with a new read. That cost grows with the latency, and so prolongs a backlog.
+
+An intent that blocks one snapshot blocks all later ones. So the queue now keeps the blockers of its last pass, and collects again only when they are gone, which delays
+no read. It does delay the settle requests for newer intents. The simulation showed no cost of that, with homes on the notes' shards and seeds 1 to 3:
+
+| | Viral read p50 | p99 | p99 while another node fails |
+|---|---|---|---|
+| Each turn | 11.0 / 10.8 / 11.1 | 13.7 / 13.3 / 13.6 | 98 / 655 / 603 |
+| Once for each wait | 10.9 / 10.9 / 10.9 | 13.5 / 13.2 / 13.6 | 654 / 647 / 144 |
+
+The last column depends on whether the killed node was the home of an intent at that moment. Seed 1 alone had looked like a regression.

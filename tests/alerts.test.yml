@@ -10,6 +10,7 @@ tests:
       - { series: 'cedartx_replica_serving{group="0",job="cedartx",instance="a"}', values: 1x40 }
       - { series: 'cedartx_replica_serving{group="1",job="cedartx",instance="a"}', values: 1x40 }
       - { series: 'cedartx_disk_available_bytes{job="cedartx",instance="a"}', values: 50x40 }
+      - { series: 'cedartx_disk_full{job="cedartx",instance="a"}', values: 0x40 }
       - { series: 'cedartx_disk_size_bytes{job="cedartx",instance="a"}', values: 100x40 }
       - {
           series: 'cedartx_aborts_total{reason="unavailable",job="cedartx",instance="a"}',
@@ -100,6 +101,7 @@ tests:
       - { series: 'cedartx_replica_serving{group="0",job="cedartx",instance="a"}', values: 0x40 }
       - { series: 'cedartx_replica_serving{group="1",job="cedartx",instance="a"}', values: 1x40 }
       - { series: 'cedartx_disk_available_bytes{job="cedartx",instance="a"}', values: 4x40 }
+      - { series: 'cedartx_disk_full{job="cedartx",instance="a"}', values: 1x40 }
       - { series: 'cedartx_disk_size_bytes{job="cedartx",instance="a"}', values: 100x40 }
       - {
           series: 'cedartx_aborts_total{reason="unavailable",job="cedartx",instance="a"}',

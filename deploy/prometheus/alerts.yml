@@ -15,10 +15,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No node answers"}
       - alert: CedartxDiskFull
-        expr: cedartx_disk_available_bytes / cedartx_disk_size_bytes < 0.05
+        expr: cedartx_disk_full > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} has less than 5% of its disk left"}
+        annotations: {summary: "{{ $labels.instance }} has no disk space for new data, so its shards refuse writes"}
       - alert: CedartxCommitsFailing
         expr: |
           (

@@ -224,7 +224,7 @@ function classifyResponse(code: number, text: string): SendResult {
   const reply = parseObject(text);
   if (typeof reply.error === "string" && typeof reply.message === "string") {
     const refusal = new RefusalError(reply.error, reply.message);
-    return { refusal, inDoubt: code >= 500 && reply.error !== "UNAVAILABLE" };
+    return { refusal, inDoubt: code >= 500 && !["UNAVAILABLE", "DISK_FULL"].includes(reply.error) };
   }
   const hasAnswer = "status" in reply || "digests" in reply || "records" in reply;
   if ((code === 200 || code === 409) && hasAnswer) return { answer: reply };

@@ -239,6 +239,11 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
         .flatMap(loop -> loop.replicas().stream())
         .sorted(Comparator.comparingInt(ReplicaStatus::getGroup))
         .forEach(status::addReplicas);
+    status.setDiskSpaceValue(
+        status.getReplicasList().stream()
+            .mapToInt(ReplicaStatus::getDiskSpaceValue)
+            .max()
+            .orElse(0));
     return status.build();
   }
 }

@@ -26,6 +26,9 @@ final class GarbageCollector {
   private static final long STEP_DELAY_NANOS = 5_000_000;
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
+  /** Deletion markers take space until a compaction, which must keep up with all groups' steps. */
+  private static final long FULL_DISK_DELAY_NANOS = 2_000_000_000;
+
   /** The loads that started between two collections and have not completed. */
   static final class LoadEpoch {
     private int loadCount;
@@ -130,7 +133,8 @@ final class GarbageCollector {
           collecting = !stopped && !deletes.isEmpty();
           if (collecting) {
             store.openWrites().addWrites(deletes);
-            environment.schedule(STEP_DELAY_NANOS, nextStep);
+            boolean isDiskFull = DiskReserve.isInUse(store.getBlobs().getBlobOptions().directory());
+            environment.schedule(isDiskFull ? FULL_DISK_DELAY_NANOS : STEP_DELAY_NANOS, nextStep);
           } else if (stepWrites.getCapacityBytes() > MAX_RETAINED_STEP_BYTES) {
             stepWrites = new WriteBatch();
           }

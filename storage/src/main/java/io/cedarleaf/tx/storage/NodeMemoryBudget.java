@@ -34,8 +34,10 @@ public final class NodeMemoryBudget {
     REQUESTS(1),
     /** Responses until the socket has taken them. */
     RESPONSES(1),
-    /** Values that a read or a commit of staged steps has loaded. */
+    /** Values that a read has loaded. */
     LOADS(1),
+    /** The staged values of running commits. */
+    COMMITS(1),
     /** The flow-control windows of streams that the node has stopped reading. */
     PAUSED_INPUT(5),
     /** The open transactions and staged intents of all replicas, which may last for hours. */

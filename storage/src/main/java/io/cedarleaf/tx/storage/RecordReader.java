@@ -203,10 +203,13 @@ final class RecordReader {
     return response;
   }
 
-  /** Moves to the next key's first row. The cursor is at row if that is a value. */
+  /** Moves to the next key's first row. The cursor is at row if that is a value or a tombstone. */
   byte @Nullable [] skipKey(RecordKey recordKey, byte[] row) {
-    // Most values have no older version, and a step costs a fraction of a seek.
-    if (recordKey.getType(row) == RecordKey.VALUE) {
+    // Most values have no older version, most tombstones one, and a step costs a fraction of a
+    // seek.
+    byte type = recordKey.getType(row);
+    int stepCount = type == RecordKey.VALUE ? 1 : type == RecordKey.TOMBSTONE ? 2 : 0;
+    for (; stepCount > 0; stepCount--) {
       byte[] nextRow = getCursor().next();
       if (filterRow(recordKey, nextRow) == null) {
         return nextRow;

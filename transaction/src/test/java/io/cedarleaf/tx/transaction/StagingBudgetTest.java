@@ -56,7 +56,19 @@ class StagingBudgetTest extends Scenario {
     budget.release(Use.RESPONSES, occupiedBytes);
     startCommit(id, step).awaitCommit();
     cluster.advanceMillis(100);
-    assertReleased(Use.LOADS);
+    assertReleased(Use.COMMITS);
+  }
+
+  @Test
+  void refusesOnlyLargeStagedCommitWhileOthersRun() {
+    Step step = stage(0, LARGE_PUT);
+    NodeMemoryBudget budget = getLeaderBudget(HOME);
+    budget.forceCharge(Use.COMMITS, 16 << 20);
+    startCommit(id, step).awaitRefusal(OVERLOADED);
+    commit(HOME, add(HOME_KEY, 1));
+
+    budget.release(Use.COMMITS, 1);
+    startCommit(id, step).awaitCommit();
   }
 
   @Test
@@ -66,10 +78,10 @@ class StagingBudgetTest extends Scenario {
     holdValidatedReplies(PARTICIPANT);
     startCommit(id, step);
     cluster.advanceMillis(100);
-    assertThat(budget.getUsedBytes(Use.LOADS)).isGreaterThan(1 << 20);
+    assertThat(budget.getUsedBytes(Use.COMMITS)).isGreaterThan(1 << 20);
 
     home.replaceLeader();
-    assertThat(budget.getUsedBytes(Use.LOADS)).isZero();
+    assertThat(budget.getUsedBytes(Use.COMMITS)).isZero();
   }
 
   private NodeMemoryBudget getLeaderBudget(int shard) {

@@ -27,7 +27,7 @@ final class Replies {
       return isFinal(response.getOutcome()) ? Event.ABORT : Event.UNKNOWN;
     }
     return switch (response.getRefusal().getCode()) {
-      case OVERLOADED, UNAVAILABLE -> Event.REFUSAL;
+      case OVERLOADED, UNAVAILABLE, DISK_FULL -> Event.REFUSAL;
       default -> Event.ERROR;
     };
   }

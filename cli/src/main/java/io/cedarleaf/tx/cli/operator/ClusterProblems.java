@@ -42,13 +42,28 @@ final class ClusterProblems {
                     + " Stop no other node meanwhile.");
         case UP, DRAINING, DECOMMISSIONING, DECOMMISSIONED -> {}
       }
+      switch (statuses
+          .getOrDefault(node.nodeId(), NodeStatus.getDefaultInstance())
+          .getDiskSpace()) {
+        case DISK_SPACE_LOW ->
+            problems.add(
+                subject
+                    + "has a nearly full disk, so its shards accept only reads and deletes."
+                    + " Enlarge the disk, or delete data.");
+        case DISK_SPACE_EXHAUSTED ->
+            problems.add(
+                subject
+                    + "has a full disk, so its shards accept only reads. Enlarge the disk, or"
+                    + " delete other files on it.");
+        case DISK_SPACE_AVAILABLE, UNRECOGNIZED -> {}
+      }
     }
     if (problems.size() > MAX_NODE_PROBLEM_COUNT) {
       List<String> omitted = problems.subList(MAX_NODE_PROBLEM_COUNT, problems.size());
       int omittedCount = omitted.size();
       omitted.clear();
       problems.add(
-          "%d more nodes are down, starting, recovering or slow; 'cedartx status --nodes' lists them."
+          "%d more nodes are down, starting, recovering, slow or full; 'cedartx status --nodes' lists them."
               .formatted(omittedCount));
     }
     List<String> cutLinks = listCutLinks(statuses);

@@ -104,6 +104,7 @@ final class HttpResponses {
       case ID_REUSED, STEP_MISSING -> HttpStatus.UNPROCESSABLE_ENTITY;
       case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
+      case DISK_FULL -> HttpStatus.INSUFFICIENT_STORAGE;
       case SNAPSHOT_EXPIRED, EXPIRED -> HttpStatus.GONE;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;

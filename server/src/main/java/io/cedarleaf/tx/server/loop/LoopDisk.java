@@ -31,6 +31,7 @@ final class LoopDisk implements AutoCloseable {
   private final ReplicaMarks marks;
   private final InstallSpace installSpace;
   private final LogLimits logLimits;
+  private final DiskSpaceMonitor spaceMonitor;
   private final Queue<Runnable> durabilityCallbacks = new ArrayDeque<>();
   private final Runnable finishSyncTask = this::finishSync;
 
@@ -65,6 +66,7 @@ final class LoopDisk implements AutoCloseable {
     store = new LoopStore(keyValueStore, context);
     store.attachLog(log);
     store.setStoreCount(context.getIdentity().loopCount());
+    spaceMonitor = new DiskSpaceMonitor(context, directory, log);
     installSpace = new InstallSpace(store, keyValueStore);
     storeAvailableNanos = context.getNowNanos();
   }
@@ -79,6 +81,10 @@ final class LoopDisk implements AutoCloseable {
 
   ReplicaMarks getMarks() {
     return marks;
+  }
+
+  DiskSpaceMonitor getSpaceMonitor() {
+    return spaceMonitor;
   }
 
   InstallSpace getInstallSpace() {

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.ReplicaStore;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,6 +83,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   /** The last term in which this replica led Raft during a quarantine. It never serves in it. */
   private long quarantinedTerm = NOT_LEADING;
+
+  private @Nullable DiskShortage diskShortage;
 
   private long checkpointIndex;
   private long durableIndex;
@@ -247,6 +251,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
             .setGroup(group)
             .setTerm(raft.getTerm())
             .setLeaderId(raft.getLeaderId())
+            .setDiskSpace(disk.getSpaceMonitor().getSpace())
             .setRecovering(raft.isRecovering())
             .setLost(raft.isLost())
             .setDamage(damage)
@@ -267,6 +272,21 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   void receiveReport(int sourceId, ReplicaReport report) {
     peerReports.addReport(sourceId, report, context.getNowNanos());
     retention.releaseHeldEntries(sourceId, report.getIndex());
+    updateDiskShortage();
+  }
+
+  void updateDiskShortage() {
+    diskShortage = disk.getSpaceMonitor().findShortage(this);
+  }
+
+  @Override
+  public @Nullable DiskShortage getDiskShortage() {
+    return diskShortage;
+  }
+
+  /** See {@link DiskSpaceMonitor#acceptsRecord}. */
+  boolean acceptsRecord(int sizeBytes) {
+    return disk.getSpaceMonitor().acceptsRecord(sizeBytes);
   }
 
   void restoreStateMachine() {

@@ -34,6 +34,9 @@ final class SnapshotReceiver {
 
   /** Processes an offer or a chunk. */
   void receive(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
+    if (!replica.acceptsRecord(message.getSerializedSize())) {
+      return;
+    }
     int group = replica.getGroup();
     long transferId = message.getTransferId();
     Install install = installsByGroup.get(group);

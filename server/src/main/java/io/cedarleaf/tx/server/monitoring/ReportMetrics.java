@@ -78,6 +78,9 @@ final class ReportMetrics {
     metrics.addEvents(report.getStatus().getEventCountsMap());
     metrics.addReplicas(report.getStatus().getReplicasList());
     metrics.addDisk(report.getDisk());
+    metrics
+        .createGauge("disk_full", "1 if the node's shards refuse new data, 2 if also deletes")
+        .set(report.getStatus().getDiskSpaceValue());
     metrics.addScrubProgress(report.getStatus());
     metrics.addSlowness(report.getStatus().getSlowness());
     Gauge connections =

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.blob;
 
 import static java.util.Comparator.comparingDouble;
 
+import io.cedarleaf.tx.storage.DiskReserve;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import java.util.List;
@@ -39,6 +40,9 @@ final class CollectionPolicy {
 
   /** Throttles the rewriting of expired files to the size of this many full files per flush. */
   private static final int MAX_FLUSH_EXPIRED_FILE_COUNT = 4;
+
+  /** So steep that the reserve changes the garbage limit only on a nearly full disk. */
+  private static final double RESERVE_SLOPE = 8;
 
   private final BlobOptions options;
   private final BlobExpiry expiry;
@@ -84,10 +88,17 @@ final class CollectionPolicy {
       liveBytes += file.usage.getLiveBytes();
     }
     double garbageBytes = sizeBytes - liveBytes;
-    double spaceBytes = 1 + availableBytes + retiredFiles.sumSizeBytes();
+    double spaceBytes = 1 + limitSpace(availableBytes + retiredFiles.sumSizeBytes());
     pressure =
         Math.max(Math.min(garbageBytes / liveBytes, MAX_LIVE_PRESSURE), garbageBytes / spaceBytes);
     sweepSpeed = Math.clamp(2 * sizeBytes / Math.min(liveBytes, spaceBytes), 2, MAX_SPEED);
+  }
+
+  /** Falls to 0 just above the reserve, so that garbage never keeps a node refusing new data. */
+  private double limitSpace(double freeBytes) {
+    long reserveBytes = DiskReserve.computeReserveBytes(options.directory().getCapacityBytes());
+    double resumeBytes = (1 + DiskReserve.HYSTERESIS_RATIO) * reserveBytes / storeCount;
+    return Math.clamp(RESERVE_SLOPE * (freeBytes - resumeBytes), 0, freeBytes);
   }
 
   /** Returns the speed at which a sweep of all files ends before half the limit is written. */

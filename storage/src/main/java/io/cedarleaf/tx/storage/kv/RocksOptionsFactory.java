@@ -10,7 +10,7 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
-import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** The settings of a {@link RocksStore}. */
 final class RocksOptionsFactory {
@@ -34,7 +34,7 @@ final class RocksOptionsFactory {
   }
 
   /** hasRows tells whether the directory has table files. */
-  DBOptions createDatabaseOptions(boolean hasRows) throws RocksDBException {
+  DBOptions createDatabaseOptions(boolean hasRows, SstFileManager fileManager) {
     // Records each table file's CRC-32C for the scrubber. The Java API has no setter for it.
     var properties = new Properties();
     properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
@@ -66,7 +66,7 @@ final class RocksOptionsFactory {
             .setKeepLogFileNum(4);
     // A repair in place needs the space of each deleted file at once.
     if (!damaged) {
-      options.setSstFileManager(register(RocksResources.createFileManager()));
+      options.setSstFileManager(fileManager);
     }
     return options;
   }

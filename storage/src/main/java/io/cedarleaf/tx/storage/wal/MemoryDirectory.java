@@ -19,6 +19,7 @@ public final class MemoryDirectory implements LogDirectory {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   private final Map<String, MemoryFile> durableFiles = new TreeMap<>();
   private int syncsBeforeFailure = -1;
+  private long foreignBytes;
   private long capacityBytes = Long.MAX_VALUE;
   private boolean full;
 
@@ -71,6 +72,11 @@ public final class MemoryDirectory implements LogDirectory {
   /** Changes only what getCapacityBytes and getAvailableBytes report. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Sets the space that files outside this directory take. Changes only getAvailableBytes. */
+  public void setForeignBytes(long foreignBytes) {
+    this.foreignBytes = foreignBytes;
   }
 
   /** Returns an independent copy with all writes durable, for rolling a disk back. */
@@ -133,7 +139,9 @@ public final class MemoryDirectory implements LogDirectory {
 
   @Override
   public long getAvailableBytes() {
-    return capacityBytes - files.values().stream().mapToLong(MemoryFile::getSize).sum();
+    return capacityBytes
+        - foreignBytes
+        - files.values().stream().mapToLong(MemoryFile::getSize).sum();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.transaction.intent.ClaimTable;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
@@ -139,6 +140,11 @@ public final class Coordinator {
       return false;
     }
     try {
+      DiskShortage shortage = leadership.log.getDiskShortage();
+      if (shortage != null && !shortage.permitsCommit(readSteps(request.commit))) {
+        throw new InvalidRequestException(
+            RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
+      }
       StagedTransaction open = records.findOpenRecord(status);
       StepGroups steps = groupSteps(request, open);
       if (open != null) {

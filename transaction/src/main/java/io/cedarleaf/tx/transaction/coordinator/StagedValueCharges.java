@@ -15,6 +15,14 @@ import java.util.function.Predicate;
 final class StagedValueCharges {
   private static final int MAX_UNCHARGED_BYTES = 16 << 10;
 
+  /**
+   * Saves queue behind running commits in frames and in the log. So a commit above LARGE_BYTES
+   * starts only while the node's charges are below this, which is about 4 MiB of values.
+   */
+  private static final int MAX_RUNNING_CHARGE_BYTES = 16 << 20;
+
+  private static final int LARGE_BYTES = 256 << 10;
+
   private record Charge(StatusRecord status, long sizeBytes) {}
 
   private final NodeMemoryBudget budget;
@@ -30,8 +38,13 @@ final class StagedValueCharges {
       return;
     }
     releaseFinished();
+    if (stagedBytes > LARGE_BYTES && budget.getUsedBytes(Use.COMMITS) >= MAX_RUNNING_CHARGE_BYTES) {
+      throw new InvalidRequestException(
+          RefusalCode.OVERLOADED,
+          "the node is committing other large staged values; the transaction stays open, retry later");
+    }
     long sizeBytes = budget.estimateCharge(stagedBytes);
-    if (!budget.tryCharge(Use.LOADS, sizeBytes, sizeBytes)) {
+    if (!budget.tryCharge(Use.COMMITS, sizeBytes, sizeBytes)) {
       throw new InvalidRequestException(
           RefusalCode.OVERLOADED, budget.describeShortage("the transaction's staged values"));
     }
@@ -49,7 +62,9 @@ final class StagedValueCharges {
   }
 
   private void releaseMatching(Predicate<Charge> filter) {
-    charges.stream().filter(filter).forEach(charge -> budget.release(Use.LOADS, charge.sizeBytes));
+    charges.stream()
+        .filter(filter)
+        .forEach(charge -> budget.release(Use.COMMITS, charge.sizeBytes));
     charges.removeIf(filter);
   }
 }

@@ -17,6 +17,7 @@ import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.proto.StageBatch;
 import io.cedarleaf.tx.transaction.rpc.Responder;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -151,6 +152,13 @@ public final class Stager {
           RefusalCode.OVERLOADED,
           "shard %d has reached its limit of %d open transactions"
               .formatted(leadership.shard, MAX_OPEN_RECORD_COUNT));
+    }
+    DiskShortage shortage = leadership.log.getDiskShortage();
+    if (shortage != null
+        && !staging.newSteps.stream()
+            .allMatch(s -> shortage.permitsStep(s.getStep().getOperation()))) {
+      throw new InvalidRequestException(
+          RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
     }
     NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();
     if (!budget.checkStagingRoom()) {

@@ -19,6 +19,7 @@ import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Pin;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -237,6 +238,12 @@ public final class Maintainer {
 
   /** Returns false after refusing a page with content of another shard or a later snapshot. */
   private boolean checkPage(BackupPage page, Responder responder) {
+    DiskShortage shortage = leadership.log.getDiskShortage();
+    if (shortage != null && page.getSerializedSize() > 0) {
+      leadership.sendRefusal(
+          responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
+      return false;
+    }
     long snapshot = table.getState().getBackupSnapshot();
     LoopContext context = leadership.context;
     boolean valid = true;

@@ -13,9 +13,11 @@ import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.proto.StagedStepQuery;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.sbe.ValidateCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidatedReplyEncoder;
@@ -131,6 +133,14 @@ public final class Participant {
     }
     Intent existing = validator.claims.findIntent(request.idHigh, request.idLow);
     if (existing == null) {
+      DiskShortage shortage = leadership.log.getDiskShortage();
+      if (shortage != null
+          && !shortage.permitsSteps(
+              new StepReader().wrap(request.steps, request.stepsOffset, request.stepsLength))) {
+        leadership.sendRefusal(
+            responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
+        return;
+      }
       var started = new RemoteValidation(request, responder);
       started.validation = validator.validate(request, started);
       if (!started.passed) {
@@ -208,6 +218,14 @@ public final class Participant {
           RefusalCode.OVERLOADED,
           "the staged intents of shard %d have reached their limit of %d bytes of digests"
               .formatted(leadership.shard, StagingTable.MAX_SERIALIZED_BYTES));
+      return;
+    }
+    DiskShortage shortage = leadership.log.getDiskShortage();
+    if (shortage != null
+        && !stages.stream()
+            .allMatch(s -> shortage.permitsStep(s.getStep().getStep().getOperation()))) {
+      leadership.sendRefusal(
+          responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
       return;
     }
     NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();

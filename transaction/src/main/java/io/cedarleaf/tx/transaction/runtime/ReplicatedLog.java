@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a state machine knows of its Raft replica. */
 public interface ReplicatedLog {
@@ -20,6 +21,11 @@ public interface ReplicatedLog {
 
   /** Returns whether this leader heard from a majority within the last election timeout. */
   boolean hasRecentMajorityContact();
+
+  /** Returns null unless the disk of a voter is nearly full. */
+  default @Nullable DiskShortage getDiskShortage() {
+    return null;
+  }
 
   /**
    * Runs callback, in a later task, once a majority has acknowledged this leader in a message

@@ -1,0 +1,97 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.proto.DiskSpace;
+import io.cedarleaf.tx.storage.DiskReserve;
+import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares the available space of a loop's file system with its {@link DiskReserve}. */
+final class DiskSpaceMonitor {
+  private static final Logger logger = LoggerFactory.getLogger(DiskSpaceMonitor.class);
+
+  /** Below this many reserves, the log's measurement of each second is too old. */
+  private static final int FREQUENT_RESERVE_COUNT = 8;
+
+  /** Below this fraction of the reserve, even deletions are refused. */
+  private static final int EXHAUSTED_DIVISOR = 2;
+
+  /** Heartbeats, votes and the entries of an idle group are smaller. */
+  private static final int MAX_EXHAUSTED_RECORD_BYTES = 4 << 10;
+
+  private final LoopContext context;
+  private final LogDirectory directory;
+  private final WriteAheadLog log;
+  private DiskSpace space = DiskSpace.DISK_SPACE_AVAILABLE;
+  private long reserveBytes;
+  private long lastLogMeasurementBytes = -1;
+
+  DiskSpaceMonitor(LoopContext context, LogDirectory directory, WriteAheadLog log) {
+    this.context = context;
+    this.directory = directory;
+    this.log = log;
+  }
+
+  DiskSpace getSpace() {
+    return space;
+  }
+
+  /** Returns false for entries and snapshot chunks that could fill the rest of the disk. */
+  boolean acceptsRecord(int sizeBytes) {
+    return space != DiskSpace.DISK_SPACE_EXHAUSTED || sizeBytes <= MAX_EXHAUSTED_RECORD_BYTES;
+  }
+
+  /** Returns whether the state has changed. */
+  boolean measureSpace() {
+    long availableBytes = log.getAvailableBytes();
+    if (availableBytes != lastLogMeasurementBytes) {
+      lastLogMeasurementBytes = availableBytes;
+      reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
+    }
+    if (availableBytes < FREQUENT_RESERVE_COUNT * reserveBytes) {
+      availableBytes = directory.getAvailableBytes();
+    }
+    DiskSpace previous = space;
+    space = classifySpace(availableBytes);
+    if (space.compareTo(previous) < 0) {
+      space = classifySpace(availableBytes - (long) (DiskReserve.HYSTERESIS_RATIO * reserveBytes));
+      space = space.compareTo(previous) < 0 ? space : previous;
+    }
+    if (space != previous && context.getIdentity().loopIndex() == 0) {
+      logger.warn(
+          "The disk is now {}: {} MiB are available, and the reserve is {} MiB",
+          space,
+          availableBytes >> 20,
+          reserveBytes >> 20);
+    }
+    return space != previous;
+  }
+
+  /** Returns the worst shortage among the voters of replica that are up, or null without one. */
+  @Nullable DiskShortage findShortage(ReplicaDriver replica) {
+    DiskSpace worst = space;
+    int worstId = context.getNodeId();
+    for (int nodeId : replica.getVoterIds()) {
+      DiskSpace reported = replica.getPeerReports().getDiskSpace(nodeId, context.getNowNanos());
+      if (reported.getNumber() > worst.getNumber()) {
+        worst = reported;
+        worstId = nodeId;
+      }
+    }
+    return worst == DiskSpace.DISK_SPACE_AVAILABLE
+        ? null
+        : new DiskShortage(worstId, worst == DiskSpace.DISK_SPACE_EXHAUSTED);
+  }
+
+  private DiskSpace classifySpace(long availableBytes) {
+    if (reserveBytes == 0 || availableBytes >= reserveBytes) {
+      return DiskSpace.DISK_SPACE_AVAILABLE;
+    }
+    return availableBytes >= reserveBytes / EXHAUSTED_DIVISOR
+        ? DiskSpace.DISK_SPACE_LOW
+        : DiskSpace.DISK_SPACE_EXHAUSTED;
+  }
+}

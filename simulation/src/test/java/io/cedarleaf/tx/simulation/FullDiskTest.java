@@ -1,0 +1,102 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shard 0 is on the nodes 0 to 2 and led by node 0. Shard 1 is on the nodes 1 to 3. */
+class FullDiskTest extends ScriptedTest {
+  private static final ByteString VALUE = ByteString.copyFrom(new byte[20_000]);
+  private static final long CAPACITY_BYTES = 10L << 30;
+  private static final int LOW_PERCENT = 8;
+  private static final int EXHAUSTED_PERCENT = 1;
+  private static final int AMPLE_PERCENT = 90;
+
+  @BeforeEach
+  void writeNotes() {
+    startCluster(4, 2);
+    assertCommitted(execute(createCommit(0, createPut(0, "note-0"), createPut(1, "note-0"))));
+  }
+
+  @ParameterizedTest(name = "nodeId={0}")
+  @ValueSource(ints = {0, 2})
+  void acceptsOnlyReadsAndDeletesUntilSpaceReturns(int nodeId) {
+    setAvailablePercent(nodeId, LOW_PERCENT);
+
+    assertRefused(createCommit(0, createPut(0, "new")), nodeId);
+    assertRefused(createCommit(0, Steps.append(getKey(0, "log"), VALUE)), nodeId);
+    assertRefused(createAdd(0), nodeId);
+    assertRefused(createStage(0, createPut(0, "new")), nodeId);
+    assertThat(readRecord(0, "note-0").getValue()).isEqualTo(VALUE);
+    assertCommitted(execute(createCommit(0, createDelete(0), Steps.add(getKey(0, "count"), -1))));
+    assertThat(readRecord(0, "note-0").getKind()).isEqualTo(RecordKind.ABSENT);
+
+    setAvailablePercent(nodeId, AMPLE_PERCENT);
+    assertCommitted(execute(createCommit(0, createPut(0, "new"))));
+  }
+
+  @Test
+  void participantRefusesNewDataAndLeavesTransactionOpen() {
+    setAvailablePercent(3, LOW_PERCENT);
+    Request commit = createCommit(0, createPut(0, "new"), createPut(1, "new"));
+
+    assertRefused(commit, 3);
+    assertRefused(createStage(0, createPut(1, "new")), 3);
+    assertThat(readRecord(0, "new").getKind()).isEqualTo(RecordKind.ABSENT);
+    assertCommitted(execute(createCommit(0, createPut(0, "other"), createDelete(1))));
+
+    setAvailablePercent(3, AMPLE_PERCENT);
+    assertCommitted(execute(commit));
+  }
+
+  @Test
+  void acceptsWritesOnceFullNodeIsStopped() {
+    setAvailablePercent(2, EXHAUSTED_PERCENT);
+    assertRefused(createCommit(0, createDelete(0)), 2);
+
+    cluster.getNode(2).kill();
+    cluster.runFor(SECOND.multipliedBy(3));
+
+    assertCommitted(execute(createCommit(0, createPut(0, "new"))));
+  }
+
+  private void setAvailablePercent(int nodeId, int percent) {
+    for (MemoryDirectory files : cluster.getNode(nodeId).getDisk().logs()) {
+      files.setCapacityBytes(CAPACITY_BYTES);
+      files.setForeignBytes(CAPACITY_BYTES / 100 * (100 - percent));
+    }
+    cluster.runFor(SECOND.multipliedBy(2));
+  }
+
+  private void assertRefused(Request request, int nodeId) {
+    var refusal = execute(request).getRefusal();
+    assertThat(refusal.getCode()).isEqualTo(RefusalCode.DISK_FULL);
+    assertThat(refusal.getMessage()).contains("the disk of node " + nodeId);
+  }
+
+  private Request createStage(int homeShard, Step step) {
+    var stage = Steps.createStageRequest(0, List.of(step));
+    stage.setId(createCommit(homeShard, step).getCommit().getId());
+    return Request.newBuilder().setStage(stage).build();
+  }
+
+  private Step createPut(int shard, String item) {
+    return Steps.put(getKey(shard, item), VALUE, Versions.ANY);
+  }
+
+  private Step createDelete(int shard) {
+    return Steps.delete(getKey(shard, "note-0"), Versions.ANY);
+  }
+}

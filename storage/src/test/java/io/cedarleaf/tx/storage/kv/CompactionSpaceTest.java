@@ -1,0 +1,70 @@
+package io.cedarleaf.tx.storage.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.Statistics;
+import org.rocksdb.TickerType;
+import org.rocksdb.WriteOptions;
+
+class CompactionSpaceTest {
+  private static final int ROW_COUNT = 10_000;
+  private static final long CAPACITY_BYTES = 10L << 30;
+
+  @Test
+  @Timeout(60)
+  void compactsDeletionsOnNearlyFullDiskIfTheOutputFits(@TempDir Path path) throws Exception {
+    RocksDB.loadLibrary();
+    var disk = new MemoryDirectory();
+    disk.setCapacityBytes(CAPACITY_BYTES);
+    try (var statistics = new Statistics();
+        var fileManager = RocksResources.createFileManager();
+        var options =
+            new Options().setCreateIfMissing(true).setTtl(86_400).setStatistics(statistics);
+        var database = RocksDB.open(options.setSstFileManager(fileManager), path.toString());
+        var writeOptions = new WriteOptions().setDisableWAL(true);
+        var flushOptions = new FlushOptions()) {
+      var compaction =
+          new CompactionSpace(database, fileManager, database.getDefaultColumnFamily(), disk);
+      var random = new Random(1);
+      byte[] value = new byte[200];
+      for (int row = 0; row < ROW_COUNT; row++) {
+        random.nextBytes(value);
+        database.put(writeOptions, Ints.toByteArray(row), value);
+      }
+      database.compactRange();
+      for (int row = 0; row < ROW_COUNT; row += 10) {
+        database.delete(writeOptions, Ints.toByteArray(row));
+      }
+      database.flush(flushOptions);
+      long initialBytes = database.getColumnFamilyMetaData().size();
+      compaction.updateOptions();
+      assertThat(database.getOptions().ttl()).isEqualTo(86_400);
+
+      disk.setForeignBytes(CAPACITY_BYTES / 100 * 99);
+      compaction.updateOptions();
+      while (statistics.getTickerCount(TickerType.COMPACTION_CANCELLED) == 0) {
+        assertThat(database.getColumnFamilyMetaData().size()).isEqualTo(initialBytes);
+        Thread.sleep(10);
+      }
+
+      disk.setForeignBytes(CAPACITY_BYTES / 100 * 92);
+      compaction.updateOptions();
+      while (database.getColumnFamilyMetaData().size() > initialBytes / 100 * 92) {
+        Thread.sleep(10);
+      }
+
+      compaction.updateOptions();
+      assertThat(database.getOptions().ttl()).isEqualTo(86_400);
+    }
+  }
+}

@@ -2,9 +2,11 @@ package io.cedarleaf.tx.cli.faults;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
 
+import com.google.common.base.Joiner;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.cli.operator.TemporaryCluster;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -15,11 +17,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Runs one scripted scenario on a temporary cluster of real processes. */
+/** Runs scripted scenarios, each on a temporary cluster of real processes. */
 @Command(
     name = "scenario",
     description =
-        "Run one scripted scenario on a temporary cluster, and print each figure with its limit."
+        "Run scripted scenarios on temporary clusters, and print each figure with its limit."
             + " Exits with 1 if one is missed.")
 final class ScenarioCommand implements Callable<Integer> {
   private enum Scenario {
@@ -30,7 +32,9 @@ final class ScenarioCommand implements Callable<Integer> {
     TRUSTED_DEMOTED_NODE,
     CUT_LINK,
     CONTENTION,
-    OVERLOAD;
+    OVERLOAD,
+    RESOURCE_LIMITS,
+    FULL_DISK;
 
     @Override
     public String toString() {
@@ -38,8 +42,11 @@ final class ScenarioCommand implements Callable<Integer> {
     }
   }
 
-  @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
-  private Scenario scenario;
+  @Parameters(
+      paramLabel = "SCENARIO",
+      arity = "1..*",
+      description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<Scenario> scenarios;
 
   @Option(
       names = "--node-cpus",
@@ -53,16 +60,37 @@ final class ScenarioCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
+    List<ScenarioRun.Finding> findings = new ArrayList<>();
+    for (Scenario scenario : scenarios) {
+      findings.addAll(runScenario(scenario));
+    }
+    boolean passed = findings.stream().allMatch(ScenarioRun.Finding::passed);
+    String names = Joiner.on(", ").join(scenarios);
+    output.printResult(findings, "Scenario " + names + (passed ? " passed" : " FAILED"));
+    return passed ? 0 : 1;
+  }
+
+  private List<ScenarioRun.Finding> runScenario(Scenario scenario)
+      throws IOException, ExecutionException, InterruptedException {
     // With five nodes, some shards can lose their majority while others keep it.
     int nodeCount = scenario == Scenario.NO_MAJORITY ? 5 : 3;
     List<String> jvmOptions =
-        scenario == Scenario.OVERLOAD ? LoadScenarios.OVERLOAD_JVM_OPTIONS : List.of();
+        switch (scenario) {
+          case OVERLOAD -> LoadScenarios.OVERLOAD_JVM_OPTIONS;
+          case RESOURCE_LIMITS, FULL_DISK -> ResourceScenario.JVM_OPTIONS;
+          default -> List.of();
+        };
     try (TemporaryCluster temporary =
             clusterOptions.createCluster(
                 "scenario", nodeCount, ScenarioRun.SHARD_COUNT, jvmOptions, output);
-        var run = new ScenarioRun(temporary, output)) {
-      // A proxy would add to the latency and the CPU time that these two measure.
-      run.startCluster(scenario != Scenario.CONTENTION && scenario != Scenario.OVERLOAD);
+        var run = new ScenarioRun(temporary, output);
+        var fullDisk = new FullDiskScenario(run)) {
+      switch (scenario) {
+        case FULL_DISK -> fullDisk.startOnSmallDisks();
+        // A proxy would add to the latency and the CPU time that these measure.
+        case CONTENTION, OVERLOAD, RESOURCE_LIMITS -> run.startCluster(/* useProxies= */ false);
+        default -> run.startCluster(/* useProxies= */ true);
+      }
       switch (scenario) {
         case STRANDED_INTENTS -> new StrandedIntentsScenario(run).runScenario();
         case NO_MAJORITY -> new NoMajorityScenario(run).runScenario();
@@ -72,15 +100,19 @@ final class ScenarioCommand implements Callable<Integer> {
         case CUT_LINK -> new DemotionScenarios(run).runCutLink();
         case CONTENTION -> new LoadScenarios(run).runContention();
         case OVERLOAD -> new LoadScenarios(run).runOverload(nodeCpus);
+        case RESOURCE_LIMITS -> {
+          try (var clients = new CompetingClients(run)) {
+            new ResourceScenario(run, clients).runScenario();
+          }
+        }
+        case FULL_DISK -> fullDisk.runScenario();
       }
       run.checkHistories();
       List<ScenarioRun.Finding> findings = run.getFindings();
-      boolean passed = findings.stream().allMatch(ScenarioRun.Finding::passed);
-      output.printResult(findings, "Scenario " + scenario + (passed ? " passed" : " FAILED"));
-      if (passed) {
+      if (findings.stream().allMatch(ScenarioRun.Finding::passed)) {
         temporary.deleteDirectoryOnClose();
       }
-      return passed ? 0 : 1;
+      return findings;
     }
   }
 }

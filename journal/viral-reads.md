@@ -77,3 +77,6 @@ no read. It does delay the settle requests for newer intents. The simulation sho
 | Once for each wait | 10.9 / 10.9 / 10.9 | 13.5 / 13.2 / 13.6 | 654 / 647 / 144 |
 
 The last column depends on whether the killed node was the home of an intent at that moment. Seed 1 alone had looked like a regression.
+
+In a second profile with processes, on a machine as overloaded, the passes had 2.8% of the counter's loop. That loop used 0.73 cores, and the others 0.48 to 0.60; other changes
+of the loops lie between the two runs. The run committed 48,285 adds/s with no failure and verified, but its commit p99 was 856 ms, and the generator's lag voided it.

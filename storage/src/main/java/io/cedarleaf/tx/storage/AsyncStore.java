@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.storage;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Lists;
 import io.cedarleaf.tx.storage.blob.BlobStore;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -33,8 +31,6 @@ import java.util.function.Consumer;
 final class AsyncStore {
   private static final long WRITE_DELAY_NANOS = 20_000_000;
   private static final int WRITE_BATCH_BYTES = 256 << 10;
-  private static final int MAX_REUSED_BATCH_COUNT = 4;
-  private static final int MAX_REUSED_BATCH_BYTES = 1 << 20;
 
   /** Also the most loads that wait behind one cold read. */
   private static final int LOADS_PER_TASK = 32;
@@ -79,8 +75,7 @@ final class AsyncStore {
   private final CollectionScheduler collection;
   private final GarbageLocations garbageLocations;
   private final AtomicLong submittedBytes = new AtomicLong();
-  private final Queue<WriteBatch> freeWriteBatches =
-      new ArrayBlockingQueue<>(MAX_REUSED_BATCH_COUNT);
+  private final WriteBatchPool writeBatches = new WriteBatchPool();
 
   /** The head is being written. Guarded by itself. */
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
@@ -262,7 +257,7 @@ final class AsyncStore {
     if (batch.isEmpty()) {
       return;
     }
-    openBatch = new Batch(requireNonNullElseGet(freeWriteBatches.poll(), WriteBatch::new));
+    openBatch = new Batch(writeBatches.acquireBatch());
     submittedBytes.addAndGet(batch.writes.getSizeBytes());
     synchronized (submittedBatches) {
       submittedBatches.add(batch);
@@ -280,7 +275,7 @@ final class AsyncStore {
         store.write(batch.writes);
         submittedBytes.addAndGet(-batch.writes.getSizeBytes());
       }
-      reuseWriteBatch(batch.writes);
+      writeBatches.releaseBatch(batch.writes);
       batch.barriers.forEach(barrier -> barrier.accept(store));
       Batch nextBatch;
       synchronized (submittedBatches) {
@@ -289,13 +284,6 @@ final class AsyncStore {
       }
       startLoads(batch, /* writerIsIdle= */ nextBatch == null);
       batch = nextBatch;
-    }
-  }
-
-  private void reuseWriteBatch(WriteBatch writes) {
-    if (writes.getCapacityBytes() <= MAX_REUSED_BATCH_BYTES) {
-      writes.clear();
-      freeWriteBatches.offer(writes);
     }
   }
 

@@ -1,11 +1,13 @@
 package io.cedarleaf.tx.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.nio.LongBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Proves, without a read, that a new version 7 ID has no final record in one group.
@@ -16,7 +18,8 @@ import java.nio.LongBuffer;
 final class FinalRecordFilter {
   private static final int SLOT_BITS = 10;
 
-  private final long[] highestIds = new long[1 << SLOT_BITS];
+  /** In their stored form. */
+  private final UnsafeBuffer highestIds = new UnsafeBuffer(new byte[Long.BYTES << SLOT_BITS]);
 
   void addId(long idHigh, long idLow) {
     if (hasCreationTime(idHigh)) {
@@ -25,29 +28,32 @@ final class FinalRecordFilter {
   }
 
   boolean mayContain(long idHigh, long idLow) {
-    return !hasCreationTime(idHigh) || idHigh <= highestIds[getSlot(idHigh, idLow)];
+    return !hasCreationTime(idHigh) || idHigh <= getHighestId(getSlot(idHigh, idLow));
   }
 
-  ByteString encodeSlots() {
-    byte[] bytes = new byte[highestIds.length * Long.BYTES];
-    ByteBuffer.wrap(bytes).asLongBuffer().put(highestIds);
-    return UnsafeByteOperations.unsafeWrap(bytes);
+  /** Adds the metadata row of key to batch. */
+  void writeSlots(byte[] key, WriteBatch batch) {
+    batch.addPut(Table.METADATA, key, key.length, highestIds, 0, highestIds.capacity());
   }
 
-  /** Adds the IDs of the filter that encodeSlots returned. */
+  /** Adds the IDs of the filter that writeSlots wrote. */
   void mergeSlots(ByteString encoded) {
     checkArgument(
-        encoded.size() == highestIds.length * Long.BYTES,
+        encoded.size() == highestIds.capacity(),
         "final record filter has an invalid size of %s bytes",
         encoded.size());
     LongBuffer slots = encoded.asReadOnlyByteBuffer().asLongBuffer();
-    for (int slot = 0; slot < highestIds.length; slot++) {
+    for (int slot = 0; slot < slots.capacity(); slot++) {
       raiseSlot(slot, slots.get(slot));
     }
   }
 
   private void raiseSlot(int slot, long high) {
-    highestIds[slot] = Math.max(highestIds[slot], high);
+    highestIds.putLong(slot * Long.BYTES, Math.max(getHighestId(slot), high), BIG_ENDIAN);
+  }
+
+  private long getHighestId(int slot) {
+    return highestIds.getLong(slot * Long.BYTES, BIG_ENDIAN);
   }
 
   private static boolean hasCreationTime(long idHigh) {

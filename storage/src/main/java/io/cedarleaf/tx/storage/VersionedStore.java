@@ -345,7 +345,7 @@ final class VersionedStore implements ReplicaStore {
     collector.writeLists(checkpoint.getIndex());
     if (filterChanged) {
       filterChanged = false;
-      putRow(Table.METADATA, keys.createFilterKey(), filter.encodeSlots());
+      filter.writeSlots(keys.createFilterKey(), store.openWrites());
     }
     putRow(Table.METADATA, keys.createCheckpointKey(), checkpoint.toByteString());
   }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,9 @@ public final class BlobStore implements KeyValueStore {
 
   /** The blobs of the relocation in progress whose keys have not been written since it began. */
   private final Map<ByteString, IndexedBlob> unchangedBlobs = new HashMap<>();
+
+  /** Those of the keys of unchangedBlobs, which spare other writes a copy of their key. */
+  private final IntHashSet relocatedKeyChecksums = new IntHashSet();
 
   private final DeletionFilter deletionFilter;
   private final MovedBlobs movedBlobs;
@@ -291,7 +295,10 @@ public final class BlobStore implements KeyValueStore {
   void beginRelocation(BlobFile file, List<IndexedBlob> blobs) {
     synchronized (writeLock) {
       file.hasMovedBlobs = true;
-      blobs.forEach(blob -> unchangedBlobs.put(blob.key(), blob));
+      for (IndexedBlob blob : blobs) {
+        unchangedBlobs.put(blob.key(), blob);
+        relocatedKeyChecksums.add(blob.keyChecksum());
+      }
     }
   }
 
@@ -312,6 +319,7 @@ public final class BlobStore implements KeyValueStore {
         }
       }
       unchangedBlobs.clear();
+      relocatedKeyChecksums.clear();
       writeRows();
     }
     if (!puts.isEmpty()) {
@@ -373,7 +381,8 @@ public final class BlobStore implements KeyValueStore {
       unchangedBlobs
           .keySet()
           .removeIf(key -> order.compare(startKey, key) <= 0 && order.compare(key, endKey) < 0);
-    } else if (!unchangedBlobs.isEmpty()) {
+    } else if (!unchangedBlobs.isEmpty()
+        && relocatedKeyChecksums.contains(computeKeyChecksum(batch, position))) {
       unchangedBlobs.remove(unsafeWrap(batch.copyKey(position)));
     }
     if (operation == Operation.PUT_REFERENCE) {
@@ -420,10 +429,13 @@ public final class BlobStore implements KeyValueStore {
     rowWrites.addPut(batch, position, rowValue);
   }
 
+  private static int computeKeyChecksum(WriteBatch batch, int position) {
+    return GarbageMarks.computeKeyChecksum(
+        batch.getArray(), batch.getKeyOffset(position), batch.getKeyLength(position));
+  }
+
   private void markGarbage(WriteBatch batch, int position) {
-    int keyChecksum =
-        GarbageMarks.computeKeyChecksum(
-            batch.getArray(), batch.getKeyOffset(position), batch.getKeyLength(position));
+    int keyChecksum = computeKeyChecksum(batch, position);
     deletionFilter.addKey(keyChecksum);
     long location = batch.getBlobLocation(position);
     if (location == 0) {

@@ -25,6 +25,7 @@ import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -55,6 +56,7 @@ public final class SaveBenchmark {
   private static final int COUNTER_COUNT = 25_000;
   private static final int SNAPSHOT_LIFETIME_SECONDS = 60;
   private static final double LOG_READS_PER_NOTE_READ = 0.3 / 1.4;
+  private static final int WRITE_BYTES_LINE_INDEX = 5;
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long MEMORY_BYTES = Long.getLong("memoryMib", 1024) << 20;
 
@@ -326,7 +328,7 @@ public final class SaveBenchmark {
     }
     if (startCpuNanos.isEmpty() && saveCount >= totalSaveCount / 2) {
       startCpuNanos = readCpuNanos();
-      loopStore.addEventCounts(startEventCounts);
+      addEventCounts(startEventCounts);
     }
   }
 
@@ -349,7 +351,7 @@ public final class SaveBenchmark {
           line.append(" %s=%.1f".formatted(name, micros * REPLICA_COUNT / (totalSaveCount / 2.0)));
         });
     var eventCounts = new TreeMap<String, Long>();
-    loopStore.addEventCounts(eventCounts);
+    addEventCounts(eventCounts);
     line.append("; per save and replica");
     eventCounts.forEach(
         (name, count) -> {
@@ -366,6 +368,16 @@ public final class SaveBenchmark {
           stallCount,
           files.mapToLong(file -> file.toFile().length()).sum() >> 20,
           Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ", -1)[1]) >> 8);
+    }
+  }
+
+  private void addEventCounts(Map<String, Long> counts) {
+    loopStore.addEventCounts(counts);
+    try {
+      String line = Files.readAllLines(Path.of("/proc/self/io")).get(WRITE_BYTES_LINE_INDEX);
+      counts.put("byte_written", Long.parseLong(line.substring("write_bytes: ".length())));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
     }
   }
 

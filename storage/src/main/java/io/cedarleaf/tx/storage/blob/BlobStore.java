@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.storage.blob;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -12,7 +11,6 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
@@ -31,7 +29,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the large values of the data table in blob files, and references to them in the rows of a
@@ -246,12 +243,16 @@ public final class BlobStore implements KeyValueStore {
 
   @Override
   public View openPrefixView() {
-    return new BlobView(null);
+    RetiredFiles.FilePin pin = retiredFiles.openPin();
+    return new BlobView(this, pin, rows.openPrefixView());
   }
 
   @Override
   public View openSnapshot(byte[] endKey) {
-    return new BlobView(endKey);
+    RetiredFiles.FilePin pin = retiredFiles.openPin();
+    var view = new BlobView(this, pin, rows.openSnapshot(endKey));
+    pin.excludeLaterFiles();
+    return view;
   }
 
   @Override
@@ -452,9 +453,14 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  private byte[] resolveValue(byte[] key, byte[] rowValue) {
-    BlobReference reference = BlobReference.decodeRowValue(rowValue);
-    return reference == null ? rowValue : readBlob(key, reference);
+  /** Like readBlob, and passes reference to the listener. */
+  byte[] loadBlob(byte[] key, BlobReference reference) {
+    referenceListener.accept(reference.addReference(new WriteBatch(), key));
+    return readBlob(key, reference);
+  }
+
+  boolean hasFile(int number) {
+    return catalog.hasFile(number);
   }
 
   byte[] readBlob(byte[] key, BlobReference reference) {
@@ -472,92 +478,6 @@ public final class BlobStore implements KeyValueStore {
       task.run();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
-    }
-  }
-
-  private final class BlobView implements View {
-    private final RetiredFiles.FilePin pin = retiredFiles.openPin();
-    private final View rowView;
-    private @Nullable Cursor dataCursor;
-
-    /** A snapshot if it has an endKey, and otherwise a prefix view. */
-    BlobView(byte @Nullable [] endKey) {
-      rowView = endKey == null ? rows.openPrefixView() : rows.openSnapshot(endKey);
-      if (endKey != null) {
-        pin.excludeLaterFiles();
-      }
-    }
-
-    @Override
-    public byte @Nullable [] getValue(Table table, byte[] key) {
-      byte[] value = rowView.getValue(table, key);
-      BlobReference blob = table == Table.DATA ? BlobReference.decodeRowValue(value) : null;
-      if (blob == null) {
-        return value;
-      }
-      referenceListener.accept(blob.addReference(new WriteBatch(), key));
-      return readBlob(key, blob);
-    }
-
-    @Override
-    public Cursor getCursor(Table table) {
-      if (table != Table.DATA) {
-        return rowView.getCursor(table);
-      }
-      if (dataCursor == null) {
-        dataCursor = new BlobCursor(rowView.getCursor(table));
-      }
-      return dataCursor;
-    }
-
-    @Override
-    public void close() {
-      rowView.close();
-      pin.close();
-    }
-  }
-
-  private final class BlobCursor implements Cursor {
-    private final Cursor rowCursor;
-    private final byte[] rowValue =
-        new byte[Math.max(options.minBlobBytes(), BlobReference.ENCODED_BYTES)];
-    private byte @Nullable [] rowKey;
-
-    BlobCursor(Cursor rowCursor) {
-      this.rowCursor = rowCursor;
-    }
-
-    @Override
-    public byte @Nullable [] seek(byte[] key) {
-      rowKey = rowCursor.seek(key);
-      return rowKey;
-    }
-
-    @Override
-    public byte @Nullable [] next() {
-      rowKey = rowCursor.next();
-      return rowKey;
-    }
-
-    @Override
-    public byte[] getValue() {
-      return resolveValue(requireNonNull(rowKey), rowCursor.getValue());
-    }
-
-    @Override
-    public ValueChecksum getValueChecksum() {
-      int length = rowCursor.copyValue(rowValue);
-      if (length > rowValue.length) {
-        return rowCursor.getValueChecksum();
-      }
-      BlobReference reference = BlobReference.decodeRowValue(rowValue, length);
-      if (reference != null && !catalog.hasFile(reference.fileNumber())) {
-        throw new DamageException(
-            requireNonNull(rowKey), new CorruptBlobException(reference.fileNumber(), "is missing"));
-      }
-      return reference == null
-          ? ValueChecksum.computeChecksum(rowValue, length)
-          : new ValueChecksum(reference.length(), reference.checksum());
     }
   }
 }

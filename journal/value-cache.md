@@ -17,7 +17,7 @@ Only the last was built. The hit rates are calculated for 2 million notes of 2 K
 | Values in the record index | That is on the heap, whose size and pauses it would multiply |
 | The newest values on every replica, outside the heap | Chosen. 4.3 GB hold all notes |
 
-Values are chains of 256-byte blocks, so no size class can strand memory. The table has buckets of eight slots and never
+The layout below was [later replaced](storage-cpu.md) by a ring. Values were chains of 256-byte blocks, so that no size class could strand memory. The table has buckets of eight slots and never
 grows, so the loop never rehashes. A slot names the key's digest and the version, and the record index decides which version is current.
 Each clear of an index starts a new namespace, since a repair can give a version other bytes.
 

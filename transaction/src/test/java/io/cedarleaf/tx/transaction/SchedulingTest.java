@@ -58,7 +58,7 @@ class SchedulingTest extends Scenario {
   }
 
   @Test
-  void queuedRerunKeepsOnePositionAfterItsAttemptIsEnded() {
+  void queuedRerunHoldsNoIntentAndOnePosition() {
     commit(HOME, put(HOME_KEY, OLD, ABSENT));
     for (int priority = 1; priority <= 25; priority++) {
       Request.Builder request =
@@ -67,8 +67,8 @@ class SchedulingTest extends Scenario {
       submit(request);
     }
 
+    assertThat(cluster.getEventCount(Event.ABORTED_CONFLICT)).isEqualTo(25);
     assertDrained();
-    assertThat(cluster.getEventCount(Event.ATTEMPT_ENDED)).isPositive();
     assertThat(cluster.getEventCount(Event.RERUN_RESERVED)).isEqualTo(25);
   }
 

@@ -400,9 +400,17 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     }
   }
 
+  /** Replicates the abort during the wait, so that the rerun's turn need not include that. */
   @Override
-  public void onStepMissing(int stepIndex) {
-    confirmRefusal(Messages.createStepMissing(stepIndex));
+  public Runnable deferConflict(Outcome abort) {
+    records.holdOutcome(status);
+    onFailed(abort);
+    return () -> records.releaseOutcome(status);
+  }
+
+  @Override
+  public void onRefused(Response refusal) {
+    confirmRefusal(refusal);
   }
 
   /** Staged intents are also missing once a later leader has finished the transaction. */
@@ -447,10 +455,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
       return;
     }
     leadership.context.countEvent(Event.ATTEMPT_ENDED);
-    // A failed home validation has yet to be reported. Another would only queue the rerun twice.
-    if (state == State.WAITING || (homeValidation != null && homeValidation.isActive())) {
-      leadership.context.deferTask(this::advanceAttempt);
-    }
+    leadership.context.deferTask(this::advanceAttempt);
     endAttempt(State.ATTEMPT_ENDED);
   }
 

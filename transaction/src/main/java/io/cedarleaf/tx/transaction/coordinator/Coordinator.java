@@ -103,7 +103,9 @@ public final class Coordinator {
    * commit that it starts, so this method sends every outcome.
    */
   private void advanceCommitRequest(StatusRecord status, CommitRequestState request) {
-    if (status.isFinal()) {
+    if (status.isOutcomeHeld) {
+      records.waitForChange(status, request);
+    } else if (status.isFinal()) {
       // No attempt reads the steps once the record is final.
       request.commit.release();
       sendOutcome(status, request);

@@ -37,6 +37,9 @@ final class StatusRecord {
   long commitTimestamp;
   @Nullable Outcome abort;
 
+  /** Commit requests get no outcome yet, because their rerun waits for its turn on a key. */
+  boolean isOutcomeHeld;
+
   /** The slot of a hot counter to which the commit adds. */
   int hotSlot = Sharding.NO_SLOT;
 

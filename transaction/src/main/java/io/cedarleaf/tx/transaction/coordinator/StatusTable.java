@@ -171,6 +171,17 @@ public final class StatusTable {
     resumeRequests(status);
   }
 
+  void holdOutcome(StatusRecord status) {
+    status.isOutcomeHeld = true;
+  }
+
+  void releaseOutcome(StatusRecord status) {
+    status.isOutcomeHeld = false;
+    if (leadership.isActive()) {
+      resumeRequests(status);
+    }
+  }
+
   /** Must precede the proposal of a final record. */
   void markProposed(StatusRecord status) {
     verify(status.state == State.UNDECIDED, "a final record is proposed in state=%s", status.state);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.participant;
 
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
@@ -99,8 +100,8 @@ public final class Participant {
     }
 
     @Override
-    public void onStepMissing(int stepIndex) {
-      sendFailure(Reply.newBuilder().setResponse(Messages.createStepMissing(stepIndex)));
+    public void onRefused(Response refusal) {
+      sendFailure(Reply.newBuilder().setResponse(refusal));
     }
 
     /** A deposed leader may know neither the expected version nor the staged step. */

@@ -1,5 +1,9 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Refusal;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
@@ -10,6 +14,7 @@ import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.Waiter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -29,6 +34,12 @@ public final class RerunQueue {
 
   private static final long MAX_WAIT_MILLIS = 2_000;
 
+  /**
+   * A rerun whose wait ends before its turn makes another attempt. A queue holds as many reruns as
+   * cause this many such attempts a second: 1,000 at the longest wait.
+   */
+  private static final int MAX_ATTEMPT_RATE = 500;
+
   /** Sorts after every ID, so that a reservation does not hold back its own priority. */
   private static final long RESERVATION_ID_HALF = Long.MAX_VALUE;
 
@@ -41,6 +52,11 @@ public final class RerunQueue {
     @Nullable Claim reservation;
     long reservationDeadlineNanos;
     boolean waiting;
+
+    /** The priority of the youngest rerun so far. An older one may always return. */
+    long admittedPriority;
+
+    @Nullable Response refusal;
 
     KeyQueue(KeyState key) {
       this.key = key;
@@ -110,12 +126,42 @@ public final class RerunQueue {
    * Runs reportConflict when it is the transaction's turn, or well before its request times out.
    */
   void enqueueRerun(KeyState key, ValidationRequest request, Runnable reportConflict) {
-    long waitMillis = Math.min(MAX_WAIT_MILLIS, request.timeoutMillis / 2);
     KeyQueue queue = queues.computeIfAbsent(key, KeyQueue::new);
+    queue.admittedPriority = Math.max(queue.admittedPriority, request.priority);
     queue.reruns.add(
         new Rerun(
-            request.priority, leadership.context.getDeadlineNanos(waitMillis), reportConflict));
+            request.priority,
+            leadership.context.getDeadlineNanos(getWaitMillis(request)),
+            reportConflict));
     leadership.context.deferTask(queue::reserveNext);
+  }
+
+  /** Returns the answer to request's conflict on key if the queue has no room for its rerun. */
+  @Nullable Response findRefusal(KeyState key, ValidationRequest request) {
+    KeyQueue queue = queues.get(key);
+    if (queue == null
+        || request.priority <= queue.admittedPriority
+        || queue.reruns.size() <= MAX_ATTEMPT_RATE * getWaitMillis(request) / 1_000) {
+      return null;
+    }
+    if (queue.refusal == null) {
+      Key decoded = key.key.decodeKey();
+      String message =
+          "updates of %s arrive faster than it can commit them one after another; use a counter or a log, or spread them over more keys"
+              .formatted(Messages.formatKey(decoded));
+      Refusal.Builder refusal =
+          Refusal.newBuilder()
+              .setCode(RefusalCode.OVERLOADED)
+              .setMessage(message)
+              .setContendedKey(decoded);
+      queue.refusal = Response.newBuilder().setRefusal(refusal).build();
+    }
+    leadership.context.countEvent(Event.OVERLOADED);
+    return queue.refusal;
+  }
+
+  private static long getWaitMillis(ValidationRequest request) {
+    return Math.min(MAX_WAIT_MILLIS, request.timeoutMillis / 2);
   }
 
   /** Ends the reservation of key if the transaction with this priority holds it. */

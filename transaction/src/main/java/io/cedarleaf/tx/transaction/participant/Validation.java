@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.Access;
@@ -52,7 +53,13 @@ public final class Validation implements Waiter {
 
     void onFailed(Outcome abort);
 
-    void onStepMissing(int stepIndex);
+    /** Like onFailed, but the client must learn of abort only once the result has run. */
+    default Runnable deferConflict(Outcome abort) {
+      return () -> onFailed(abort);
+    }
+
+    /** The transaction stays undecided. */
+    void onRefused(Response refusal);
   }
 
   private final Validator validator;
@@ -167,7 +174,7 @@ public final class Validation implements Waiter {
       Step staged = stepsByIndex.get(step.getStepIndex());
       if (staged == null) {
         finishValidation();
-        takeListener().onStepMissing(step.getStepIndex());
+        takeListener().onRefused(Messages.createStepMissing(step.getStepIndex()));
         return;
       }
       length = new StepWriter().writeStep(staged, step.getStepIndex(), steps, length);
@@ -377,6 +384,14 @@ public final class Validation implements Waiter {
     if (conflicts.isEmpty()) {
       return false;
     }
+    Response refusal =
+        contendedKey == null ? null : validator.reruns.findRefusal(contendedKey, request);
+    if (refusal != null) {
+      conflicts.clear();
+      finishValidation();
+      takeListener().onRefused(refusal);
+      return true;
+    }
     Outcome abort =
         Messages.createAbort(AbortReason.ABORT_REASON_CONFLICT)
             .addAllConflicts(Iterables.limit(conflicts, MAX_REPORTED_CONFLICTS))
@@ -387,7 +402,7 @@ public final class Validation implements Waiter {
     conflicts.clear();
     finishValidation();
     if (contendedKey != null && request.isRerun) {
-      validator.reruns.enqueueRerun(contendedKey, request, () -> takeListener().onFailed(abort));
+      validator.reruns.enqueueRerun(contendedKey, request, takeListener().deferConflict(abort));
     } else {
       takeListener().onFailed(abort);
     }

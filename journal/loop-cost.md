@@ -1,0 +1,77 @@
+# The cost of a save on the event loops
+
+## Problem
+
+With one of three nodes down at 40,000 saves/s, the six remaining loops were 80% busy, at 121 µs per save, and the commit p99 missed its goal.
+The nodes allocated 8.7 KB per save. The goals were a quarter less CPU and 5 KB. **Both are missed:** the gains below add up to about 7% of the loops' CPU
+and a seventh of their allocation. The largest find was no CPU at all: the heap was not fixed.
+
+## The heap shrank, and grew again within pauses
+
+`node start` sets the initial heap to the maximum and touches it. The collector's log of a headline run showed that G1 shrank it from 6,144 to 56 MiB at its first
+marking cycle, seconds after the start: an initial size is no minimum. Every later expansion then touched its new pages within a pause.
+
+| Young pauses of one node, with a heap of | Count | Duration, ms |
+|---|---:|---|
+| 3,120 MiB | 6 | 6 to 29 |
+| 3,248 to 3,640 MiB, each expanding it | 4 | **582, 713, 688, 318** |
+| 3,640 to 4,108 MiB, afterward | 17 | 7 to 56 |
+
+Some later expansions were quick, so the long ones probably got pages that the host had not backed; that was not isolated. `-XX:MaxHeapFreeRatio=100` keeps the size, as the
+log of a run at 8,000 saves/s confirmed. Unlike `-Xms`, it needs no knowledge of the heap's size. The cost is that the whole heap stays resident, as the manual already said.
+
+## Method
+
+The machine was shared with eight builds, and has no hardware counters. A throwaway driver ran the production `NodeLoop`s of three nodes, three loops each and one node down, on one thread
+in simulated time: 60 shards, a turn per loop and millisecond, 40,000 saves/s and two reads each as in `cedarleaf`, 100,000 users, and the real log and RocksDB on a RAM disk and on other threads.
+It counted that thread's CPU time and allocation within the loops, over 120,000 saves after 200,000. It has no sockets, and twice the entries per save of a saturated cluster.
+Its profile has the shape of a real loop's.
+
+Identical runs took 121 to 203 µs per save as the machine's load changed. Runs at the same time on different cores differed by up to 12%, and shares of a profile by 4%.
+**Only processes that shared one core were comparable,** mostly to 2%. The gains below were measured so. They are not confirmed on the benchmark machine.
+
+## Changes
+
+| Change | CPU per save | Bytes per save | Verdict |
+|---|---|---:|---|
+| One-byte tags in `IdTable`, so that a search for an absent ID reads a twentieth of the memory | +0.8%, +4.0%, +0.2% | 0 | Reverted: "Search ID tables by one-byte tags" |
+| Flyweights and buffers for applying, validating and reading per loop, not per shard | -2.6%, -2.1%, -2.2% | 0 | Kept. It also retains less memory |
+| Key states are evicted in the turn that releases them, pooled per loop and chained in their own table; a commit holds its home keys | -2.3%, -1.5%, -2.6% | 0 | Kept |
+| Keys are encoded between arrays; staged steps are serialized into the write batch; scattered home steps, the response writer and `UnresolvedCommits` reuse memory | -1.1%, one run | -620 | Kept for the allocation |
+| An OPEN record is checkpointed without parsing its steps | -1.6%, one run | -100 | Kept for the allocation |
+| A staged step's value bypasses the serialized copy for its view | Not measured | Its site had 240 in a real run | Kept |
+| A counting Bloom filter in front of both tables of staged transactions | -1.6%, one run | 0 | Not kept: within the noise, for another mechanism |
+| Raft caches its last term and membership, and skips needless quorum queries | -0.6%, one run | 0 | Not kept |
+| SBE encoders as local variables, left to escape analysis | +1.4%, one run | +400 | Not kept |
+| Each turn first reads the 7,000 long-lived objects of its loop, so that the misses overlap | +32%, one run | 0 | Not kept |
+| The other 27 flyweights of a shard and its replica shared too, as static fields in a prototype | -2.4%, -1.2% | 0 | Not kept: nine more classes would need a parameter for them |
+| No bounds checks in Agrona | -0.5%, one run | 0 | Not kept. A first run on its own core had shown -12% |
+
+The parallel collector, whose write barrier is cheaper, huge pages for `malloc`, and less inlining gave -2%, +3% and +8% on separate cores, which is within that noise.
+
+## Why the gains are small
+
+**Wrong guess: that the profile's top lines were work.** `IdTable.findSlot` and `CheckpointTable.removeWrittenRow` had 6%, yet neither the tags nor the filter gained a third of that.
+The likely reason is that a sample marks where the processor waits, also for earlier loads and stores. Outside the store's index and value cache, which take a quarter, no line has more than 2%.
+
+The cost follows the number of shards that a turn visits. One run each, at the same time on separate cores:
+
+| Driver | µs per save |
+|---|---:|
+| 60 shards, 40 saves per millisecond | 154 |
+| 60 shards, 120 saves per millisecond, as with turns three times as long | 121 |
+| 6 shards, 40 saves per millisecond | 94 |
+
+So up to two fifths of the time go to a shard's fixed work in each turn: an entry through Raft and the log for one or two commands, and some hundred small objects that have left the cache.
+A quarter less CPU needs fewer such visits, or a flat layout of a replica's state. Neither was built.
+
+## What survives a young collection
+
+During the first seconds of load, the driver's pauses copied 76 to 139 MB, and the live samples were mostly the write buffers' first chunks and index arrays, which grow once and are reused.
+Their chunks of 4 MiB are not copied, but each allocation of one can start a marking cycle with a young pause of its own. A pause 2 s after another copied 11 MB. Each scanned 4,000 to 20,000 cards.
+The pause goal of 5 ms is still missed.
+
+## What still allocates
+
+The loops allocate about 4.6 KB per save in the driver, from 5.3. Above 3 KB of it is the objects that track a request, with no site above 300 bytes: seven `Responder`s, three each of `Intent` and
+`ClientRequest`, and the calls. They have several owners, so they were not pooled ([reused-memory.md](reused-memory.md)).

@@ -2,7 +2,14 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Slowness.Resource;
+import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.simulation.PlacementTestCluster.Period;
 import java.time.Duration;
 import java.util.List;
@@ -134,6 +141,32 @@ class SlowNodeTest {
     assertThat(resumed.getSaves().failedCount()).isZero();
     assertThat(resumed.getSaves().maxMillis()).isLessThan(100);
     assertThat(load.getLeaderCount(0)).isPositive();
+  }
+
+  @Test
+  void limitsTheRateAtWhichABusyLeaderSendsABacklog() {
+    startCluster(ClusterConfig.create(3, 1), SAVE_RATE);
+    cluster.getNode(2).setPaused(true);
+    cluster.getNetwork().partition(List.of(2), List.of(0, 1));
+    CedartxClient client = cluster.createClient();
+    var value = ByteString.copyFrom(new byte[1 << 20]);
+    for (int count = 0; count < 24; count++) {
+      Key key = Steps.key("large", "item" + count);
+      var commit = CommitRequest.newBuilder().setId(client.generateId("large"));
+      commit.addSteps(Steps.put(key, value, Versions.ABSENT));
+      cluster.waitFor(client.execute(Request.newBuilder().setCommit(commit).build()));
+    }
+    load.runLoad(4);
+    long backlogIndex = cluster.getNode(0).getReplicaStatuses().getFirst().getLastIndex();
+    cluster.getNetwork().unblockAllLinks();
+    cluster.getNode(2).setPaused(false);
+
+    load.runLoad(2);
+    assertThat(cluster.getNode(2).getReplicaStatuses().getFirst().getLastIndex())
+        .isLessThan(backlogIndex);
+    load.runLoad(3);
+    assertThat(cluster.getNode(2).getReplicaStatuses().getFirst().getLastIndex())
+        .isGreaterThan(backlogIndex);
   }
 
   private void assertRoutesAround(SlowFault fault, int nodeId, int measuredSeconds) {

@@ -31,6 +31,7 @@ final class LoopDisk implements AutoCloseable {
   private final ReplicaMarks marks;
   private final InstallSpace installSpace;
   private final LogLimits logLimits;
+  private final CatchUpPacer catchUpPacer;
   private final DiskSpaceMonitor spaceMonitor;
   private final Queue<Runnable> durabilityCallbacks = new ArrayDeque<>();
   private final Runnable finishSyncTask = this::finishSync;
@@ -55,6 +56,7 @@ final class LoopDisk implements AutoCloseable {
       throws IOException {
     this.context = context;
     marks = new ReplicaMarks(context, markDirectory);
+    catchUpPacer = new CatchUpPacer(context);
     logLimits =
         new LogLimits(
             context.getOptions().retention().maxLogBytes(),
@@ -94,6 +96,10 @@ final class LoopDisk implements AutoCloseable {
   void reportLogDamage(String problem) {
     logger.warn("Found damage in the log: {}", problem);
     context.countEvent(LoopEvent.LOG_CORRUPTION_FOUND);
+  }
+
+  CatchUpPacer getCatchUpPacer() {
+    return catchUpPacer;
   }
 
   LogLimits getLogLimits() {
@@ -148,6 +154,7 @@ final class LoopDisk implements AutoCloseable {
 
   /** Starts the sync of this turn's writes. */
   void syncLog() {
+    catchUpPacer.updateWriteRate(appendedBytes);
     if (turnWriteCount > 0) {
       syncStartNanos.addLong(context.getNowNanos());
       syncWriteCounts.addInt(turnWriteCount);

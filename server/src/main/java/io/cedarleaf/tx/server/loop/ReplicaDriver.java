@@ -9,6 +9,7 @@ import io.cedarleaf.tx.raft.RaftEffects;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.raft.StoredState;
+import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.raft.sbe.BodyType;
@@ -21,6 +22,7 @@ import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -494,19 +496,18 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   @Override
   public void fetchEntries(EntryFetch fetch) {
     context.countEvent(LoopEvent.LOG_FETCH);
-    disk.getLog()
-        .readEntries(
-            group,
-            fetch.firstIndex(),
-            fetch.lastIndex(),
-            fetch.maxBytes(),
-            entries -> {
-              raft.reportFetched(fetch, entries);
-              if (entries.isEmpty()) {
-                handleDamagedEntry(fetch.firstIndex());
-              }
-              markRaftChanged();
-            });
+    CatchUpPacer pacer = disk.getCatchUpPacer();
+    if (pacer.isActive() && raft.isOutsideFastestQuorum(fetch.consumerId())) {
+      readEntries(
+          fetch,
+          Math.min(fetch.maxBytes(), CatchUpPacer.MAX_FETCH_BYTES),
+          entries ->
+              pacer.scheduleSend(
+                  entries.stream().mapToLong(Entry::getSerializedSize).sum(),
+                  () -> finishFetch(fetch, entries)));
+    } else {
+      readEntries(fetch, fetch.maxBytes(), entries -> finishFetch(fetch, entries));
+    }
   }
 
   @Override
@@ -521,6 +522,18 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     int slowId = peerReports.getSlowNodeId();
     return (slowId == RaftReplica.NO_NODE || slowId == nodeId)
         && raft.isOutsideFastestQuorum(nodeId);
+  }
+
+  private void readEntries(EntryFetch fetch, int maxBytes, Consumer<List<Entry>> callback) {
+    disk.getLog().readEntries(group, fetch.firstIndex(), fetch.lastIndex(), maxBytes, callback);
+  }
+
+  private void finishFetch(EntryFetch fetch, List<Entry> entries) {
+    raft.reportFetched(fetch, entries);
+    if (entries.isEmpty()) {
+      handleDamagedEntry(fetch.firstIndex());
+    }
+    markRaftChanged();
   }
 
   private void finishWrite() {

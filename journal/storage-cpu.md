@@ -58,7 +58,17 @@ each scattered block. The price is that free slots of one size class do not serv
 
 ## Alternating runs
 
-Not yet run.
+04cd9ac against 3cd426a, with the same benchmark class, in the order before, before, after, before, after, after. The units are those above.
+
+| | Store threads | Flush | Compaction | Sum for two replicas | Loop | Copied bytes | Written bytes | Load p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| Before | 73, 82, 70 | 8.7, 9.2, 7.8 | 16, 18, 16 | 65, 73, 63 | 52, 53, 50 | 164, 185, 167 | 3,615, 3,673, 3,619 | 4.1, 1.4, 3.2 |
+| After | 34, 25, 32 | 7.8, 6.9, 7.4 | 18, 15, 17 | **39, 31, 38** | 37, 38, 37 | 244, 272, 271 | 3,675, 3,833, 3,821 | **24**, 1.3, 1.6 |
+
+The benchmark has no scrubber, digests or staged steps, and its loop also builds the requests. The run with a p99 of 24 ms shared its cores with my own tests; the cause is not confirmed.
+
+**The collector now copies half as much again,** and the store's mean size fell from about 5,870 to 5,580 MiB. Its policy is unchanged; probably its slow steps had kept it behind its pace.
+So near this point, 5% more space spares a third of the copies. A higher garbage limit would buy that back, but would change the [documented bound](../docs/sizing.md#disk), and was not tried.
 
 ## RocksDB's settings
 
@@ -88,7 +98,7 @@ Per save and replica at the peak. The table files are measured, and the rest is 
 | The collector's copies | 160 to 330 |
 | The first compaction | About 200 |
 
-Three replicas thus write 9.9 KB at first, and about 11.3 KB in the steady state. **The goal of 10 KB is missed there, and nothing here lowered it.** Idle time adds syncs, and so bytes:
+Three replicas thus write 9.9 KB at first, and about 11.3 KB in the steady state. The benchmark, which stages nothing, wrote 11.0 to 11.5 KB. **The goal of 10 KB is missed there, and the additional copies raised it by up to 0.6 KB.** Idle time adds syncs, and so bytes:
 at 6,000 saves/s, 0.6 syncs per save cost 2.4 KB. Java accepts direct writes only in whole blocks of the file system. Compressing notes is the only large step left.
 
 **The store cannot reach its steady size early.** No version is garbage for 60 s, and at 80 s the oldest files still have two thirds of their notes. By calculation, the headline's collector starts at about 100 s, and its

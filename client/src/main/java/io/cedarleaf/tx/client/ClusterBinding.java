@@ -16,6 +16,9 @@ final class ClusterBinding {
   /** The configured endpoints that have neither answered nor failed. */
   private final Set<String> pendingEndpoints = new HashSet<>();
 
+  /** The endpoints beyond one burst of probes, which would only delay the first call. */
+  private final int unprobedCount;
+
   /** The cluster ID of each endpoint whose last map was of another cluster. */
   private final Map<String, String> foreignIds = new LinkedHashMap<>();
 
@@ -29,6 +32,7 @@ final class ClusterBinding {
 
   ClusterBinding(ClientOptions options) {
     pendingEndpoints.addAll(options.endpoints());
+    unprobedCount = Math.max(0, pendingEndpoints.size() - FailureDetector.MAX_SEARCH_PROBE_BURST);
     clusterId = options.clusterId();
     bound = clusterId != null;
   }
@@ -75,7 +79,7 @@ final class ClusterBinding {
   boolean tryBind(Call call, long nowNanos) {
     if (!bound && clusterId != null && mixedEndpointsError == null) {
       long waitNanos = Math.min(FailureDetector.PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
-      bound = pendingEndpoints.isEmpty() || nowNanos - firstAnswerNanos >= waitNanos;
+      bound = pendingEndpoints.size() <= unprobedCount || nowNanos - firstAnswerNanos >= waitNanos;
     }
     return bound;
   }

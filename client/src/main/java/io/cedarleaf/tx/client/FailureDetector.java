@@ -28,7 +28,7 @@ final class FailureDetector {
    */
   private static final long SEARCH_PROBE_NANOS = 10_000_000;
 
-  private static final int MAX_SEARCH_PROBE_BURST = 100;
+  static final int MAX_SEARCH_PROBE_BURST = 100;
   private static final long MAP_REFRESH_INTERVAL_NANOS = 1_000_000_000;
 
   private final Router router;

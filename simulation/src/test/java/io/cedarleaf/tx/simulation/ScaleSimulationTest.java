@@ -16,10 +16,10 @@ final class ScaleSimulationTest {
     ScaleReport report =
         runSimulation(
             new ScaleOptions(
-                60, 60, 2, 4, 2, 300, 1, Duration.ofSeconds(1), ROUND_TRIP_TIME, true, 1));
+                120, 120, 2, 4, 2, 500, 1, Duration.ofSeconds(1), ROUND_TRIP_TIME, true, 1));
 
     assertThat(report.formationMillis()).isLessThan(2_000);
-    assertThat(report.verifiedSaveCount()).isGreaterThan(1_000);
+    assertThat(report.verifiedSaveCount()).isGreaterThan(1_500);
     assertThat(report.phases())
         .extracting(Phase::name)
         .containsExactly("idle", "load", "machine-loss", "zone-loss", "rebuild");
@@ -35,7 +35,7 @@ final class ScaleSimulationTest {
     ScaleReport report =
         runSimulation(
             new ScaleOptions(
-                40, 40, 1, 1, 2, 4_000, 3, Duration.ofMillis(100), ROUND_TRIP_TIME, false, 1));
+                60, 60, 2, 1, 2, 10_000, 2, Duration.ofMillis(100), ROUND_TRIP_TIME, false, 1));
 
     assertThat(report.phases().getLast().traffic().oracleRequestRate()).isBetween(1_000.0, 6_000.0);
   }
@@ -43,7 +43,7 @@ final class ScaleSimulationTest {
   @Test
   void sendsNoMorePerIdleNodeInLargerCluster() {
     Traffic small = measureIdleTraffic(30);
-    Traffic large = measureIdleTraffic(120);
+    Traffic large = measureIdleTraffic(150);
 
     assertThat(large.frameRatePerNode()).isBetween(1.0, 1.25 * small.frameRatePerNode());
     assertThat(large.byteRatePerNode()).isLessThan(1.25 * small.byteRatePerNode());
@@ -52,7 +52,7 @@ final class ScaleSimulationTest {
   private static Traffic measureIdleTraffic(int nodeCount) {
     var options =
         new ScaleOptions(
-            nodeCount, nodeCount, 1, 1, 1, 1, 0, Duration.ofMillis(1), ROUND_TRIP_TIME, false, 1);
+            nodeCount, nodeCount, 1, 1, 1, 1, 0, Duration.ofSeconds(2), ROUND_TRIP_TIME, false, 1);
     return runSimulation(options).phases().getFirst().traffic();
   }
 

@@ -456,7 +456,13 @@ public final class SimulatedCluster {
 
     private void deliverRequest(int clientId, SimulatedNode node, Request request) {
       if (node.isRunning()) {
-        node.submitRequest(request, response -> node.sendPacket(clientId, response));
+        node.chargeClientMessage(clientId, /* isRequest= */ true);
+        node.submitRequest(
+            request,
+            response -> {
+              node.chargeClientMessage(clientId, /* isRequest= */ false);
+              node.sendPacket(clientId, response);
+            });
       } else if (clientId > nodes.size() && random.nextBoolean()) {
         getTransport(clientId).resetConnection(node.getId());
       }

@@ -38,6 +38,7 @@ final class SimulatedCpu {
   private long chargedNanos;
   private long busyNanos;
   private boolean busy;
+  private long packetNanos = FRAME_NANOS;
 
   /** scheduler runs a task of the process after a delay in nanoseconds. */
   SimulatedCpu(ObjLongConsumer<Runnable> scheduler, DoubleSupplier costFactor) {
@@ -61,7 +62,11 @@ final class SimulatedCpu {
 
   /** Charges the system call that sends or receives one frame. */
   void chargeFrame() {
-    chargeNanos(FRAME_NANOS);
+    chargeNanos(packetNanos);
+  }
+
+  void setPacketNanos(long costNanos) {
+    packetNanos = costNanos;
   }
 
   /** Charges the handling of recordCount messages with a total of sizeBytes. */

@@ -23,8 +23,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -43,6 +46,10 @@ public final class SimulatedNode {
   private Runnable exitListener = () -> {};
   private long clockOffsetMicros;
   private double cpuCostFactor;
+  private @Nullable Duration packetCost;
+  private final Map<Integer, Long> requestPacketNanos = new TreeMap<>();
+  private final Set<Integer> respondingClientIds = new HashSet<>();
+  private long clientPacketCount;
   private boolean diskStalled;
   private long diskDelayNanos;
   private boolean diskFull;
@@ -142,6 +149,7 @@ public final class SimulatedNode {
     process = new SimulatedProcess(cluster, this, random);
     try {
       process.start(disk);
+      applyPacketCost();
     } catch (IOException exception) {
       handleFatalError("Node " + id + " cannot start", exception);
       cutPower();
@@ -203,6 +211,49 @@ public final class SimulatedNode {
    */
   public void setCpuCostFactor(double factor) {
     cpuCostFactor = factor;
+  }
+
+  /** Replaces the cost of a frame, and charges it for each packet of a client too. */
+  void setPacketCost(Duration cost) {
+    packetCost = cost;
+    applyPacketCost();
+  }
+
+  /** Returns the packets from and to clients since {@link #setPacketCost}. */
+  long getClientPacketCount() {
+    return clientPacketCount;
+  }
+
+  /** Charges a packet, unless the message is part of the last one of its client and direction. */
+  void chargeClientMessage(int clientId, boolean isRequest) {
+    SimulatedProcess current = process;
+    if (packetCost == null || current == null) {
+      return;
+    }
+    // A request is in the last batch if it arrives with it, and a response until the loop is free.
+    long nowNanos = cluster.getEvents().getNowNanos();
+    if (isRequest
+        ? !Objects.equals(requestPacketNanos.put(clientId, nowNanos), nowNanos)
+        : respondingClientIds.add(clientId)) {
+      clientPacketCount++;
+      SimulatedCpu cpu = current.getCpu(current.getLoopOf(clientId));
+      cpu.submitTask(
+          () -> {
+            cpu.chargeFrame();
+            if (!isRequest) {
+              respondingClientIds.remove(clientId);
+            }
+          });
+    }
+  }
+
+  private void applyPacketCost() {
+    respondingClientIds.clear();
+    if (process != null && packetCost != null) {
+      for (NodeLoop loop : process.getLoops()) {
+        process.getCpu(loop).setPacketNanos(packetCost.toNanos());
+      }
+    }
   }
 
   /** Returns the time for which the loops of the running process have been occupied, in total. */

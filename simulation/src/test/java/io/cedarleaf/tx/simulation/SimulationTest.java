@@ -18,10 +18,11 @@ class SimulationTest {
 
   /**
    * The first is too rare for the sample. The second needs a digest that no reply returned. The
-   * third fails a seed.
+   * third fails a seed. The fourth needs a larger cluster, as in AggregationTest.
    */
   private static final List<String> EXEMPT_EVENTS =
-      List.of("tick_offset_overflowed", "step_missing", "replica_mismatch_found");
+      List.of(
+          "tick_offset_overflowed", "step_missing", "replica_mismatch_found", "tick_aggregated");
 
   /** Unlike the events of a node, these have no count until they occur. */
   private static final List<String> SIMULATOR_EVENTS =

@@ -84,6 +84,11 @@ public final class TransactionService {
     ticks.updateRoute();
   }
 
+  public void updateLeader(int shard, int leaderId, long term) {
+    router.updateLeader(shard, leaderId, term);
+    context.runDeferredTasks();
+  }
+
   public void reportNodeDown(int nodeId) {
     router.reportNodeDown(nodeId);
   }

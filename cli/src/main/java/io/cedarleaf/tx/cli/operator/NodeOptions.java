@@ -109,8 +109,8 @@ final class NodeOptions {
       names = "--max-frame-rate",
       paramLabel = "COUNT",
       description =
-          "Frames per second to and from other nodes, above which messages wait up to 12 ms"
-              + " to share a frame. Default: 12000 for each core.")
+          "Frames per second to and from 32 or more other nodes, above which messages may wait to"
+              + " share a frame. Needs no tuning. Default: 1500 for each core.")
   private @Nullable Integer maxFrameRate;
 
   @Option(

@@ -47,7 +47,7 @@ public record NodeConfig(
   private static final int MAX_FRAME_RATE = 100_000_000;
 
   /** About an eighth of a core, at 10 us for a frame. */
-  public static final int DEFAULT_FRAME_RATE_PER_CORE = 12_000;
+  public static final int DEFAULT_FRAME_RATE_PER_CORE = 1_500;
 
   private static final int MAX_DEFAULT_LOOP_COUNT = 4;
 

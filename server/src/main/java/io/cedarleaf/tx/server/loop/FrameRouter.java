@@ -26,6 +26,7 @@ final class FrameRouter {
   private final LocalFrames forwardedFrames;
   private final Outbox outbox;
   private final LinkMonitor linkMonitor;
+  private final LeaderAnnouncer announcer;
   private final RaftMessage raftMessage = new RaftMessage();
   private final FrameReader reader = new FrameReader();
   private final Map<Integer, ReplicaDriver> replicasByGroup;
@@ -41,6 +42,7 @@ final class FrameRouter {
       LoopEnvironment environment,
       Outbox outbox,
       LinkMonitor linkMonitor,
+      LeaderAnnouncer announcer,
       Map<Integer, ReplicaDriver> replicasByGroup,
       TransactionService transactions,
       SnapshotSender snapshotSender,
@@ -50,6 +52,7 @@ final class FrameRouter {
       ReplicaComparator comparator) {
     this.outbox = outbox;
     this.linkMonitor = linkMonitor;
+    this.announcer = announcer;
     this.replicasByGroup = replicasByGroup;
     this.transactions = transactions;
     this.snapshotSender = snapshotSender;
@@ -88,12 +91,20 @@ final class FrameRouter {
   private void deliverRecord(int sourceId, RecordKind kind, int target, DirectBuffer body) {
     ReplicaDriver replica = kind == RecordKind.TRANSACTION ? null : replicasByGroup.get(target);
     switch (kind) {
-      case TRANSACTION -> transactions.receive(sourceId, body, 0, body.capacity());
+      case TRANSACTION -> {
+        outbox.observeMessage(reader);
+        transactions.receive(sourceId, body, 0, body.capacity());
+      }
       case MEMBERSHIP ->
           mapAgent.receive(sourceId, ProtoBuffers.parseMessage(MembershipMessage.parser(), body));
-      case LINK ->
-          linkMonitor.receiveMessage(
-              sourceId, ProtoBuffers.parseMessage(LinkMessage.parser(), body));
+      case LINK -> {
+        LinkMessage message = ProtoBuffers.parseMessage(LinkMessage.parser(), body);
+        if (message.hasLeaderNotice()) {
+          announcer.receiveNotice(sourceId, message.getLeaderNotice());
+        } else {
+          linkMonitor.receiveMessage(sourceId, message);
+        }
+      }
       case RAFT -> {
         if (replica != null) {
           replica.getRaft().receive(raftMessage.wrapBuffer(body));

@@ -26,6 +26,12 @@ final class Link {
   /** When the last payload for this node was sent, directly or not. */
   long usedNanos;
 
+  /** When the link last carried Raft or timestamp messages, which never take two hops. */
+  long pinnedNanos;
+
+  /** When a record of this node last asked for two hops. */
+  long aggregationRequestNanos;
+
   /** Set while {@link LinkMonitor} observes the link. */
   boolean monitored;
 
@@ -46,5 +52,7 @@ final class Link {
     sentNanos = pastNanos;
     heardNanos = pastNanos;
     usedNanos = pastNanos;
+    pinnedNanos = pastNanos;
+    aggregationRequestNanos = pastNanos;
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import static io.cedarleaf.tx.server.loop.Outbox.Urgency.IMMEDIATE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,11 +11,13 @@ import io.cedarleaf.tx.server.proto.LinkProbe;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds cut links, and a relay for each. A link that carries frames but returns none is probed,
  * first directly and then also through other nodes. If only those probes are answered, the link's
- * records take the same detour until it answers again. A healthy link is never probed.
+ * records take the same detour until it answers again. Healthy links are probed only to measure the
+ * round trip for the {@link FrameBudget}.
  */
 final class LinkMonitor {
   /** The silence before the first probe, and the time between the first probes. */
@@ -45,12 +48,17 @@ final class LinkMonitor {
   /** In an overloaded cluster many links are silent, and probes would add to the load. */
   private static final int MAX_NEW_OUTAGES_PER_TICK = 2;
 
+  /** The time between the probes that measure the round trip, while messages wait for frames. */
+  private static final long ROUND_TRIP_PROBE_NANOS = MILLISECONDS.toNanos(15);
+
   private static final int MAX_CANDIDATE_COUNT = 16;
 
   private final LoopContext context;
   private final Outbox outbox;
+  private final FrameBudget budget;
   private final LocalFrames localFrames;
   private final IntConsumer nodeDownListener;
+  private long roundTripProbeNanos;
   private int linkCursor;
   private int memberCursor;
   private long probeCount;
@@ -58,12 +66,18 @@ final class LinkMonitor {
 
   /** nodeDownListener gets each node that has refused a connection, of this node or of a relay. */
   LinkMonitor(
-      LoopContext context, Outbox outbox, LocalFrames localFrames, IntConsumer nodeDownListener) {
+      LoopContext context,
+      Outbox outbox,
+      FrameBudget budget,
+      LocalFrames localFrames,
+      IntConsumer nodeDownListener) {
     this.context = context;
     this.outbox = outbox;
+    this.budget = budget;
     this.localFrames = localFrames;
     this.nodeDownListener = nodeDownListener;
     memberCursor = context.getNodeId();
+    roundTripProbeNanos = context.getNowNanos();
   }
 
   /** Returns the nodes that this loop has long reached only through another node. */
@@ -94,7 +108,8 @@ final class LinkMonitor {
     LinkMessage notice = LinkMessage.newBuilder().setDownNodeId(nodeId).build();
     link.originNodeIds.stream()
         .forEach(
-            originId -> outbox.sendLinkMessage(originId, originId, /* loopIndex= */ 0, notice));
+            originId ->
+                outbox.sendLinkMessage(originId, originId, /* loopIndex= */ 0, notice, IMMEDIATE));
     link.originNodeIds.clear();
   }
 
@@ -109,7 +124,7 @@ final class LinkMonitor {
           localFrames.sendToEachLoop(message);
         }
       }
-      case BODY_NOT_SET -> {}
+      case LEADER_NOTICE, BODY_NOT_SET -> {}
     }
   }
 
@@ -132,6 +147,26 @@ final class LinkMonitor {
       }
     }
     links.removeIf(link -> !link.monitored);
+    if (budget.getDelayNanos() > 0 && nowNanos - roundTripProbeNanos >= ROUND_TRIP_PROBE_NANOS) {
+      roundTripProbeNanos = nowNanos;
+      Link link = findHeardLink(nowNanos, SILENCE_NANOS);
+      if (link != null) {
+        sendProbe(link, link.nodeId);
+      }
+    }
+  }
+
+  /** Returns the next of the links that were heard within maxAgeNanos, or null. */
+  private @Nullable Link findHeardLink(long nowNanos, long maxAgeNanos) {
+    List<Link> links = outbox.getLinks();
+    for (int count = 0; count < links.size(); count++) {
+      linkCursor = (linkCursor + 1) % links.size();
+      Link link = links.get(linkCursor);
+      if (link.outage == null && nowNanos - link.heardNanos < maxAgeNanos) {
+        return link;
+      }
+    }
+    return null;
   }
 
   private void advanceOutage(Link link, LinkOutage outage, long nowNanos) {
@@ -169,16 +204,10 @@ final class LinkMonitor {
 
   /** Tries one node that is connected already, and one of all members, each in turn. */
   private void probeNewRelays(Link link, long nowNanos) {
-    int connectedId = link.nodeId;
-    List<Link> links = outbox.getLinks();
-    for (int count = 0; count < Math.min(links.size(), MAX_CANDIDATE_COUNT); count++) {
-      linkCursor = (linkCursor + 1) % links.size();
-      Link candidate = links.get(linkCursor);
-      if (candidate.outage == null && nowNanos - candidate.heardNanos < MAX_PROBE_INTERVAL_NANOS) {
-        connectedId = candidate.nodeId;
-        sendProbe(link, connectedId);
-        break;
-      }
+    Link connected = findHeardLink(nowNanos, MAX_PROBE_INTERVAL_NANOS);
+    int connectedId = connected == null ? link.nodeId : connected.nodeId;
+    if (connected != null) {
+      sendProbe(link, connectedId);
     }
     ClusterMap map = context.getMap();
     for (int count = 0; count < Math.min(map.getNodesCount(), MAX_CANDIDATE_COUNT); count++) {
@@ -202,7 +231,7 @@ final class LinkMonitor {
             .setSentNanos(context.getTaskStartNanos())
             .setRelayNodeId(hopId == link.nodeId ? context.getNodeId() : hopId);
     outbox.sendLinkMessage(
-        link.nodeId, hopId, loopIndex, LinkMessage.newBuilder().setProbe(probe).build());
+        link.nodeId, hopId, loopIndex, LinkMessage.newBuilder().setProbe(probe).build(), IMMEDIATE);
   }
 
   private void answerProbe(int originId, LinkProbe probe) {
@@ -210,7 +239,8 @@ final class LinkMonitor {
         originId,
         probe.getRelayNodeId(),
         probe.getLoopIndex(),
-        LinkMessage.newBuilder().setAnswer(probe).build());
+        LinkMessage.newBuilder().setAnswer(probe).build(),
+        IMMEDIATE);
     Link link = outbox.getLink(originId);
     if (probe.getRelayNodeId() != originId && link.outage == null) {
       // If only the direction to originId is cut, this end sees no silence.
@@ -222,6 +252,9 @@ final class LinkMonitor {
 
   private void receiveAnswer(Link link, LinkProbe probe) {
     long nowNanos = context.getTaskStartNanos();
+    if (probe.getRelayNodeId() == context.getNodeId()) {
+      budget.recordRoundTrip(nowNanos - probe.getSentNanos());
+    }
     LinkOutage outage = link.outage;
     if (outage == null || probe.getSentNanos() - outage.startNanos < 0) {
       return;

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.api.NodeGrid;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.raft.memory.BufferPool;
@@ -25,6 +26,7 @@ final class LoopContext implements StorageEnvironment {
   private final BufferPool bufferPool;
   private final EntryPool entryPool;
   private ClusterMap map;
+  private NodeGrid grid;
   private long taskStartNanos;
   private boolean turnScheduled;
   private boolean warm = true;
@@ -38,6 +40,7 @@ final class LoopContext implements StorageEnvironment {
       Runnable endTurn) {
     this.identity = identity;
     this.map = map;
+    this.grid = new NodeGrid(map);
     this.taskStartNanos = environment.getNowNanos();
     this.bufferPool = new BufferPool(environment.poisonsMemory());
     this.entryPool = new EntryPool(bufferPool);
@@ -61,6 +64,11 @@ final class LoopContext implements StorageEnvironment {
 
   void setMap(ClusterMap storedMap) {
     map = storedMap;
+    grid = new NodeGrid(storedMap);
+  }
+
+  NodeGrid getGrid() {
+    return grid;
   }
 
   /** Returns false while a new process has yet to compile the code of a leader. */

@@ -54,6 +54,7 @@ public final class NodeLoop implements AutoCloseable {
   private final FrameBudget frameBudget;
   private final Outbox outbox;
   private final LinkMonitor linkMonitor;
+  private final LeaderAnnouncer announcer;
   private final LoadGauge load = new LoadGauge();
   private final ReplicaScheduler scheduler;
   private final LocalFrames localFrames;
@@ -98,11 +99,19 @@ public final class NodeLoop implements AutoCloseable {
     var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
-    linkMonitor = new LinkMonitor(context, outbox, localFrames, this::handleNodeDown);
+    linkMonitor = new LinkMonitor(context, outbox, frameBudget, localFrames, this::handleNodeDown);
     health = new HealthMonitor(context, environment, disk, outbox, replicasByGroup.values());
     var transactionEnvironment =
         new LoopTransactionEnvironment(context, environment, outbox, localFrames, load, health);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
+    announcer =
+        new LeaderAnnouncer(
+            context,
+            outbox,
+            localFrames,
+            replicasByGroup.values(),
+            leader ->
+                transactions.updateLeader(leader.getShard(), leader.getNodeId(), leader.getTerm()));
     snapshotSender = new SnapshotSender(context, outbox);
     snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
     compactor = new LogCompactor(context, disk, replicasByGroup.values());
@@ -138,6 +147,7 @@ public final class NodeLoop implements AutoCloseable {
             environment,
             outbox,
             linkMonitor,
+            announcer,
             replicasByGroup,
             transactions,
             snapshotSender,
@@ -238,6 +248,7 @@ public final class NodeLoop implements AutoCloseable {
     context.addEventCounts(counts);
     outbox.addEventCounts(counts);
     linkMonitor.addEventCounts(counts);
+    frameBudget.addEventCounts(counts);
     transactions.addEventCounts(counts);
     scrubber.addEventCounts(counts);
     disk.getStore().addEventCounts(counts);
@@ -317,6 +328,7 @@ public final class NodeLoop implements AutoCloseable {
     transactions.tick();
     frameBudget.tick();
     linkMonitor.tick();
+    announcer.tick();
     load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
     health.tick(tickNumber, lagNanos);
     compactor.tick(tickNumber);

@@ -24,7 +24,7 @@ final class ReplicationPacer {
   /** Returns whether a round may start now. If not, there is a turn when it may. */
   boolean tryStartRound() {
     long nowNanos = context.getTaskStartNanos();
-    long intervalNanos = budget.getIntervalNanos() / ROUNDS_PER_LINK_INTERVAL;
+    long intervalNanos = budget.getDelayNanos() / ROUNDS_PER_LINK_INTERVAL;
     long waitNanos = nextRoundNanos - nowNanos;
     if (waitNanos <= 0) {
       // Turns are discrete, so a late round shortens the wait for the next.

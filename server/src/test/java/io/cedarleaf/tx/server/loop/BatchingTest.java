@@ -1,11 +1,15 @@
 package io.cedarleaf.tx.server.loop;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.server.transport.FrameReader;
+import io.cedarleaf.tx.server.transport.FrameWriter;
 import io.cedarleaf.tx.server.transport.RecordKind;
+import io.cedarleaf.tx.server.transport.RecordRoute;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -19,15 +23,18 @@ import org.junit.jupiter.api.Test;
 final class BatchingTest {
   private static final int MAX_FRAME_RATE = 10_000;
   private static final int PEER_ID = 1;
+  private static final int PEER_COUNT = 50;
 
   private final List<FrameCopy> frames = new ArrayList<>();
   private final TreeSet<Long> timerNanos = new TreeSet<>();
   private long nowNanos;
+  private long roundTripNanos = MILLISECONDS.toNanos(2);
+  private boolean lastFrameToEachProcess;
   private final LoopEnvironment environment = new FakeEnvironment();
   private final LoopContext context =
       new LoopContext(
           new LoopIdentity(0, 0, 1, 1),
-          ClusterMap.getDefaultInstance(),
+          createMap(),
           LoopOptions.DEFAULT.withMaxFrameRate(MAX_FRAME_RATE),
           environment,
           () -> {});
@@ -97,7 +104,7 @@ final class BatchingTest {
     timerNanos.clear();
 
     assertThat(startRounds()).isEqualTo(2);
-    assertThat(timerNanos).containsExactly(nowNanos + budget.getIntervalNanos() / 4);
+    assertThat(timerNanos).containsExactly(nowNanos + budget.getDelayNanos() / 4);
   }
 
   @Test
@@ -106,6 +113,52 @@ final class BatchingTest {
     assertThat(load.isBusy()).isTrue();
     sampleLoad(1);
     assertThat(load.isBusy()).isFalse();
+  }
+
+  @Test
+  void limitsDelayToEightRoundTrips() {
+    roundTripNanos = MICROSECONDS.toNanos(100);
+    sendToAllPeers(1_000);
+
+    assertThat(budget.getDelayNanos()).isBetween(6 * roundTripNanos, 10 * roundTripNanos);
+  }
+
+  @Test
+  void forwardsRecordWithItsOriginToEachProcess() {
+    forwardRecord(PEER_ID);
+
+    assertThat(frames.getFirst().records().getFirst().route())
+        .isEqualTo(new RecordRoute(2, PEER_ID, 0));
+    assertThat(lastFrameToEachProcess).isTrue();
+  }
+
+  @Test
+  void dropsRecordForUnknownNode() {
+    forwardRecord(PEER_COUNT + 1);
+
+    assertThat(frames).isEmpty();
+    assertThat(outbox.getLinks()).isEmpty();
+  }
+
+  private void forwardRecord(int destinationId) {
+    var writer = new FrameWriter(ByteBufAllocator.DEFAULT);
+    writer.reserveRoutedRecord(RecordKind.RAFT, 0, 0, 2, destinationId, /* flags= */ 0);
+    writer.markToEachProcess();
+    ByteBuf frame = writer.finishFrame(2, 0);
+    var reader = new FrameReader();
+    reader.wrapFrame(frame);
+    reader.readRecord();
+    outbox.forwardRecord(reader);
+    frame.release();
+    outbox.flush();
+  }
+
+  private static ClusterMap createMap() {
+    ClusterMap.Builder map = ClusterMap.newBuilder();
+    for (int nodeId = 0; nodeId <= PEER_COUNT; nodeId++) {
+      map.addNodesBuilder().setNodeId(nodeId);
+    }
+    return map.build();
   }
 
   private void sampleLoad(int requestCount) {
@@ -129,7 +182,7 @@ final class BatchingTest {
   /** Offers five times the frame rate. */
   private void sendToAllPeers(int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis++) {
-      for (int nodeId = 1; nodeId <= 50; nodeId++) {
+      for (int nodeId = 1; nodeId <= PEER_COUNT; nodeId++) {
         sendRecord(nodeId, Outbox.Urgency.NORMAL);
       }
       advanceTime(1);
@@ -139,6 +192,7 @@ final class BatchingTest {
   private void advanceTime(int millis) {
     nowNanos += MILLISECONDS.toNanos(millis);
     if (nowNanos % NodeLoop.TICK_NANOS == 0) {
+      budget.recordRoundTrip(roundTripNanos);
       budget.tick();
     }
     context.runTask(outbox::flush);
@@ -191,6 +245,9 @@ final class BatchingTest {
 
     @Override
     public void sendToNode(int nodeId, ByteBuf frame) {
+      var reader = new FrameReader();
+      reader.wrapFrame(frame);
+      lastFrameToEachProcess = reader.isToEachProcess();
       frames.add(FrameCopy.decodeFrame(frame));
       frame.release();
     }

@@ -123,6 +123,14 @@ public final class Router {
     }
   }
 
+  /** Adopts an announced leader, unless a later one is known. */
+  public void updateLeader(int shard, int leaderId, long term) {
+    Route route = routes.get(shard);
+    if (term > route.term) {
+      setLeader(route, leaderId, term);
+    }
+  }
+
   /** Starts to search for the next leader of each shard that nodeId led. */
   public void reportNodeDown(int nodeId) {
     routes.forEach(route -> route.serving &= route.leaderId != nodeId);

@@ -1,0 +1,110 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.NodeGrid;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.server.proto.LeaderNotice;
+import io.cedarleaf.tx.server.proto.LeaderNotice.Direction;
+import io.cedarleaf.tx.server.proto.LinkMessage;
+import io.cedarleaf.tx.server.proto.ShardLeadership;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Tells every loop of the cluster about a new leader, so that none has to find it by a timeout. The
+ * leader tells its neighbours in the {@link NodeGrid}, and each of them tells its other dimension.
+ * A node thus hears of it on two paths. One that does not still gets redirects.
+ */
+final class LeaderAnnouncer {
+  private final LoopContext context;
+  private final Outbox outbox;
+  private final LocalFrames localFrames;
+  private final Collection<ReplicaDriver> replicas;
+  private final Consumer<ShardLeadership> listener;
+
+  /** The newest announcement of each shard. Without one, all presume the preferred leader. */
+  private final Map<Integer, ShardLeadership> leadersByShard = new HashMap<>();
+
+  LeaderAnnouncer(
+      LoopContext context,
+      Outbox outbox,
+      LocalFrames localFrames,
+      Collection<ReplicaDriver> replicas,
+      Consumer<ShardLeadership> listener) {
+    this.context = context;
+    this.outbox = outbox;
+    this.localFrames = localFrames;
+    this.replicas = replicas;
+    this.listener = listener;
+  }
+
+  void tick() {
+    for (ReplicaDriver replica : replicas) {
+      int shard = replica.getGroup();
+      if (replica.getRaft().isLeader()
+          && shard != Sharding.getMetadataGroup(context.getMap())
+          && needsAnnouncement(shard, replica.getTerm())) {
+        ShardLeadership leader =
+            ShardLeadership.newBuilder()
+                .setShard(shard)
+                .setNodeId(context.getNodeId())
+                .setTerm(replica.getTerm())
+                .build();
+        leadersByShard.put(shard, leader);
+        sendToNeighbors(leader, Direction.ROW, Direction.COLUMN);
+        sendToNeighbors(leader, Direction.COLUMN, Direction.ROW);
+        localFrames.sendToEachLoop(createMessage(leader, Direction.NONE));
+      }
+    }
+  }
+
+  void receiveNotice(int originId, LeaderNotice notice) {
+    ShardLeadership leader = notice.getLeader();
+    if (originId == context.getNodeId()) {
+      leadersByShard.merge(
+          leader.getShard(), leader, (old, next) -> next.getTerm() > old.getTerm() ? next : old);
+      listener.accept(leader);
+      return;
+    }
+    localFrames.sendToEachLoop(createMessage(leader, Direction.NONE));
+    if (notice.getNextDirection() != Direction.NONE) {
+      sendToNeighbors(leader, notice.getNextDirection(), Direction.NONE);
+    }
+  }
+
+  private boolean needsAnnouncement(int shard, long term) {
+    ShardLeadership last = leadersByShard.get(shard);
+    return last == null
+        ? context.getMap().getShards(shard).getNodeIds(0) != context.getNodeId()
+        : last.getTerm() < term && last.getNodeId() != context.getNodeId();
+  }
+
+  private void sendToNeighbors(
+      ShardLeadership leader, Direction direction, Direction nextDirection) {
+    NodeGrid grid = context.getGrid();
+    int ownId = context.getNodeId();
+    if (!grid.containsNode(ownId)) {
+      return;
+    }
+    LinkMessage message = createMessage(leader, nextDirection);
+    boolean isRow = direction == Direction.ROW;
+    for (int index = 0; index < (isRow ? grid.getColumnCount() : grid.getRowCount()); index++) {
+      int nodeId =
+          isRow
+              ? grid.getNodeId(grid.getRow(ownId), index)
+              : grid.getNodeId(index, grid.getColumn(ownId));
+      if (nodeId != NodeGrid.NO_NODE && nodeId != ownId) {
+        // Leaders change in bursts, whose notices then share frames.
+        outbox.sendLinkMessage(nodeId, nodeId, /* loopIndex= */ 0, message, Outbox.Urgency.LAZY);
+      }
+    }
+  }
+
+  private static LinkMessage createMessage(ShardLeadership leader, Direction nextDirection) {
+    return LinkMessage.newBuilder()
+        .setLeaderNotice(
+            LeaderNotice.newBuilder().setLeader(leader).setNextDirection(nextDirection))
+        .build();
+  }
+}

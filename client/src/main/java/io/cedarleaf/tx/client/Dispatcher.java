@@ -72,10 +72,10 @@ final class Dispatcher implements Transport.Listener {
     this.options = options;
     this.environment = environment;
     startNanos = environment.clock().getNanoTime();
-    router = new Router(options.endpoints(), this::sendProbe);
+    router = new Router(options.endpoints(), this::sendProbe, environment.random());
     hotSlots = new HotSlots(environment.clock());
     limiter = new LoadLimiter(options);
-    outbox = new Outbox(environment.transport());
+    outbox = new Outbox(environment);
     binding = new ClusterBinding(options);
     detector = new FailureDetector(router, binding, outbox, environment.transport());
   }
@@ -125,6 +125,7 @@ final class Dispatcher implements Transport.Listener {
             () -> {
               closed = true;
               List.copyOf(calls.values()).forEach(this::failClosed);
+              outbox.clear();
               environment.transport().close();
               environment.scheduler().close();
             });
@@ -151,6 +152,7 @@ final class Dispatcher implements Transport.Listener {
       }
       Call call = calls.get(response.getRequestId() >>> SEND_COUNT_BITS);
       if (call != null) {
+        router.recordBatchDelay(node, response.getBatchDelayMicros(), nowNanos);
         handleResponse(call, response, node);
         detector.refreshMap(node, nowNanos);
       } else if (response.getRequestId() >>> SEND_COUNT_BITS == 0) {
@@ -245,7 +247,7 @@ final class Dispatcher implements Transport.Listener {
       completeCall(call, Responses.createRefusal(RefusalCode.WRONG_CLUSTER, clusterError));
       return;
     }
-    Node node = router.chooseNode(call, null);
+    Node node = router.chooseFirstNode(call, nowNanos);
     if (node != null && node.window.shouldShed(node.callCount)) {
       completeCall(
           call,

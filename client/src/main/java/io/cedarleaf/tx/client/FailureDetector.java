@@ -61,6 +61,7 @@ final class FailureDetector {
         node.verified = binding.recordClusterId(node.endpoint, map.getClusterId(), nowNanos);
         if (node.verified) {
           router.updateMap(map);
+          router.updateLeaders(response.getLeadersList());
         } else {
           lastFailure = node.endpoint + " belongs to the other cluster " + map.getClusterId();
         }

@@ -11,6 +11,17 @@ final class Node {
   /** Requests to send at the end of the current scheduler task. */
   final List<ByteString> unsentRequests = new ArrayList<>();
 
+  /** The node's ID, once a cluster map has listed it. */
+  int id;
+
+  /** The least time between two batches that the node has asked for. */
+  long batchDelayNanos;
+
+  /** When the node last answered a call, and so named its delay. */
+  long batchDelayTimeNanos;
+
+  long batchSentNanos;
+
   /** Whether the node has shown that it belongs to the cluster. */
   boolean verified;
 

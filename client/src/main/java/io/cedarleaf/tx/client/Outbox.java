@@ -4,13 +4,20 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Collects the serialized requests of one scheduler task into one batch for each node. */
+/**
+ * Collects the serialized requests of one scheduler task into one batch for each node. For a node
+ * that has asked for a delay between batches, it collects those of that time.
+ */
 final class Outbox {
-  private final Transport transport;
-  private final List<Node> nodesToFlush = new ArrayList<>();
+  /** A batch goes this much early rather than have a timer of its own. */
+  private static final long TIMER_SLACK_NANOS = 500_000;
 
-  Outbox(Transport transport) {
-    this.transport = transport;
+  private final ClientEnvironment environment;
+  private final List<Node> nodesToFlush = new ArrayList<>();
+  private boolean timerScheduled;
+
+  Outbox(ClientEnvironment environment) {
+    this.environment = environment;
   }
 
   void addRequest(Node node, ByteString request) {
@@ -20,11 +27,35 @@ final class Outbox {
     node.unsentRequests.add(request);
   }
 
+  /** Sends the batches that are due, and schedules the others. */
   void flush() {
-    for (Node node : nodesToFlush) {
-      transport.sendSerialized(node.endpoint, List.copyOf(node.unsentRequests));
-      node.unsentRequests.clear();
+    if (nodesToFlush.isEmpty()) {
+      return;
     }
+    long nowNanos = environment.clock().getNanoTime();
+    for (Node node : nodesToFlush) {
+      if (node.batchDelayNanos == 0
+          || nowNanos - node.batchSentNanos >= node.batchDelayNanos - TIMER_SLACK_NANOS) {
+        environment.transport().sendSerialized(node.endpoint, List.copyOf(node.unsentRequests));
+        node.unsentRequests.clear();
+        node.batchSentNanos = nowNanos;
+      }
+    }
+    nodesToFlush.removeIf(node -> node.unsentRequests.isEmpty());
+    if (!nodesToFlush.isEmpty() && !timerScheduled) {
+      timerScheduled = true;
+      environment.scheduler().schedule(2 * TIMER_SLACK_NANOS, this::runTimer);
+    }
+  }
+
+  /** Drops the unsent requests. */
+  void clear() {
+    nodesToFlush.forEach(node -> node.unsentRequests.clear());
     nodesToFlush.clear();
+  }
+
+  private void runTimer() {
+    timerScheduled = false;
+    flush();
   }
 }

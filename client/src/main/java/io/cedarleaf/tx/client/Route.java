@@ -30,6 +30,9 @@ final class Route {
   /** The presumed leader is first. */
   final List<Node> replicas = new ArrayList<>();
 
+  /** The term of the newest leader that a cluster map has named. */
+  long term;
+
   private final int shard;
   private @Nullable Node lastServer;
 

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.client;
 
+import io.cedarleaf.tx.api.NodeGrid;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.LeaderHint;
@@ -13,10 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a node for each request, from the cluster map, leader hints and node availability. */
 final class Router {
+  private static final long MAX_BATCH_NANOS = 25_000_000;
+
   private final Map<String, Node> nodesByEndpoint = new HashMap<>();
   private final Map<Integer, Node> nodesById = new TreeMap<>();
   private final List<Node> configuredNodes;
@@ -26,12 +30,16 @@ final class Router {
   private final List<Route> routes = new ArrayList<>();
   private List<Node> members = List.of();
   private int rotation;
+  private final int rowSelector;
+  private final EntryPolicy entryPolicy = new EntryPolicy();
+  private NodeGrid grid = new NodeGrid(map);
 
   /** Set when a search found no available node, so that a backlog does not repeat it per call. */
   private boolean exhausted;
 
   /** prober is given each unavailable node that would otherwise have been chosen. */
-  Router(List<String> endpoints, Consumer<Node> prober) {
+  Router(List<String> endpoints, Consumer<Node> prober, RandomGenerator random) {
+    rowSelector = random.nextInt(Integer.MAX_VALUE);
     this.prober = prober;
     configuredNodes = endpoints.stream().map(this::getNode).toList();
   }
@@ -78,10 +86,13 @@ final class Router {
   void updateMap(ClusterMap newMap) {
     if (routes.isEmpty() || newMap.getVersion() > map.getVersion()) {
       map = newMap;
+      grid = new NodeGrid(map);
       nodesById.clear();
       for (NodeDescriptor descriptor : map.getNodesList()) {
         if (descriptor.getState() != MemberState.DECOMMISSIONED) {
-          nodesById.put(descriptor.getNodeId(), getNode(descriptor.getClientAddress()));
+          Node node = getNode(descriptor.getClientAddress());
+          node.id = descriptor.getNodeId();
+          nodesById.put(node.id, node);
         }
       }
       members = List.copyOf(nodesById.values());
@@ -110,6 +121,50 @@ final class Router {
     boolean listed = route.replicas.contains(leader);
     route.setLeader(leader);
     return listed;
+  }
+
+  /** Adopts those of the leaders that came with a cluster map which are newer than the last. */
+  void updateLeaders(List<LeaderHint> leaders) {
+    for (LeaderHint hint : leaders) {
+      Node leader = nodesById.get(hint.getNodeId());
+      if (leader != null && hint.getShard() >= 0 && hint.getShard() < routes.size()) {
+        Route route = routes.get(hint.getShard());
+        if (hint.getTerm() > route.term && route.replicas.contains(leader)) {
+          route.term = hint.getTerm();
+          // Otherwise the next call would skip the leader for its predecessor, which may be down.
+          if (!leader.available && route.replicas.stream().anyMatch(node -> node.available)) {
+            prober.accept(leader);
+          }
+          route.setLeader(leader);
+        }
+      }
+    }
+  }
+
+  /** Takes note of the delay between batches that a response from node has asked for. */
+  void recordBatchDelay(Node node, int delayMicros, long nowNanos) {
+    node.batchDelayNanos = Math.min(Integer.toUnsignedLong(delayMicros) * 1_000, MAX_BATCH_NANOS);
+    node.batchDelayTimeNanos = nowNanos;
+    entryPolicy.recordResponse(node.batchDelayNanos, grid, nowNanos);
+  }
+
+  /** Returns the node for the first send of call, or null if there is none. */
+  @Nullable Node chooseFirstNode(Call call, long nowNanos) {
+    Route route = getRoute(call);
+    if (route != null
+        && !route.replicas.isEmpty()
+        && entryPolicy.usesRow(route.replicas.get(0), nowNanos)) {
+      int leaderId = route.replicas.get(0).id;
+      // Only full rows have a node in every column.
+      int row = rowSelector % Math.max(1, grid.getNodeCount() / grid.getColumnCount());
+      Node entry = nodesById.get(grid.getNodeId(row, grid.getColumn(leaderId)));
+      if (entry != null && entry.available) {
+        return entry;
+      } else if (entry != null) {
+        prober.accept(entry);
+      }
+    }
+    return chooseNode(call, null);
   }
 
   /** Takes note that node served call, by forwarding it if hasHint is set. */

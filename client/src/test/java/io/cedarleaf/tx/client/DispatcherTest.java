@@ -53,6 +53,20 @@ class DispatcherTest {
   }
 
   @Test
+  void spacesBatchesByTheDelayThatTheNodeRequests() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> COMMITTED.toBuilder().setBatchDelayMicros(10_000).build();
+    assertThat(client.commit(ID, STEPS)).isNotDone();
+    cluster.advanceMillis(4);
+    var commit = client.commit(ID, STEPS);
+    cluster.advanceMillis(4);
+    assertThat(cluster.sends).hasSize(1);
+
+    cluster.advanceMillis(8);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
   void putsHomeOnHotCounterForFiveSeconds() {
     var client = cluster.createConnectedClient();
     int hotSlot = Sharding.getSlot("hot");

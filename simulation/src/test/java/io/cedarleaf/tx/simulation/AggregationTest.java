@@ -41,6 +41,7 @@ final class AggregationTest extends ScriptedTest {
     sendSaves(1_000);
 
     Set<List<Integer>> distantLinks = new HashSet<>();
+    Set<Integer> entryIds = new HashSet<>();
     cluster
         .getNetwork()
         .setFrameObserver(
@@ -50,9 +51,21 @@ final class AggregationTest extends ScriptedTest {
                 distantLinks.add(List.of(sourceId, targetId));
               }
             });
+    MessageRule observer =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                envelope -> {
+                  if (envelope.message() instanceof Request request && request.hasCommit()) {
+                    entryIds.add(envelope.targetId());
+                  }
+                  return false;
+                });
     sendSaves(100);
+    observer.stop();
     // Of 900. Replication and timestamps keep their direct links.
     assertThat(distantLinks).hasSizeLessThan(300);
+    assertThat(entryIds).hasSize(grid.getColumnCount());
 
     cluster.getNode(20).cutPower();
     cluster.getNetwork().cutLink(grid.getNodeId(1, 1), grid.getNodeId(1, 4));

@@ -38,6 +38,14 @@ final class LeaderAnnouncementTest extends ScriptedTest {
     }
   }
 
+  @Test
+  void tellsClientWithItsNextClusterMap() {
+    commitAdd(0);
+    cluster.runFor(Duration.ofMillis(50));
+
+    assertCommitsPromptly(client.execute(createAdd(SHARD)));
+  }
+
   private void assertCommitsPromptly(CompletableFuture<Response> response) {
     assertThat(cluster.runUntil(response::isDone, COMMIT_TIMEOUT)).isTrue();
     assertCommitted(response.join());

@@ -84,6 +84,11 @@ final class LoopTransactionEnvironment implements Environment {
   }
 
   @Override
+  public int getBatchDelayMicros() {
+    return outbox.getIntervalMicros();
+  }
+
+  @Override
   public long getEpochMicros() {
     return environment.getEpochMicros();
   }

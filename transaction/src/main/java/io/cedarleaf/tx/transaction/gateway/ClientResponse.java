@@ -32,6 +32,7 @@ public final class ClientResponse {
   private int hintShard = NO_HINT;
   private int hintNodeId;
   private int hotSlot = Sharding.NO_SLOT;
+  private int batchDelayMicros;
   private Response message = Response.getDefaultInstance();
   private long commitTimestamp;
   private @Nullable DirectBuffer readResult;
@@ -68,6 +69,9 @@ public final class ClientResponse {
     if (hotSlot != Sharding.NO_SLOT) {
       size += computeVarintSize(Response.HOT_SLOT_FIELD_NUMBER, hotSlot);
     }
+    if (batchDelayMicros != 0) {
+      size += computeVarintSize(Response.BATCH_DELAY_MICROS_FIELD_NUMBER, batchDelayMicros);
+    }
     if (commitTimestamp != 0) {
       return size + computeDelimitedSize(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
     }
@@ -88,6 +92,9 @@ public final class ClientResponse {
     }
     if (hotSlot != Sharding.NO_SLOT) {
       writer.writeVarint(Response.HOT_SLOT_FIELD_NUMBER, hotSlot);
+    }
+    if (batchDelayMicros != 0) {
+      writer.writeVarint(Response.BATCH_DELAY_MICROS_FIELD_NUMBER, batchDelayMicros);
     }
     if (commitTimestamp != 0) {
       writer.beginDelimited(Response.OUTCOME_FIELD_NUMBER, getOutcomeSize());
@@ -145,6 +152,10 @@ public final class ClientResponse {
   ClientResponse setHotSlot(int slot) {
     hotSlot = slot;
     return this;
+  }
+
+  void setBatchDelayMicros(int delayMicros) {
+    batchDelayMicros = delayMicros;
   }
 
   void setLeaderHint(int shard, int nodeId) {

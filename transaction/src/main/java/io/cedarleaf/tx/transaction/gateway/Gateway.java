@@ -66,7 +66,10 @@ public final class Gateway {
                 .setVersion(map.getVersion())
                 .build();
       }
-      answerAtOnce(request, sink, Response.newBuilder().setClusterMap(map));
+      answerAtOnce(
+          request,
+          sink,
+          Response.newBuilder().setClusterMap(map).addAllLeaders(router.listMovedLeaders()));
       return;
     }
     admission.addRequest(new ClientRequest(context, this, request, sink));
@@ -136,6 +139,7 @@ public final class Gateway {
   }
 
   void sendResponse(ResponseSink sink, ClientResponse response) {
+    response.setBatchDelayMicros(context.environment.getBatchDelayMicros());
     sink.acceptResponse(response);
     response.clearBody();
   }

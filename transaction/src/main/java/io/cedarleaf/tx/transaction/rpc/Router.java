@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Empty;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -129,6 +130,21 @@ public final class Router {
     if (term > route.term) {
       setLeader(route, leaderId, term);
     }
+  }
+
+  /** Returns the known leaders that are not the preferred ones. */
+  public List<LeaderHint> listMovedLeaders() {
+    return routes.stream()
+        .filter(route -> route.leaderId != context.map.getShards(route.shard).getNodeIds(0))
+        .filter(route -> route.term > 0 && route.serving)
+        .map(
+            route ->
+                LeaderHint.newBuilder()
+                    .setShard(route.shard)
+                    .setNodeId(route.leaderId)
+                    .setTerm(route.term)
+                    .build())
+        .toList();
   }
 
   /** Starts to search for the next leader of each shard that nodeId led. */

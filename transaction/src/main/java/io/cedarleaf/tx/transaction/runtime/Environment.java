@@ -39,6 +39,11 @@ public interface Environment {
   /** Reports, for monitoring only, that a commit has spent durationNanos in stage. */
   default void recordStage(CommitStage stage, long durationNanos) {}
 
+  /** Returns the least time that the loop asks for between the packets of one sender. */
+  default int getBatchDelayMicros() {
+    return 0;
+  }
+
   /** Returns wall time, which may jump. */
   long getEpochMicros();
 

@@ -59,6 +59,12 @@ final class SimulateScaleCommand implements Callable<Integer> {
   private int roundTripMicros = 2_000;
 
   @Option(
+      names = "--packet-micros",
+      paramLabel = "MICROS",
+      description = "The CPU time to send or receive a packet. With 0, nothing takes CPU time.")
+  private int packetMicros;
+
+  @Option(
       names = "--faults",
       description = "Also restart the oracle's machine, then destroy 5%% of the nodes and rebuild.")
   private boolean withFaults;
@@ -89,7 +95,8 @@ final class SimulateScaleCommand implements Callable<Integer> {
           Duration.ofMillis(phaseMillis),
           Duration.ofNanos(roundTripMicros * 1_000L),
           withFaults,
-          seed);
+          seed,
+          Duration.ofNanos(packetMicros * 1_000L));
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(command.commandLine(), exception.getMessage(), exception);
     }

@@ -26,6 +26,10 @@ final class SaveGenerator {
   private static final double VIRAL_FRACTION = 0.125;
   private static final double NOTE_READ_FRACTION = 0.7;
   private static final double SNAPSHOT_READ_FRACTION = 0.15;
+
+  /** Above this rate, the viral counter's adds and reads grow no further. */
+  private static final double PEAK_SAVE_RATE = 40_000;
+
   private static final Key VIRAL_KEY = Steps.key("citation/viral", "");
 
   /** The results of the requests of one kind that started during one interval. */
@@ -118,7 +122,7 @@ final class SaveGenerator {
     var note = ByteString.copyFromUtf8(Strings.padEnd(text, NOTE_BYTES, ' '));
     // A log-uniform rank approximates Zipf's law with an exponent of 1.
     Key counterKey =
-        random.nextDouble() < VIRAL_FRACTION
+        random.nextDouble() < VIRAL_FRACTION * getViralScale()
             ? VIRAL_KEY
             : Steps.key("citation/" + (int) StrictMath.pow(COUNTER_COUNT, random.nextDouble()), "");
     return Request.newBuilder()
@@ -133,7 +137,7 @@ final class SaveGenerator {
 
   private Request createRead() {
     int user = random.nextInt(userCount + 1);
-    double choice = random.nextDouble();
+    double choice = 1 - (1 - random.nextDouble()) / getViralScale();
     List<Key> keys =
         choice < NOTE_READ_FRACTION
             ? List.of(getNoteKey(user))
@@ -141,6 +145,10 @@ final class SaveGenerator {
                 ? List.of(getNoteKey(user), getLogKey(user), VIRAL_KEY)
                 : List.of(VIRAL_KEY);
     return Request.newBuilder().setRead(ReadRequest.newBuilder().addAllKeys(keys)).build();
+  }
+
+  private double getViralScale() {
+    return Math.min(1, PEAK_SAVE_RATE / options.saveRate());
   }
 
   private static Key getNoteKey(int user) {

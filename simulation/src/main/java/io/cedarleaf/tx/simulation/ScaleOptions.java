@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param saveRate saves per second, over all clients
  * @param duration of the measured part of each phase with load
  * @param withFaults adds the loss of one machine, the loss of 5% of the nodes, and their rebuild
+ * @param packetCost the CPU time to send or receive a packet; if zero, nothing takes CPU time
  */
 public record ScaleOptions(
     int nodeCount,
@@ -23,7 +24,36 @@ public record ScaleOptions(
     Duration duration,
     Duration roundTripTime,
     boolean withFaults,
-    long seed) {
+    long seed,
+    Duration packetCost) {
+  /** Creates options without any CPU cost. */
+  public ScaleOptions(
+      int nodeCount,
+      int shardCount,
+      int loopCount,
+      int nodesPerMachine,
+      int clientCount,
+      int saveRate,
+      int readsPerSave,
+      Duration duration,
+      Duration roundTripTime,
+      boolean withFaults,
+      long seed) {
+    this(
+        nodeCount,
+        shardCount,
+        loopCount,
+        nodesPerMachine,
+        clientCount,
+        saveRate,
+        readsPerSave,
+        duration,
+        roundTripTime,
+        withFaults,
+        seed,
+        Duration.ZERO);
+  }
+
   public ScaleOptions {
     checkRange("nodeCount", nodeCount, 3, 4_000);
     checkRange("shardCount", shardCount, 1, 16_384);
@@ -38,6 +68,7 @@ public record ScaleOptions(
     checkRange("readsPerSave", readsPerSave, 0, 100);
     checkRange("duration in milliseconds", duration.toMillis(), 1, 600_000);
     checkRange("roundTripTime in microseconds", roundTripTime.toNanos() / 1_000, 10, 100_000);
+    checkRange("packetCost in microseconds", packetCost.toNanos() / 1_000, 0, 1_000);
   }
 
   private static void checkRange(String name, long value, long min, long max) {

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures a large cluster with the production placement and options: its formation, its traffic
- * when idle and under load, and the loss of nodes. CPU time is not simulated, so the result has
- * counts of frames and the latencies of an unsaturated cluster.
+ * when idle and under load, and the loss of nodes. Without a packet cost no CPU time is simulated,
+ * and the result has counts of frames and the latencies of an unsaturated cluster.
  */
 public final class ScaleSimulation {
   private static final int ZONE_COUNT = 3;
@@ -40,6 +40,9 @@ public final class ScaleSimulation {
 
   /** Lets the concurrency limit of a hot shard's loop grow. */
   private static final Duration WARM_UP_TIME = Duration.ofMillis(400);
+
+  /** Also lets nodes and clients find their delays, and work off the backlog of that time. */
+  private static final Duration METERED_WARM_UP_TIME = Duration.ofSeconds(2);
 
   /** Replaces the default of five minutes. */
   private static final Duration REBUILD_DELAY = Duration.ofSeconds(5);
@@ -92,6 +95,12 @@ public final class ScaleSimulation {
     cluster.waitUntilReady();
     long formationMillis = cluster.getEvents().getNowNanos() / 1_000_000;
     cluster.runFor(SETTLING_TIME);
+    if (options.packetCost().isPositive()) {
+      for (SimulatedNode node : cluster.getNodes()) {
+        node.setCpuCostFactor(1);
+        node.setPacketCost(options.packetCost());
+      }
+    }
     List<Phase> phases = new ArrayList<>();
     phases.add(runIdlePhase("idle", () -> cluster.runFor(IDLE_TIME)));
     phases.add(runLoadPhase("load", () -> {}));
@@ -103,6 +112,7 @@ public final class ScaleSimulation {
       cluster.runFor(SETTLING_TIME);
       List<SimulatedNode> zoneNodes = listOracleZoneNodes();
       phases.add(runLoadPhase("zone-loss", () -> zoneNodes.forEach(SimulatedNode::destroy)));
+      phases.add(runLoadPhase("after-loss", () -> {}));
       phases.add(runIdlePhase("rebuild", this::waitUntilRebuilt));
     }
     progress.accept("verification");
@@ -119,9 +129,10 @@ public final class ScaleSimulation {
   private Phase runLoadPhase(String name, Runnable injectFault) {
     progress.accept(name);
     generator.setSamples(new Sample(), new Sample());
+    Duration warmUpTime = options.packetCost().isZero() ? WARM_UP_TIME : METERED_WARM_UP_TIME;
     generator.generateUntil(
-        cluster.getEvents().getNowNanos() + WARM_UP_TIME.plus(options.duration()).toNanos());
-    cluster.runFor(WARM_UP_TIME);
+        cluster.getEvents().getNowNanos() + warmUpTime.plus(options.duration()).toNanos());
+    cluster.runFor(warmUpTime);
     var saves = new Sample();
     var reads = new Sample();
     generator.setSamples(saves, reads);

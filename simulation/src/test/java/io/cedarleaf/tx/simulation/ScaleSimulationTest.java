@@ -22,8 +22,10 @@ final class ScaleSimulationTest {
     assertThat(report.verifiedSaveCount()).isGreaterThan(1_500);
     assertThat(report.phases())
         .extracting(Phase::name)
-        .containsExactly("idle", "load", "machine-loss", "zone-loss", "rebuild");
+        .containsExactly("idle", "load", "machine-loss", "zone-loss", "after-loss", "rebuild");
     assertThat(report.phases().get(1).saves().p99Millis()).isLessThan(25);
+    assertThat(report.phases().get(4).saves().p99Millis())
+        .isLessThan(2 * report.phases().get(1).saves().p99Millis());
     for (Phase phase : report.phases()) {
       assertThat(phase.saves().failedCount() + phase.reads().failedCount()).isZero();
       assertThat(phase.saves().maxMillis()).isLessThan(1_500);

@@ -309,7 +309,9 @@ public final class Simulation {
 
   /** Gets the status of every transaction and reads every key, without overloading a node. */
   private void readEverything(CedartxClient client) {
-    int concurrency = Math.min(64, cluster.getConfig().options().transactions().maxRequestCount());
+    // Requests that wait for credits may fill only three quarters of a loop's limit.
+    int maxRequestCount = cluster.getConfig().options().transactions().maxRequestCount();
+    int concurrency = Math.min(64, maxRequestCount - maxRequestCount / 4);
     cluster.waitFor(
         FinalPhase.completeHistory(cluster.getHistory(), client, scheduler, concurrency));
   }

@@ -114,7 +114,7 @@ public final class Sharding {
   }
 
   /** Returns whether nodeId holds a replica of group that no move is adding or removing. */
-  public static boolean isStaying(ClusterMap map, int group, int nodeId) {
+  public static boolean isRetainedByMove(ClusterMap map, int group, int nodeId) {
     return getPlacement(map, group).getNodeIdsList().contains(nodeId)
         && getTargetNodes(map, group).contains(nodeId);
   }

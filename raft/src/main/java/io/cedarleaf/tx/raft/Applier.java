@@ -1,7 +1,12 @@
 package io.cedarleaf.tx.raft;
 
 import static com.google.common.base.Preconditions.checkState;
-import static com.google.common.base.Verify.verifyNotNull;
+
+import io.cedarleaf.tx.raft.StoreState.Damaged;
+import io.cedarleaf.tx.raft.StoreState.Erased;
+import io.cedarleaf.tx.raft.StoreState.Failing;
+import io.cedarleaf.tx.raft.StoreState.Installing;
+import io.cedarleaf.tx.raft.StoreState.Intact;
 
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +16,13 @@ final class Applier {
   private final RaftLog log;
   private final LogReader reader;
   private long appliedIndex;
-  private boolean storeErased;
-  private boolean storeDamaged;
-  private @Nullable SnapshotMetadata pendingSnapshot;
+  private StoreState store;
 
   Applier(RaftLog log, int nodeId, long checkpointIndex) {
     this.log = log;
     reader = new LogReader(log, nodeId);
     appliedIndex = checkpointIndex;
-    storeErased = checkpointIndex < log.getBaseIndex();
+    store = checkpointIndex < log.getBaseIndex() ? new Erased("") : new Intact();
   }
 
   LogReader getReader() {
@@ -30,13 +33,16 @@ final class Applier {
     return appliedIndex;
   }
 
-  /** Returns whether only a snapshot can make the store usable again. */
-  boolean isStoreErased() {
-    return storeErased;
+  StoreState getStoreState() {
+    return store;
+  }
+
+  boolean needsSnapshot() {
+    return store.needsSnapshot();
   }
 
   SnapshotMetadata getAppliedMetadata() {
-    checkState(!storeErased, "the store is erased, so it has no position in the log");
+    checkState(!needsSnapshot(), "store=%s has no position in the log", store);
     return SnapshotMetadata.newBuilder()
         .setIndex(appliedIndex)
         .setTerm(log.getTermAt(appliedIndex))
@@ -62,45 +68,45 @@ final class Applier {
   boolean beginInstall(SnapshotMetadata metadata) {
     long index = metadata.getIndex();
     boolean useful =
-        log.containsEntry(index, metadata.getTerm()) ? storeErased : index > log.getCommitIndex();
-    if (pendingSnapshot != null || !useful) {
+        log.containsEntry(index, metadata.getTerm()) ? needsSnapshot() : index > log.getCommitIndex();
+    if (store instanceof Installing || !useful) {
       return false;
     }
-    pendingSnapshot = metadata;
-    storeErased = true;
+    store = new Installing(metadata, store.damage());
     return true;
   }
 
   void finishInstall() {
-    SnapshotMetadata metadata = takePendingSnapshot();
+    SnapshotMetadata metadata = requireInstall().snapshot();
     log.restoreCheckpoint(metadata);
     appliedIndex = metadata.getIndex();
-    storeErased = false;
-    storeDamaged = false;
+    store = new Intact();
   }
 
   void abortInstall() {
-    takePendingSnapshot();
+    store = new Erased(requireInstall().damage());
     appliedIndex = 0;
   }
 
-  void markStoreDamaged() {
-    storeDamaged = true;
-    storeErased = true;
+  void markStoreFailing(String cause) {
+    checkState(store instanceof Intact, "store=%s is not intact", store);
+    store = new Failing(cause);
+  }
+
+  void markStoreDamaged(String cause) {
+    checkState(!(store instanceof Installing), "an install is replacing the store");
+    store = new Damaged(cause);
     appliedIndex = 0;
   }
 
-  boolean isStoreDamaged() {
-    return storeDamaged;
-  }
-
-  private SnapshotMetadata takePendingSnapshot() {
-    SnapshotMetadata metadata = verifyNotNull(pendingSnapshot, "no snapshot is being installed");
-    pendingSnapshot = null;
-    return metadata;
+  private Installing requireInstall() {
+    if (store instanceof Installing installing) {
+      return installing;
+    }
+    throw new IllegalStateException("store=%s is installing no snapshot".formatted(store));
   }
 
   private boolean hasUnappliedEntry() {
-    return !storeErased && appliedIndex < log.getCommitIndex();
+    return !needsSnapshot() && appliedIndex < log.getCommitIndex();
   }
 }

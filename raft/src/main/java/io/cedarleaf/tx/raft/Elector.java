@@ -172,10 +172,10 @@ final class Elector {
   /** Handles a request of the current term. A refusal is not answered. */
   void handleVoteRequest(RaftMessage message) {
     VoteRequest request = message.getControl().getVoteRequest();
-    state.admission.observeVoteRequest(request);
+    state.voter.observeVoteRequest(request);
     int candidateId = message.getSourceId();
     int logOrder = state.log.compareWith(request.getLastPosition());
-    if (logOrder > 0 && !canGiveUpEntries(request.getLastPosition())) {
+    if (logOrder > 0 && !canDiscardUncommittedEntries(request.getLastPosition())) {
       if (request.getPreVote() && election == null) {
         // The candidate also misses a leader, and this replica is the better choice. That holds
         // even if it is no voter by its own membership: its refusal may block every other
@@ -188,9 +188,9 @@ final class Elector {
       // This replica may have been removed and added again, and then holds less than it once did.
       return;
     }
-    state.admission.detectLostLog(request);
+    state.voter.detectLostLog(request);
     if (request.getPreVote()) {
-      boolean isRecovering = state.admission.isRecovering();
+      boolean isRecovering = state.voter.isRecovering();
       boolean candidateHasPriority =
           isRecovering != message.isRecovering()
               ? isRecovering
@@ -216,8 +216,8 @@ final class Elector {
    * A damaged replica cannot lead, so its refusal could block the group. It gives up the entries
    * that it does not know to be committed, which makes it a lost disk.
    */
-  private boolean canGiveUpEntries(LogPosition candidatePosition) {
-    return state.applier.isStoreDamaged()
+  private boolean canDiscardUncommittedEntries(LogPosition candidatePosition) {
+    return state.applier.needsSnapshot() && state.applier.getStoreState().isDamaged()
         && RaftLog.comparePositions(
                 candidatePosition, state.log.getPosition(state.log.getCommitIndex()))
             >= 0;
@@ -242,7 +242,7 @@ final class Elector {
   }
 
   private boolean canCampaign() {
-    return !state.applier.isStoreErased() && !state.isDiskStalled() && state.hasCommittedEntry();
+    return !state.applier.needsSnapshot() && !state.isDiskStalled() && state.hasCommittedEntry();
   }
 
   private void resetDeadline() {

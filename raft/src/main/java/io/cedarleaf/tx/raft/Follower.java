@@ -40,7 +40,7 @@ final class Follower {
       epoch = request.epoch();
       rejectionHint = null;
     }
-    if (state.applier.isStoreErased()) {
+    if (state.applier.needsSnapshot()) {
       // Entries would let this replica hold the only electable log while it is unable to lead.
       responseDue = true;
     } else if (log.containsEntry(request.previousIndex(), request.previousTerm())) {
@@ -59,7 +59,7 @@ final class Follower {
     if (!state.isHardStateDurable() || (!responseDue && durableMatchIndex == acknowledgedIndex)) {
       return;
     }
-    boolean needsSnapshot = state.applier.isStoreErased();
+    boolean needsSnapshot = state.applier.needsSnapshot();
     state
         .reserveAppendResponse(effects, leaderId)
         .matchIndex(durableMatchIndex)
@@ -81,7 +81,7 @@ final class Follower {
       if (log.containsEntry(index, entries.term())) {
         continue;
       }
-      if (state.admission.isRecovering() && index <= log.getCommitIndex()) {
+      if (state.voter.isRecovering() && index <= log.getCommitIndex()) {
         // The checkpoint is newer than the stored term, and this leader is deposed.
         return;
       }

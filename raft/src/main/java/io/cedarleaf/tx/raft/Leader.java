@@ -162,14 +162,14 @@ final class Leader {
         log.getCommitIndex() >= firstIndex
             && log.isMembershipCommitted()
             && !state.getVoterIds().contains(state.nodeId);
-    boolean mustLeave = removed || state.isDiskStalled();
+    boolean mustStepDown = removed || state.isDiskStalled();
     if (transferTargetId != RaftReplica.NO_NODE && state.nowTick >= transferDeadlineTick) {
       transferTargetId = RaftReplica.NO_NODE;
-      if (mustLeave) {
+      if (mustStepDown) {
         return false;
       }
     }
-    if (mustLeave && transferTargetId == RaftReplica.NO_NODE) {
+    if (mustStepDown && transferTargetId == RaftReplica.NO_NODE) {
       // If every disk is slow, another leader would be no better.
       boolean transferring = transferToVoterAbove(removed ? 0 : log.getDurableIndex());
       if (removed && !transferring) {

@@ -24,7 +24,7 @@ public final class RaftReplica {
   private final ReplicaState state;
   private final RaftLog log;
   private final Applier applier;
-  private final Admission admission;
+  private final VoterTracker voter;
   private final Elector elector;
   private boolean hasKnownLeader;
   private @Nullable Leader leader;
@@ -42,7 +42,7 @@ public final class RaftReplica {
     state = new ReplicaState(group, nodeId, random.nextLong() | 1, options, stored, pool);
     log = state.log;
     applier = state.applier;
-    admission = state.admission;
+    voter = state.voter;
     elector = new Elector(state, random);
     announceStart();
     elector.shortenElectionTimeout();
@@ -79,12 +79,12 @@ public final class RaftReplica {
   public void receive(RaftMessage message) {
     if (message.getControl().hasSupersededNotice()
         && message.getControl().getSupersededNotice().getNonce() == state.nonce) {
-      admission.markSuperseded();
+      voter.markSuperseded();
     }
     if (isSuperseded()) {
       return;
     }
-    if (admission.isSenderSuperseded(message)) {
+    if (voter.isSenderSuperseded(message)) {
       if (!message.getControl().hasSupersededNotice()) {
         state.queueSupersededNotice(message);
       }
@@ -119,7 +119,7 @@ public final class RaftReplica {
 
   /** Emits the pending effects. Call it at the end of each turn that called any mutator. */
   public void flush(RaftEffects effects) {
-    admission.update();
+    voter.update();
     if (isSuperseded()) {
       return;
     }
@@ -252,7 +252,7 @@ public final class RaftReplica {
    */
   public void reportLostData() {
     checkState(isRecovering(), "nodeId=%s has already recovered", state.nodeId);
-    admission.markLost();
+    voter.markLost();
   }
 
   /**
@@ -260,12 +260,12 @@ public final class RaftReplica {
    * then names another of its processes.
    */
   public void reportAddedEmpty() {
-    admission.markAddedEmpty();
+    voter.markAddedEmpty();
   }
 
   /** Returns whether this replica was reported lost, and has not recovered since. */
   public boolean isLost() {
-    return admission.isLost();
+    return voter.isLost();
   }
 
   /** Returns the voters that are lost according to their last message, this replica included. */
@@ -279,24 +279,28 @@ public final class RaftReplica {
         && Quorum.couldHaveCommitted(state.getElectionMembership(), this::isLostNode);
   }
 
+  /** Returns whether this replica is lost, damaged, or an erased sole voter. */
+  public boolean lacksData() {
+    // An interrupted snapshot install costs neither entries nor votes, and a leader repeats it.
+    return isLost()
+        || getStoreState().isDamaged()
+        || (applier.needsSnapshot() && state.getVoterIds().equals(List.of(state.nodeId)));
+  }
+
   /**
    * Declares that this replica's disk is current and that no other process has its node ID, so that
    * it counts before it is admitted. That has no effect while it has a leader, which admits it.
-   * Returns false, and changes nothing, if the replica is lost, damaged, or an erased sole voter,
+   * Returns false, and changes nothing, if {@link #lacksData},
    * unless acceptDataLoss is set. With it, a demoted replica also completes any half of the voters.
    */
   public boolean trustDisk(boolean acceptDataLoss) {
     if (!isRecovering() || getLeaderId() != NO_NODE) {
       return true;
     }
-    // An interrupted snapshot install costs neither entries nor votes, and a leader repeats it.
-    boolean lacksData =
-        applier.isStoreDamaged()
-            || (applier.isStoreErased() && state.getVoterIds().equals(List.of(state.nodeId)));
-    if ((isLost() || lacksData) && !acceptDataLoss) {
+    if (lacksData() && !acceptDataLoss) {
       return false;
     }
-    admission.markTrusted(acceptDataLoss);
+    voter.markTrusted(acceptDataLoss);
     elector.shortenElectionTimeout();
     advanceRole();
     return true;
@@ -306,7 +310,7 @@ public final class RaftReplica {
   public void compactLog(long index) {
     checkArgument(
         index <= getCommitIndex(), "index=%s exceeds commitIndex=%s", index, getCommitIndex());
-    if (!applier.isStoreErased()) {
+    if (!applier.needsSnapshot()) {
       log.compactThrough(Math.min(index, getAppliedIndex()));
     }
   }
@@ -357,14 +361,30 @@ public final class RaftReplica {
   }
 
   /**
+   * Reports damage to the store of a leader that has begun a transfer. The caller applies no more
+   * entries, and calls {@link #reportStoreDamaged} once the transfer has had time to finish.
+   */
+  public void reportStoreFailing(String cause) {
+    applier.markStoreFailing(cause);
+  }
+
+  /**
    * Reports that the store is unusable. The log and votes stay, and a snapshot is requested. The
    * caller repeats this at every start until one is installed.
    */
-  public void reportStoreDamaged() {
-    applier.markStoreDamaged();
+  public void reportStoreDamaged(String cause) {
+    applier.markStoreDamaged(cause);
     if (follower == null || getLeaderId() == NO_NODE) {
       stepDown();
     }
+  }
+
+  public StoreState getStoreState() {
+    return applier.getStoreState();
+  }
+
+  VoterState getVoterState() {
+    return voter.getState();
   }
 
   /** Returns whether this replica leads. It may not yet have applied an entry of its term. */
@@ -383,12 +403,12 @@ public final class RaftReplica {
 
   /** Returns false while this process durably holds a committed membership that names it. */
   public boolean isRecovering() {
-    return admission.isRecovering();
+    return voter.isRecovering();
   }
 
   /** Returns whether another process was admitted in place of this one, which must then exit. */
   public boolean isSuperseded() {
-    return admission.isSuperseded();
+    return voter.isSuperseded();
   }
 
   /** Returns the nonce that identifies this process in memberships. */

@@ -53,7 +53,7 @@ final class ReplicatorSet {
   /** Returns the newest known process of memberId, which may be this node. */
   ReplicaProcess getProcess(int memberId) {
     Replicator replicator = getReplicator(memberId);
-    return replicator == null ? state.admission.getProcess() : replicator.getProcess();
+    return replicator == null ? state.voter.getProcess() : replicator.getProcess();
   }
 
   /** Returns whether nodeId is a voter whose newest known process does not count. */

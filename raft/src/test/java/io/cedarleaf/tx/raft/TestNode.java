@@ -62,7 +62,7 @@ final class TestNode implements RaftEffects {
   void damageStore() {
     disk.markedDamaged = true;
     disk.eraseStore();
-    runTurn(RaftReplica::reportStoreDamaged);
+    runTurn(raft -> raft.reportStoreDamaged("a checksum differs"));
   }
 
   void start() {
@@ -77,7 +77,7 @@ final class TestNode implements RaftEffects {
     stateHash = disk.checkpoint.stateHash();
     cluster.nodesByNonce.put(replica.getNonce(), this);
     if (disk.markedDamaged) {
-      replica.reportStoreDamaged();
+      replica.reportStoreDamaged("the disk is marked");
     }
     if (disk.markedLost) {
       replica.reportLostData();

@@ -243,7 +243,7 @@ public record ClusterStatus(
     int replicaCount = 0;
     for (int group = 0; group < groups.size(); group++) {
       replicaCount += Sharding.getReplicaNodes(map, group).contains(nodeId) ? 1 : 0;
-      if (Sharding.isStaying(map, group, nodeId)) {
+      if (Sharding.isRetainedByMove(map, group, nodeId)) {
         stayingGroups.add(group);
       }
     }

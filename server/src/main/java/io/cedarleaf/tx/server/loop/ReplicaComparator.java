@@ -222,7 +222,7 @@ final class ReplicaComparator {
     replica.markRaftChanged();
     // An earlier repair could copy the leader's own wrong rows, which would then have a majority.
     if (!verdict.hasNext() && verdict.getDivergedIdsList().contains(context.getNodeId())) {
-      replica.reportDamage("its data differs from that of a majority");
+      replica.getHealth().reportDamage("its data differs from that of a majority");
     }
   }
 

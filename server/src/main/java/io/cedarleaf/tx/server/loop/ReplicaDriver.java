@@ -2,37 +2,25 @@ package io.cedarleaf.tx.server.loop;
 
 import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
-import io.cedarleaf.tx.raft.EntryFetch;
 import io.cedarleaf.tx.raft.LogEntry;
-import io.cedarleaf.tx.raft.LogWrite;
-import io.cedarleaf.tx.raft.RaftEffects;
-import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.StoreState;
 import io.cedarleaf.tx.raft.StoredState;
-import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
-import io.cedarleaf.tx.raft.sbe.BodyType;
 import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
-import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
-import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects the Raft replica, the state machine and the store of one group. */
-final class ReplicaDriver implements ReplicatedLog, RaftEffects {
+final class ReplicaDriver implements ReplicatedLog {
   /** What the loop does for its replicas. */
   interface Host {
     /** Asks for advance and flush at the end of this turn. */
@@ -43,21 +31,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     void sendSnapshot(ReplicaDriver replica, int targetId, long term);
   }
 
-  private enum Phase {
-    /** The state machine is loading the store's checkpoint. */
-    RESTORING,
-    RUNNING,
-    /** The store is damaged. Its rows stay untouched until a verified snapshot is offered. */
-    DAMAGED,
-    /** The store holds no checkpoint, because an install is running or was aborted. */
-    ERASED
-  }
-
-  private static final Logger logger = LoggerFactory.getLogger(ReplicaDriver.class);
   private static final long NOT_LEADING = -1;
-
-  /** How long a damaged leader keeps sending its log to its successor. */
-  private static final long HANDOVER_NANOS = Duration.ofMillis(200).toNanos();
 
   private final int group;
   private final LoopContext context;
@@ -70,16 +44,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private final PeerReports peerReports = new PeerReports();
   private final ConfirmationQueue confirmations;
   private final ComparisonState comparison;
-  private final Runnable finishWriteTask = this::finishWrite;
-
-  // For each write that awaits its sync: its ID, and its last index or 0.
-  private final LongArrayQueue pendingWriteIds = new LongArrayQueue();
-  private final LongArrayQueue pendingWriteIndexes = new LongArrayQueue();
-
-  private Phase phase = Phase.RESTORING;
-
-  /** The cause, from the report of damage until a snapshot has replaced the store; else empty. */
-  private String damage = "";
+  private final ReplicaIo io;
+  private final ReplicaHealth health;
 
   private long leadingTerm = NOT_LEADING;
 
@@ -89,8 +55,11 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   private @Nullable DiskShortage diskShortage;
 
   private long checkpointIndex;
-  private long durableIndex;
   private int demotedCount;
+
+  /** The state machine has loaded the store's checkpoint. */
+  private boolean restored;
+
   private boolean proposalRequested;
   private boolean awaitsRound;
   private boolean dirty;
@@ -122,7 +91,8 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     comparison = new ComparisonState(group, context, disk.getMarks());
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     checkpointIndex = checkpoint.getIndex();
-    durableIndex = raft.getLastIndex();
+    io = new ReplicaIo(this, context, disk, host);
+    health = new ReplicaHealth(this, context, disk);
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
   }
@@ -148,6 +118,10 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     return comparison;
   }
 
+  ReplicaHealth getHealth() {
+    return health;
+  }
+
   PeerReports getPeerReports() {
     return peerReports;
   }
@@ -158,58 +132,27 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   /** Returns the highest index that is both applied and durable here. */
   long getCompletedIndex() {
-    return phase == Phase.ERASED || isDamaged()
-        ? 0
-        : Math.min(durableIndex, raft.getAppliedIndex());
+    return isIntact() ? Math.min(io.getDurableIndex(), raft.getAppliedIndex()) : 0;
   }
 
   boolean isRunning() {
-    return phase == Phase.RUNNING && !closed;
+    return restored && isIntact() && !closed;
   }
 
-  boolean isErased() {
-    return phase == Phase.ERASED;
+  private boolean isIntact() {
+    return raft.getStoreState() instanceof StoreState.Intact;
   }
 
   boolean isDamaged() {
-    return !damage.isEmpty();
+    return raft.getStoreState().isDamaged();
   }
 
   boolean isQuarantined() {
     return comparison.quarantine.isActive();
   }
 
-  /** Returns whether this replica is quarantined, and knows of no other that could serve. */
-  boolean isInconsistent() {
-    return switch (comparison.quarantine.getReason()) {
-      case NONE, SUSPECTED -> false;
-      case OUTVOTED -> raft.isLeader() || getLeaderId() == RaftReplica.NO_NODE;
-      case INCONSISTENT -> true;
-    };
-  }
-
   boolean isBlockedByDataLoss() {
-    return raft.isBlockedByDataLoss()
-        || isInconsistent()
-        || (isDamaged() && getLeaderId() == RaftReplica.NO_NODE);
-  }
-
-  /** Stops using the store, and asks the leader for a snapshot. The log and the votes stay. */
-  void reportDamage(String cause) {
-    if (closed || phase == Phase.DAMAGED || phase == Phase.ERASED) {
-      return;
-    }
-    logger.warn("The replica of group {} is damaged, and waits for a snapshot: {}", group, cause);
-    context.countEvent(LoopEvent.REPLICA_DAMAGED);
-    phase = Phase.DAMAGED;
-    damage = cause;
-    disk.getMarks().addMark(group, Kind.DAMAGED, () -> {});
-    if (getVoterIds().stream().anyMatch(raft::transferLeadership)) {
-      markRaftChanged();
-      context.schedule(HANDOVER_NANOS, this::requestSnapshot);
-    } else {
-      requestSnapshot();
-    }
+    return health.isBlockedByDataLoss();
   }
 
   boolean isClosed() {
@@ -244,27 +187,11 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   }
 
   boolean isRestoring() {
-    return phase == Phase.RESTORING;
+    return !restored && isIntact();
   }
 
   ReplicaStatus getStatus() {
-    ReplicaStatus.Builder status =
-        ReplicaStatus.newBuilder()
-            .setGroup(group)
-            .setTerm(raft.getTerm())
-            .setLeaderId(raft.getLeaderId())
-            .setDiskSpace(disk.getSpaceMonitor().getSpace())
-            .setRecovering(raft.isRecovering())
-            .setLost(raft.isLost())
-            .setDamage(damage)
-            .setInconsistent(isInconsistent())
-            .setComparisonAgeMillis(comparison.getPassAgeMillis())
-            .setBlockedByDataLoss(isBlockedByDataLoss())
-            .setLastIndex(raft.getLastIndex())
-            .setCommitIndex(raft.getCommitIndex())
-            .setAppliedIndex(raft.getAppliedIndex())
-            .addAllVoterIds(getVoterIds())
-            .addAllDemotedIds(raft.getMembership().getDemotedIdsList());
+    ReplicaStatus.Builder status = health.createStatus();
     if (isRunning()) {
       stateMachine.fillStatus(status);
     }
@@ -292,11 +219,10 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
   }
 
   void restoreStateMachine() {
-    phase = Phase.RESTORING;
     stateMachine.restore(
         () -> {
-          if (phase == Phase.RESTORING) {
-            phase = Phase.RUNNING;
+          if (isRestoring()) {
+            restored = true;
             markDirty();
           }
         });
@@ -370,7 +296,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
       return;
     }
     boolean wasRecovering = raft.isRecovering();
-    raft.flush(this);
+    raft.flush(io);
     if (raft.isSuperseded()) {
       context.countEvent(LoopEvent.PROCESS_SUPERSEDED);
       throw new SupersededException(context.getNodeId(), group);
@@ -397,7 +323,7 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
    * Erases the store for a snapshot that Raft has accepted. Chunks may follow once callback runs.
    */
   void eraseStore(Runnable callback) {
-    phase = Phase.ERASED;
+    restored = false;
     checkpointIndex = 0;
     retention.reset(0, context.getNowNanos());
     disk.getMarks()
@@ -414,10 +340,9 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
 
   /** Continues from a snapshot that the store holds durably. */
   void finishInstall(SnapshotMetadata metadata) {
-    damage = "";
     comparison.reportRowsReplaced();
     checkpointIndex = metadata.getIndex();
-    durableIndex = metadata.getIndex();
+    io.reportSnapshotInstalled(metadata.getIndex());
     retention.reset(metadata.getIndex(), context.getNowNanos());
     raft.finishSnapshotInstall();
     markRaftChanged();
@@ -468,112 +393,11 @@ final class ReplicaDriver implements ReplicatedLog, RaftEffects {
     markDirty();
   }
 
-  @Override
-  public void sendMessage(RaftMessage message) {
-    DirectBuffer bytes = message.getBuffer();
-    reserveMessage(message.getTargetId(), BodyType.CONTROL, bytes.capacity())
-        .putBytes(0, bytes, 0, bytes.capacity());
-    if (message.getControl().hasSupersededNotice()) {
-      host.getOutbox().markToEachProcess(message.getTargetId());
-    }
-  }
-
-  @Override
-  public MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length) {
-    boolean canWait = bodyType == BodyType.APPEND_REQUEST && isOutsideQuorum(targetId);
-    Outbox.Urgency urgency = canWait ? Outbox.Urgency.NORMAL : Outbox.Urgency.IMMEDIATE;
-    return host.getOutbox().reserveRecord(targetId, RecordKind.RAFT, group, length, urgency);
-  }
-
-  @Override
-  public void writeLog(LogWrite write) {
-    pendingWriteIds.addLong(write.id());
-    pendingWriteIndexes.addLong(
-        write.entries().isEmpty() ? 0 : write.entries().getLast().getIndex());
-    disk.writeLog(group, write, finishWriteTask);
-  }
-
-  @Override
-  public void fetchEntries(EntryFetch fetch) {
-    context.countEvent(LoopEvent.LOG_FETCH);
-    CatchUpPacer pacer = disk.getCatchUpPacer();
-    if (pacer.isActive() && raft.isOutsideFastestQuorum(fetch.consumerId())) {
-      readEntries(
-          fetch,
-          Math.min(fetch.maxBytes(), CatchUpPacer.MAX_FETCH_BYTES),
-          entries ->
-              pacer.scheduleSend(
-                  entries.stream().mapToLong(Entry::getSerializedSize).sum(),
-                  () -> finishFetch(fetch, entries)));
-    } else {
-      readEntries(fetch, fetch.maxBytes(), entries -> finishFetch(fetch, entries));
-    }
-  }
-
-  @Override
-  public void sendSnapshot(int targetId, long term) {
-    host.sendSnapshot(this, targetId, term);
-  }
-
-  /**
-   * A slow follower may have the highest match index now, and still be last with the next entry.
-   */
-  private boolean isOutsideQuorum(int nodeId) {
-    int slowId = peerReports.getSlowNodeId();
-    return (slowId == RaftReplica.NO_NODE || slowId == nodeId)
-        && raft.isOutsideFastestQuorum(nodeId);
-  }
-
-  private void readEntries(EntryFetch fetch, int maxBytes, Consumer<List<Entry>> callback) {
-    disk.getLog().readEntries(group, fetch.firstIndex(), fetch.lastIndex(), maxBytes, callback);
-  }
-
-  private void finishFetch(EntryFetch fetch, List<Entry> entries) {
-    raft.reportFetched(fetch, entries);
-    if (entries.isEmpty()) {
-      handleDamagedEntry(fetch.firstIndex());
-    }
-    markRaftChanged();
-  }
-
-  private void finishWrite() {
-    long writeId = pendingWriteIds.removeLong();
-    long lastIndex = pendingWriteIndexes.removeLong();
-    if (raft.getMembership().getVoterIdsCount() == 1 && !closed) {
-      // No other replica would notice if recovery dropped this write.
-      disk.getLog().sealDurableFrames(group, () -> reportDurable(writeId, lastIndex));
-    } else {
-      reportDurable(writeId, lastIndex);
-    }
-  }
-
-  private void reportDurable(long writeId, long lastIndex) {
-    durableIndex = Math.max(durableIndex, lastIndex);
-    raft.reportDurable(writeId);
-    markRaftChanged();
-  }
-
   private void countDemotion(Membership applied) {
     if (leadingTerm != NOT_LEADING && applied.getDemotedIdsCount() > demotedCount) {
       context.countEvent(LoopEvent.VOTER_DEMOTED);
     }
     demotedCount = applied.getDemotedIdsCount();
-  }
-
-  private void requestSnapshot() {
-    if (phase == Phase.DAMAGED) {
-      raft.reportStoreDamaged();
-      markRaftChanged();
-    }
-  }
-
-  /** Raft sends a snapshot in place of an applied entry. Any other needs a snapshot from a peer. */
-  private void handleDamagedEntry(long index) {
-    String problem = "the log entry at index=%d of group=%d is damaged".formatted(index, group);
-    disk.reportLogDamage(problem);
-    if (index > raft.getAppliedIndex()) {
-      reportDamage(problem);
-    }
   }
 
   /** Rows can refer only to durable bytes of the log, and no client waits for a follower. */

@@ -129,7 +129,7 @@ public final class ReplicaMarks {
                   case NEW, ADDED, QUARANTINED, INCONSISTENT -> true;
                   case LOST -> replica.getRaft().isLost();
                   case DAMAGED -> replica.isDamaged();
-                  case ERASED -> replica.isErased();
+                  case ERASED -> replica.getRaft().getStoreState().isErased();
                 };
             if (!applies && hasMark(group, kind)) {
               removeMark(group, kind);

@@ -1,28 +1,22 @@
 package io.cedarleaf.tx.server.loop;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.raft.RaftReplica;
-import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.loop.ReplicaLoader.LoadedReplica;
 import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.storage.ReplicaStore;
-import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Creates and deletes the replicas of one loop, as the stored map says.
@@ -42,26 +36,17 @@ final class ReplicaSet {
     void reportLoaded();
   }
 
-  private static final Logger logger = LoggerFactory.getLogger(ReplicaSet.class);
-
   private final LoopContext context;
   private final LoopDisk disk;
   private final SnapshotReceiver snapshotReceiver;
   private final Host host;
   private final Map<Integer, ReplicaDriver> replicasByGroup;
-  private final Set<Integer> loadingGroups = new TreeSet<>();
-  private final Set<Integer> deletingGroups = new TreeSet<>();
+  private final ReplicaLoader loader;
+  private final ReplicaDeleter deleter;
 
-  /** The loadingGroups whose damaged store an operator has accepted. */
+  /** The loading groups whose damaged store an operator has accepted. */
   private final Set<Integer> trustedGroups = new TreeSet<>();
 
-  /** The stores of loadingGroups whose checkpoint is being read. */
-  private final Map<Integer, ReplicaStore> loadingStores = new TreeMap<>();
-
-  /** The stores of deletingGroups that still have their rows. */
-  private final Map<Integer, ReplicaStore> obsoleteStores = new TreeMap<>();
-
-  private boolean flushing;
   private ClusterMap followedMap;
 
   ReplicaSet(
@@ -75,6 +60,8 @@ final class ReplicaSet {
     this.snapshotReceiver = snapshotReceiver;
     this.host = host;
     this.replicasByGroup = replicasByGroup;
+    loader = new ReplicaLoader(context, disk, this::startReplica);
+    deleter = new ReplicaDeleter(context, disk, snapshotReceiver, this::followPlacement);
     followedMap = context.getMap();
   }
 
@@ -82,7 +69,7 @@ final class ReplicaSet {
   void start() {
     for (int group : disk.getLog().getGroups()) {
       if (!isListed(group)) {
-        deleteLater(group, disk.getStore().openReplica(group));
+        deleter.deleteLater(group, disk.getStore().openReplica(group));
       }
     }
     followMap();
@@ -106,37 +93,15 @@ final class ReplicaSet {
   void tick() {
     disk.getStore().pollDamage().forEach(this::handleDamage);
     disk.getMarks().removeEndedMarks(replicasByGroup);
-    deleteObsoleteStores();
-  }
-
-  /**
-   * Deletes rows, and once that is durable the log, whose presence marks an unfinished deletion.
-   */
-  private void deleteObsoleteStores() {
-    if (flushing || obsoleteStores.isEmpty()) {
-      return;
-    }
-    List<Integer> groups =
-        obsoleteStores.keySet().stream().filter(g -> !snapshotReceiver.isInstalling(g)).toList();
-    if (groups.isEmpty()) {
-      return;
-    }
-    groups.forEach(group -> requireNonNull(obsoleteStores.remove(group)).deleteAllRows());
-    flushing = true;
-    disk.getStore()
-        .flush(
-            () -> {
-              flushing = false;
-              groups.forEach(disk.getLog()::removeGroup);
-              disk.getLog().sync(() -> groups.forEach(this::finishDeletion));
-            });
+    deleter.deleteObsoleteStores();
   }
 
   /** Ignores a replica that a move is adding or removing, so that a move leaves its nodes ready. */
   boolean isReady() {
-    return Stream.concat(loadingGroups.stream(), deletingGroups.stream()).noneMatch(this::isStaying)
+    return Stream.concat(loader.getGroups().stream(), deleter.getGroups().stream())
+            .noneMatch(this::isRetainedByMove)
         && replicasByGroup.values().stream()
-            .filter(replica -> isStaying(replica.getGroup()))
+            .filter(replica -> isRetainedByMove(replica.getGroup()))
             .allMatch(
                 replica ->
                     replica.isRunning()
@@ -151,7 +116,7 @@ final class ReplicaSet {
   void trustDisk(boolean acceptDataLoss) {
     for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
       int group = replica.getGroup();
-      if (acceptDataLoss && replica.isInconsistent()) {
+      if (acceptDataLoss && replica.getHealth().isInconsistent()) {
         replica.getComparison().trustRows();
         replica.markRaftChanged();
       }
@@ -170,7 +135,7 @@ final class ReplicaSet {
 
   private void trustReplica(ReplicaDriver replica, boolean acceptDataLoss) {
     if (replica.isRecovering()) {
-      if (acceptDataLoss && isStaying(replica.getGroup())) {
+      if (acceptDataLoss && isRetainedByMove(replica.getGroup())) {
         // The operator accepts that the entry at the map's committed position may be lost.
         replica.getRaft().reportCommittedEntry(0, 0);
       }
@@ -181,7 +146,7 @@ final class ReplicaSet {
 
   /** The loop does not tick until every checkpoint is loaded. */
   private void pollDamageWhileLoading() {
-    if (!loadingStores.isEmpty()) {
+    if (loader.isReadingCheckpoints()) {
       context.schedule(NodeLoop.TICK_NANOS, this::pollDamageWhileLoading);
       disk.getStore().pollDamage().forEach(this::handleDamage);
     }
@@ -189,23 +154,20 @@ final class ReplicaSet {
 
   private void handleDamage(int group, String cause) {
     ReplicaDriver replica = replicasByGroup.get(group);
-    ReplicaStore loadingStore = loadingStores.get(group);
     if (replica != null) {
-      replica.reportDamage(cause);
-    } else if (loadingStore != null) {
-      finishLoad(group, loadingStore, Optional.empty(), Optional.of(cause));
-    } else if (!loadingGroups.contains(group) && !deletingGroups.contains(group)) {
-      deleteLater(group, disk.getStore().openReplica(group));
+      replica.getHealth().reportDamage(cause);
+    } else if (loader.getGroups().contains(group)) {
+      loader.reportDamage(group, cause);
+    } else if (!deleter.getGroups().contains(group)) {
+      deleter.deleteLater(group, disk.getStore().openReplica(group));
     }
   }
 
   private void followPlacement(int group) {
     ReplicaDriver replica = replicasByGroup.get(group);
     if (replica == null) {
-      if (isListed(group) && !deletingGroups.contains(group) && loadingGroups.add(group)) {
-        ReplicaStore store = disk.getStore().openReplica(group);
-        loadingStores.put(group, store);
-        store.loadCheckpoint(checkpoint -> finishLoad(group, store, checkpoint, Optional.empty()));
+      if (isListed(group) && !deleter.getGroups().contains(group)) {
+        loader.loadReplica(group);
       }
     } else if (isListed(group)) {
       GroupPlacement placement = Sharding.getPlacement(context.getMap(), group);
@@ -215,7 +177,7 @@ final class ReplicaSet {
       replica.markRaftChanged();
     } else {
       closeReplica(replica);
-      deleteLater(group, replica.getStore());
+      deleter.deleteLater(group, replica.getStore());
     }
   }
 
@@ -225,68 +187,8 @@ final class ReplicaSet {
     host.removeStateMachine(replica.getGroup());
   }
 
-  /** A loss is durably marked before the replica starts, which discards the evidence of it. */
-  private void finishLoad(
-      int group,
-      ReplicaStore store,
-      Optional<SnapshotMetadata> checkpoint,
-      Optional<String> damage) {
-    if (!loadingStores.remove(group, store)) {
-      return;
-    }
-    // A node that the map lists as a voter has held the log before.
-    boolean isAdded = disk.getMarks().hasMark(group, Kind.ADDED) && !isVoterInMap(group);
-    Runnable start = () -> startReplica(group, store, checkpoint, damage, isAdded);
-    boolean isLogMissing = !disk.getLog().hasTerm(group);
-    boolean hasLostData =
-        disk.getLog().hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
-    if (disk.getMarks().hasMark(group, Kind.NEW) || (isAdded && isLogMissing && !hasLostData)) {
-      initializeLog(group, start);
-      return;
-    }
-    disk.getMarks().removeMark(group, Kind.ADDED);
-    boolean isLost = isLogMissing || hasLostData;
-    // An empty disk may have got a stale map from a peer, and must run to learn the current one.
-    boolean mayHaveStaleMap =
-        isLogMissing
-            && disk.getLog().getRecoveryProblem().isEmpty()
-            && context.getMap().getNodesCount() > 1;
-    if (isLost && isSoleReplica(group) && !mayHaveStaleMap) {
-      context.reportFatalError(
-          new CorruptLogException(
-              "%s, and group=%d has no other replica to repair it from; restore a backup"
-                  .formatted(
-                      disk.getLog().getRecoveryProblem().orElse("the log lacks entries"), group)));
-      return;
-    }
-    if (isLost) {
-      logger.warn("The replica of group {} has lost data, and waits for its peers", group);
-      context.countEvent(LoopEvent.REPLICA_LOST);
-      disk.getMarks().addMark(group, Kind.LOST, start);
-    } else {
-      start.run();
-    }
-  }
-
-  /** Stores a first term, so that from now on a log without one is evidence of a loss. */
-  private void initializeLog(int group, Runnable callback) {
-    disk.getLog().saveHardState(group, HardState.newBuilder().setTerm(1).build());
-    disk.getLog()
-        .sync(
-            () -> {
-              disk.getMarks().removeMark(group, Kind.NEW);
-              disk.getMarks().removeMark(group, Kind.ADDED);
-              disk.getMarks().sync(callback);
-            });
-  }
-
-  private void startReplica(
-      int group,
-      ReplicaStore store,
-      Optional<SnapshotMetadata> checkpoint,
-      Optional<String> damage,
-      boolean isAdded) {
-    loadingGroups.remove(group);
+  private void startReplica(LoadedReplica loaded) {
+    int group = loaded.group();
     // After a move these are not the group's first voters. The replica cannot lead before it holds
     // the map's committed position, and by then a membership entry has replaced them.
     List<Integer> voterIds = Sharding.getPlacement(context.getMap(), group).getNodeIdsList();
@@ -300,14 +202,14 @@ final class ReplicaSet {
             context,
             disk,
             host,
-            store,
-            checkpoint.orElse(emptyCheckpoint),
-            log -> host.addStateMachine(group, log, store));
+            loaded.store(),
+            loaded.checkpoint().orElse(emptyCheckpoint),
+            log -> host.addStateMachine(group, log, loaded.store()));
     replicasByGroup.put(group, replica);
-    if (isAdded) {
+    if (loaded.isAdded()) {
       replica.getRaft().reportAddedEmpty();
     }
-    restoreReplica(replica, damage);
+    restoreReplica(replica, loaded.damage());
     if (!voterIds.contains(context.getNodeId())) {
       context.countEvent(LoopEvent.REPLICA_ADDED);
     }
@@ -323,57 +225,27 @@ final class ReplicaSet {
       replica.getRaft().reportLostData();
     }
     if (damage.isPresent() || disk.getMarks().hasMark(replica.getGroup(), Kind.DAMAGED)) {
-      replica.reportDamage(damage.orElse("damage was found before the node restarted"));
-    } else if (replica.getCheckpointIndex() >= replica.getRetention().getTruncatedIndex()) {
+      replica.getHealth().markDamaged(damage.orElse("damage was found before the node restarted"));
+    } else if (!replica.getRaft().getStoreState().isErased()) {
       replica.restoreStateMachine();
     } else if (disk.getMarks().hasMark(replica.getGroup(), Kind.ERASED)) {
       replica.eraseStore(() -> {});
     } else {
-      replica.reportDamage("the store lacks entries that the log has released");
+      replica.getHealth().markDamaged("the store lacks entries that the log has released");
     }
   }
 
   private void reportIfLoaded() {
-    if (loadingGroups.isEmpty()) {
+    if (loader.getGroups().isEmpty()) {
       host.reportLoaded();
     }
-  }
-
-  private void deleteLater(int group, ReplicaStore store) {
-    deletingGroups.add(group);
-    obsoleteStores.put(group, store);
-  }
-
-  private void finishDeletion(int group) {
-    deletingGroups.remove(group);
-    for (Kind kind : Kind.values()) {
-      // A newer map may already have added the replica again.
-      if (kind != Kind.ADDED) {
-        disk.getMarks().removeMark(group, kind);
-      }
-    }
-    context.countEvent(LoopEvent.REPLICA_DELETED);
-    followPlacement(group);
   }
 
   private boolean isListed(int group) {
     return Sharding.getReplicaNodes(context.getMap(), group).contains(context.getNodeId());
   }
 
-  private boolean isVoterInMap(int group) {
-    return Sharding.getPlacement(context.getMap(), group)
-        .getNodeIdsList()
-        .contains(context.getNodeId());
-  }
-
-  /** The learner or new voter of an unfinished move may lack commits. */
-  private boolean isSoleReplica(int group) {
-    return Sharding.getPlacement(context.getMap(), group)
-        .getNodeIdsList()
-        .equals(List.of(context.getNodeId()));
-  }
-
-  private boolean isStaying(int group) {
-    return Sharding.isStaying(context.getMap(), group, context.getNodeId());
+  private boolean isRetainedByMove(int group) {
+    return Sharding.isRetainedByMove(context.getMap(), group, context.getNodeId());
   }
 }

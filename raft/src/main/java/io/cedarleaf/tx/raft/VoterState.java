@@ -1,0 +1,32 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
+
+/**
+ * What one process knows of its own right to count in a quorum. {@link VoterTracker} makes every
+ * transition; "Replica states" in docs/replication.md lists them.
+ */
+sealed interface VoterState {
+  /** Not admitted, and the disk shows no loss. It may still be an old copy. */
+  record Recovering() implements VoterState {}
+
+  /** Recovering, on a replica that this process has created, empty, for a move. */
+  record Added() implements VoterState {}
+
+  /** Recovering, and known to have discarded entries or votes. */
+  record Lost() implements VoterState {}
+
+  /**
+   * Not admitted, but counted on an operator's declaration.
+   *
+   * @param lastIndex the log's last index at the time of the declaration
+   * @param fallback the state after the trust has lapsed
+   */
+  record Trusted(Trust trust, long lastIndex, VoterState fallback) implements VoterState {}
+
+  /** Durably holds a committed membership that names this process. */
+  record Admitted() implements VoterState {}
+
+  /** Another process was admitted in its place. The disk's loss must stay recorded if wasLost. */
+  record Superseded(boolean wasLost) implements VoterState {}
+}

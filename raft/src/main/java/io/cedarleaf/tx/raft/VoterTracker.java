@@ -1,0 +1,191 @@
+package io.cedarleaf.tx.raft;
+
+import io.cedarleaf.tx.raft.VoterState.Added;
+import io.cedarleaf.tx.raft.VoterState.Admitted;
+import io.cedarleaf.tx.raft.VoterState.Lost;
+import io.cedarleaf.tx.raft.VoterState.Recovering;
+import io.cedarleaf.tx.raft.VoterState.Superseded;
+import io.cedarleaf.tx.raft.VoterState.Trusted;
+
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
+import io.cedarleaf.tx.raft.proto.LogPosition;
+import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.raft.proto.VoteRequest;
+import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
+
+/**
+ * Derives this process's {@link VoterState} from its log and from messages, and recognizes the
+ * processes that others have replaced.
+ */
+final class VoterTracker {
+  private static final VoterState RECOVERING = new Recovering();
+
+  private final int nodeId;
+  private final long nonce;
+  private final RaftLog log;
+  private final ReplicaProcess untrustedProcess;
+  private VoterState state = RECOVERING;
+  // The index of the last membership that admitted this process, or 0.
+  private long admissionIndex;
+  // The end of a candidate's log whose membership does not name this process.
+  private LogPosition unnamedPosition = LogPosition.getDefaultInstance();
+
+  VoterTracker(int nodeId, long nonce, RaftLog log) {
+    this.nodeId = nodeId;
+    this.nonce = nonce;
+    this.log = log;
+    untrustedProcess = new ReplicaProcess(nonce, Trust.NONE);
+  }
+
+  VoterState getState() {
+    return state;
+  }
+
+  ReplicaProcess getProcess() {
+    return state instanceof Trusted trusted
+        ? new ReplicaProcess(nonce, trusted.trust())
+        : untrustedProcess;
+  }
+
+  boolean isRecovering() {
+    return !(state instanceof Admitted);
+  }
+
+  boolean isLost() {
+    return state instanceof Lost || (state instanceof Superseded(boolean wasLost) && wasLost);
+  }
+
+  boolean isSuperseded() {
+    return state instanceof Superseded;
+  }
+
+  void markLost() {
+    state = new Lost();
+  }
+
+  void markAddedEmpty() {
+    if (state instanceof Recovering) {
+      state = new Added();
+    }
+  }
+
+  void markSuperseded() {
+    state = new Superseded(isLost());
+  }
+
+  /** Makes this process count for its node until it is admitted. */
+  void markTrusted(boolean acceptsDataLoss) {
+    Trust trust = acceptsDataLoss ? Trust.DATA_LOSS_ACCEPTED : Trust.CURRENT_DISK;
+    long lastIndex = log.getLastIndex();
+    state =
+        switch (state) {
+          case Recovering _, Lost _ -> new Trusted(trust, lastIndex, RECOVERING);
+          case Added added -> new Trusted(trust, lastIndex, added);
+          case Trusted trusted -> new Trusted(trust, lastIndex, trusted.fallback());
+          case Admitted _, Superseded _ -> state;
+        };
+  }
+
+  /** Without a leader, only a candidate can tell a demoted voter that it no longer counts. */
+  void observeVoteRequest(VoteRequest request) {
+    if (request.getTargetNonce() != nonce
+        && log.compareWith(request.getLastPosition()) < 0) {
+      unnamedPosition = request.getLastPosition();
+      revokeAdmission();
+    }
+  }
+
+  /**
+   * A process is admitted only once it durably holds a membership that lists its node. So if the
+   * candidate, whose log is no older, names one and this log lacks that entry, the disk was
+   * replaced.
+   */
+  void detectLostLog(VoteRequest request) {
+    long namedNonce = request.getTargetNonce();
+    if (namedNonce == Memberships.VACANT || state instanceof Trusted) {
+      return;
+    }
+    // An interrupted snapshot install erases the membership that precedes the log.
+    boolean knowsMembership =
+        log.getBaseIndex() == 0 || log.getMembershipIndexAt(log.getLastIndex()) > 0;
+    boolean isListed = Memberships.getMemberIds(log.getMembership()).contains(nodeId);
+    // A leader may have refilled that entry since, without the later ones.
+    boolean hasPredecessor = state instanceof Added && namedNonce != nonce;
+    if ((knowsMembership && !isListed) || hasPredecessor) {
+      markLost();
+    }
+  }
+
+  /** Follows the memberships in the log. */
+  void update() {
+    if (isSuperseded()) {
+      return;
+    }
+    if (isAdmittedBy(log.getMembership())) {
+      if (isRecovering() && holdsCommittedAdmission()) {
+        state = new Admitted();
+        admissionIndex = log.getMembershipIndexAt(log.getCommitIndex());
+      }
+    } else if (hasSuccessor(nodeId, nonce, admissionIndex)) {
+      markSuperseded();
+    } else if (state instanceof Trusted trusted && isBypassedLearner(trusted)) {
+      state = trusted.fallback();
+    } else {
+      revokeAdmission();
+    }
+  }
+
+  /** Returns whether another process was admitted in place of the sender of message. */
+  boolean isSenderSuperseded(RaftMessage message) {
+    return Memberships.getNonce(log.getMembership(), message.getSourceId()) != message.getNonce()
+        && hasSuccessor(message.getSourceId(), message.getNonce(), message.getAdmissionIndex());
+  }
+
+  void encodeSender(HeaderEncoder header) {
+    ReplicaProcess process = getProcess();
+    header.sourceId(nodeId).nonce(nonce).admissionIndex(admissionIndex);
+    header
+        .flags()
+        .clear()
+        .recovering(isRecovering())
+        .lost(isLost())
+        .trusted(process.isTrusted())
+        .dataLossAccepted(process.trust() == Trust.DATA_LOSS_ACCEPTED);
+  }
+
+  private void revokeAdmission() {
+    if (state instanceof Admitted) {
+      state = RECOVERING;
+    }
+  }
+
+  /** A learner without which the group commits must not count for a later vacant slot. */
+  private boolean isBypassedLearner(Trusted trusted) {
+    return log.getCommitIndex() > trusted.lastIndex()
+        && log.getMembership().getDemotedIdsCount() == 0
+        && log.getMembership().getLearnerIdsList().contains(nodeId);
+  }
+
+  private boolean holdsCommittedAdmission() {
+    long index = log.getMembershipIndexAt(log.getCommitIndex());
+    return isAdmittedBy(log.getMembershipAt(index))
+        && log.getDurableIndex() >= index
+        && log.getWrites().isHardStateDurable()
+        && log.compareWith(unnamedPosition) >= 0;
+  }
+
+  private boolean isAdmittedBy(Membership membership) {
+    return Memberships.getNonce(membership, nodeId) == nonce
+        && !membership.getRequiresAllVoters();
+  }
+
+  /** Returns whether a committed membership after namedIndex replaces voterNonce of voterId. */
+  private boolean hasSuccessor(int voterId, long voterNonce, long namedIndex) {
+    long index = log.getMembershipIndexAt(log.getCommitIndex());
+    long namedNonce = Memberships.getNonce(log.getMembershipAt(index), voterId);
+    return namedIndex > 0
+        && index > namedIndex
+        && namedNonce != Memberships.VACANT
+        && namedNonce != voterNonce;
+  }
+}

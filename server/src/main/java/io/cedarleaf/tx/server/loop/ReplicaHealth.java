@@ -1,0 +1,97 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.StoreState;
+import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Handles damage to one replica's store, and describes the replica's condition. */
+final class ReplicaHealth {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaHealth.class);
+
+  /** How long a damaged leader keeps sending its log to its successor. */
+  private static final long HANDOVER_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final ReplicaDriver replica;
+  private final RaftReplica raft;
+  private final LoopContext context;
+  private final LoopDisk disk;
+
+  ReplicaHealth(ReplicaDriver replica, LoopContext context, LoopDisk disk) {
+    this.replica = replica;
+    this.context = context;
+    this.disk = disk;
+    raft = replica.getRaft();
+  }
+
+  /** Like {@link #markDamaged}, but ignores a report about rows that are no longer in use. */
+  void reportDamage(String cause) {
+    if (!replica.isClosed() && raft.getStoreState() instanceof StoreState.Intact) {
+      markDamaged(cause);
+    }
+  }
+
+  /** Stops using the store, and asks the leader for a snapshot. The log and the votes stay. */
+  void markDamaged(String cause) {
+    int group = replica.getGroup();
+    logger.warn("The replica of group {} is damaged, and waits for a snapshot: {}", group, cause);
+    context.countEvent(LoopEvent.REPLICA_DAMAGED);
+    disk.getMarks().addMark(group, Kind.DAMAGED, () -> {});
+    if (replica.getVoterIds().stream().anyMatch(raft::transferLeadership)) {
+      raft.reportStoreFailing(cause);
+      replica.markRaftChanged();
+      context.schedule(HANDOVER_NANOS, this::endHandover);
+    } else {
+      requestSnapshot(cause);
+    }
+  }
+
+  /** Returns whether this replica is quarantined, and knows of no other that could serve. */
+  boolean isInconsistent() {
+    return switch (replica.getComparison().quarantine.getReason()) {
+      case NONE, SUSPECTED -> false;
+      case OUTVOTED -> raft.isLeader() || raft.getLeaderId() == RaftReplica.NO_NODE;
+      case INCONSISTENT -> true;
+    };
+  }
+
+  boolean isBlockedByDataLoss() {
+    return raft.isBlockedByDataLoss()
+        || isInconsistent()
+        || (replica.isDamaged() && raft.getLeaderId() == RaftReplica.NO_NODE);
+  }
+
+  /** Returns the fields that do not depend on the state machine. */
+  ReplicaStatus.Builder createStatus() {
+    return ReplicaStatus.newBuilder()
+        .setGroup(replica.getGroup())
+        .setTerm(raft.getTerm())
+        .setLeaderId(raft.getLeaderId())
+        .setDiskSpace(disk.getSpaceMonitor().getSpace())
+        .setRecovering(raft.isRecovering())
+        .setLost(raft.isLost())
+        .setDamage(raft.getStoreState().damage())
+        .setInconsistent(isInconsistent())
+        .setComparisonAgeMillis(replica.getComparison().getPassAgeMillis())
+        .setBlockedByDataLoss(isBlockedByDataLoss())
+        .setLastIndex(raft.getLastIndex())
+        .setCommitIndex(raft.getCommitIndex())
+        .setAppliedIndex(raft.getAppliedIndex())
+        .addAllVoterIds(replica.getVoterIds())
+        .addAllDemotedIds(raft.getMembership().getDemotedIdsList());
+  }
+
+  private void endHandover() {
+    if (raft.getStoreState() instanceof StoreState.Failing(String cause)) {
+      requestSnapshot(cause);
+    }
+  }
+
+  private void requestSnapshot(String cause) {
+    raft.reportStoreDamaged(cause);
+    replica.markRaftChanged();
+  }
+}

@@ -1,0 +1,145 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.raft.EntryFetch;
+import io.cedarleaf.tx.raft.LogWrite;
+import io.cedarleaf.tx.raft.RaftEffects;
+import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.sbe.BodyType;
+import io.cedarleaf.tx.server.transport.RecordKind;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongArrayQueue;
+
+/** Performs the sends, log writes and log reads that one Raft replica requests. */
+final class ReplicaIo implements RaftEffects {
+  private final ReplicaDriver replica;
+  private final RaftReplica raft;
+  private final int group;
+  private final LoopContext context;
+  private final LoopDisk disk;
+  private final ReplicaDriver.Host host;
+  private final Runnable finishWriteTask = this::finishWrite;
+
+  // For each write that awaits its sync: its ID, and its last index or 0.
+  private final LongArrayQueue pendingWriteIds = new LongArrayQueue();
+  private final LongArrayQueue pendingWriteIndexes = new LongArrayQueue();
+
+  private long durableIndex;
+
+  ReplicaIo(ReplicaDriver replica, LoopContext context, LoopDisk disk, ReplicaDriver.Host host) {
+    this.replica = replica;
+    this.context = context;
+    this.disk = disk;
+    this.host = host;
+    raft = replica.getRaft();
+    group = replica.getGroup();
+    durableIndex = raft.getLastIndex();
+  }
+
+  /** Returns the highest index that a write or a snapshot has made durable. */
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  void reportSnapshotInstalled(long index) {
+    durableIndex = index;
+  }
+
+  @Override
+  public void sendMessage(RaftMessage message) {
+    DirectBuffer bytes = message.getBuffer();
+    reserveMessage(message.getTargetId(), BodyType.CONTROL, bytes.capacity())
+        .putBytes(0, bytes, 0, bytes.capacity());
+    if (message.getControl().hasSupersededNotice()) {
+      host.getOutbox().markToEachProcess(message.getTargetId());
+    }
+  }
+
+  @Override
+  public MutableDirectBuffer reserveMessage(int targetId, BodyType bodyType, int length) {
+    boolean canWait = bodyType == BodyType.APPEND_REQUEST && isOutsideQuorum(targetId);
+    Outbox.Urgency urgency = canWait ? Outbox.Urgency.NORMAL : Outbox.Urgency.IMMEDIATE;
+    return host.getOutbox().reserveRecord(targetId, RecordKind.RAFT, group, length, urgency);
+  }
+
+  @Override
+  public void writeLog(LogWrite write) {
+    pendingWriteIds.addLong(write.id());
+    pendingWriteIndexes.addLong(
+        write.entries().isEmpty() ? 0 : write.entries().getLast().getIndex());
+    disk.writeLog(group, write, finishWriteTask);
+  }
+
+  @Override
+  public void fetchEntries(EntryFetch fetch) {
+    context.countEvent(LoopEvent.LOG_FETCH);
+    CatchUpPacer pacer = disk.getCatchUpPacer();
+    if (pacer.isActive() && raft.isOutsideFastestQuorum(fetch.consumerId())) {
+      readEntries(
+          fetch,
+          Math.min(fetch.maxBytes(), CatchUpPacer.MAX_FETCH_BYTES),
+          entries ->
+              pacer.scheduleSend(
+                  entries.stream().mapToLong(Entry::getSerializedSize).sum(),
+                  () -> finishFetch(fetch, entries)));
+    } else {
+      readEntries(fetch, fetch.maxBytes(), entries -> finishFetch(fetch, entries));
+    }
+  }
+
+  @Override
+  public void sendSnapshot(int targetId, long term) {
+    host.sendSnapshot(replica, targetId, term);
+  }
+
+  /**
+   * A slow follower may have the highest match index now, and still be last with the next entry.
+   */
+  private boolean isOutsideQuorum(int nodeId) {
+    int slowId = replica.getPeerReports().getSlowNodeId();
+    return (slowId == RaftReplica.NO_NODE || slowId == nodeId)
+        && raft.isOutsideFastestQuorum(nodeId);
+  }
+
+  private void readEntries(EntryFetch fetch, int maxBytes, Consumer<List<Entry>> callback) {
+    disk.getLog().readEntries(group, fetch.firstIndex(), fetch.lastIndex(), maxBytes, callback);
+  }
+
+  private void finishFetch(EntryFetch fetch, List<Entry> entries) {
+    raft.reportFetched(fetch, entries);
+    if (entries.isEmpty()) {
+      handleDamagedEntry(fetch.firstIndex());
+    }
+    replica.markRaftChanged();
+  }
+
+  private void finishWrite() {
+    long writeId = pendingWriteIds.removeLong();
+    long lastIndex = pendingWriteIndexes.removeLong();
+    if (raft.getMembership().getVoterIdsCount() == 1 && !replica.isClosed()) {
+      // No other replica would notice if recovery dropped this write.
+      disk.getLog().sealDurableFrames(group, () -> reportDurable(writeId, lastIndex));
+    } else {
+      reportDurable(writeId, lastIndex);
+    }
+  }
+
+  private void reportDurable(long writeId, long lastIndex) {
+    durableIndex = Math.max(durableIndex, lastIndex);
+    raft.reportDurable(writeId);
+    replica.markRaftChanged();
+  }
+
+  /** Raft sends a snapshot in place of an applied entry. Any other needs a snapshot from a peer. */
+  private void handleDamagedEntry(long index) {
+    String problem = "the log entry at index=%d of group=%d is damaged".formatted(index, group);
+    disk.reportLogDamage(problem);
+    if (index > raft.getAppliedIndex()) {
+      replica.getHealth().reportDamage(problem);
+    }
+  }
+}

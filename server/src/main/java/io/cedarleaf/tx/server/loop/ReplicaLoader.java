@@ -1,0 +1,147 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
+import io.cedarleaf.tx.storage.ReplicaStore;
+import io.cedarleaf.tx.storage.wal.CorruptLogException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the checkpoints of one loop's replicas, and detects those that have lost data. */
+final class ReplicaLoader {
+  /**
+   * A replica that may start.
+   *
+   * @param damage the cause, if the checkpoint could not be read
+   * @param isAdded it is empty because a move has just added it
+   */
+  record LoadedReplica(
+      int group,
+      ReplicaStore store,
+      Optional<SnapshotMetadata> checkpoint,
+      Optional<String> damage,
+      boolean isAdded) {}
+
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaLoader.class);
+
+  private final LoopContext context;
+  private final LoopDisk disk;
+  private final Consumer<LoadedReplica> listener;
+  private final Set<Integer> loadingGroups = new TreeSet<>();
+
+  /** The stores of loadingGroups whose checkpoint is being read. */
+  private final Map<Integer, ReplicaStore> loadingStores = new TreeMap<>();
+
+  ReplicaLoader(LoopContext context, LoopDisk disk, Consumer<LoadedReplica> listener) {
+    this.context = context;
+    this.disk = disk;
+    this.listener = listener;
+  }
+
+  Set<Integer> getGroups() {
+    return Collections.unmodifiableSet(loadingGroups);
+  }
+
+  boolean isReadingCheckpoints() {
+    return !loadingStores.isEmpty();
+  }
+
+  /** Has no effect if group is being loaded. */
+  void loadReplica(int group) {
+    if (loadingGroups.add(group)) {
+      ReplicaStore store = disk.getStore().openReplica(group);
+      loadingStores.put(group, store);
+      store.loadCheckpoint(checkpoint -> finishLoad(group, store, checkpoint, Optional.empty()));
+    }
+  }
+
+  /** Ends the read of the checkpoint of group, if one is running. */
+  void reportDamage(int group, String cause) {
+    ReplicaStore store = loadingStores.get(group);
+    if (store != null) {
+      finishLoad(group, store, Optional.empty(), Optional.of(cause));
+    }
+  }
+
+  /** A loss is durably marked before the replica starts, which discards the evidence of it. */
+  private void finishLoad(
+      int group,
+      ReplicaStore store,
+      Optional<SnapshotMetadata> checkpoint,
+      Optional<String> damage) {
+    if (!loadingStores.remove(group, store)) {
+      return;
+    }
+    // A node that the map lists as a voter has held the log before.
+    boolean isAdded = disk.getMarks().hasMark(group, Kind.ADDED) && !isVoterInMap(group);
+    Runnable start =
+        () -> {
+          loadingGroups.remove(group);
+          listener.accept(new LoadedReplica(group, store, checkpoint, damage, isAdded));
+        };
+    boolean isLogMissing = !disk.getLog().hasTerm(group);
+    boolean hasLostData =
+        disk.getLog().hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
+    if (disk.getMarks().hasMark(group, Kind.NEW) || (isAdded && isLogMissing && !hasLostData)) {
+      initializeLog(group, start);
+      return;
+    }
+    disk.getMarks().removeMark(group, Kind.ADDED);
+    boolean isLost = isLogMissing || hasLostData;
+    // An empty disk may have got a stale map from a peer, and must run to learn the current one.
+    boolean mayHaveStaleMap =
+        isLogMissing
+            && disk.getLog().getRecoveryProblem().isEmpty()
+            && context.getMap().getNodesCount() > 1;
+    if (isLost && isSoleReplica(group) && !mayHaveStaleMap) {
+      context.reportFatalError(
+          new CorruptLogException(
+              "%s, and group=%d has no other replica to repair it from; restore a backup"
+                  .formatted(
+                      disk.getLog().getRecoveryProblem().orElse("the log lacks entries"), group)));
+      return;
+    }
+    if (isLost) {
+      logger.warn("The replica of group {} has lost data, and waits for its peers", group);
+      context.countEvent(LoopEvent.REPLICA_LOST);
+      disk.getMarks().addMark(group, Kind.LOST, start);
+    } else {
+      start.run();
+    }
+  }
+
+  /** Stores a first term, so that from now on a log without one is evidence of a loss. */
+  private void initializeLog(int group, Runnable callback) {
+    disk.getLog().saveHardState(group, HardState.newBuilder().setTerm(1).build());
+    disk.getLog()
+        .sync(
+            () -> {
+              disk.getMarks().removeMark(group, Kind.NEW);
+              disk.getMarks().removeMark(group, Kind.ADDED);
+              disk.getMarks().sync(callback);
+            });
+  }
+
+  private boolean isVoterInMap(int group) {
+    return Sharding.getPlacement(context.getMap(), group)
+        .getNodeIdsList()
+        .contains(context.getNodeId());
+  }
+
+  /** The learner or new voter of an unfinished move may lack commits. */
+  private boolean isSoleReplica(int group) {
+    return Sharding.getPlacement(context.getMap(), group)
+        .getNodeIdsList()
+        .equals(List.of(context.getNodeId()));
+  }
+}

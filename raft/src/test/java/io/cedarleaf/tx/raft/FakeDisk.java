@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.proto.LogPosition;
+
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.Membership;
@@ -61,6 +63,19 @@ final class FakeDisk {
 
   long getLastIndex() {
     return baseIndex + entries.size();
+  }
+
+  LogPosition getLastPosition() {
+    long term = entries.isEmpty() ? baseTerm : entries.getLast().getTerm();
+    return LogPosition.newBuilder().setIndex(getLastIndex()).setTerm(term).build();
+  }
+
+  Membership getMembership() {
+    return entries.reversed().stream()
+        .filter(Entry::hasMembership)
+        .map(Entry::getMembership)
+        .findFirst()
+        .orElse(checkpoint.metadata().getMembership());
   }
 
   /** Stores the first partCount parts of write. */

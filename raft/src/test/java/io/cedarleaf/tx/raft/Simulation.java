@@ -230,21 +230,9 @@ final class Simulation {
       node.start();
       return;
     }
-    TestNode secondNode = cluster.findNodes(node.id).getLast();
-    cluster.nodes.remove(secondNode);
-    if (!secondNode.equals(node)) {
-      cluster.nodes.set(node.id, secondNode);
-    }
+    cluster.removeTwin(node);
     // The other twin lacks the votes and entries of this one until it applies a new entry.
-    lostDisks.put(node.id, getHighestIndex() + 1);
-  }
-
-  private long getHighestIndex() {
-    return cluster.nodes.stream()
-        .mapToLong(
-            node -> node.isRunning() ? node.replica.getLastIndex() : node.disk.getLastIndex())
-        .max()
-        .orElseThrow();
+    lostDisks.put(node.id, cluster.getHighestIndex() + 1);
   }
 
   private void runClient(TestNode node) {
@@ -257,7 +245,7 @@ final class Simulation {
       node.requestConfirmation();
     }
     if (node.isLeader() && faulty && changesMembership && random.nextInt(10) == 0) {
-      changeMembership(node);
+      node.proposeNextRole(chooseFrom(cluster.nodes).id);
     }
     if (node.isLeader() && hasTwin(node) && random.nextInt(20) == 0) {
       // A leader sends nothing to its own node ID, so only another leader meets its twin.
@@ -374,7 +362,7 @@ final class Simulation {
         && node.replica.getLeaderId() == RaftReplica.NO_NODE
         && (marksLostDisks || lostDisks.isEmpty())) {
       node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
-      trustEndIndex = getHighestIndex() + 1;
+      trustEndIndex = cluster.getHighestIndex() + 1;
       if (node.replica.getMembership().getDemotedIdsList().contains(node.id)) {
         cluster.checker.countEvent("trusted demoted voter");
       }
@@ -447,31 +435,6 @@ final class Simulation {
       lostDisks.put(node.id, Math.max(1, cluster.checker.getCommitIndex()));
       node.damageStore();
     }
-  }
-
-  /** Moves one node a step along the cycle of non-member, learner and voter. */
-  private void changeMembership(TestNode leader) {
-    Integer nodeId = chooseFrom(cluster.nodes).id;
-    List<Integer> voterIds = new ArrayList<>(leader.replica.getMembership().getVoterIdsList());
-    List<Integer> learnerIds = new ArrayList<>(leader.replica.getMembership().getLearnerIdsList());
-    List<Integer> demotedIds = new ArrayList<>(leader.replica.getMembership().getDemotedIdsList());
-    if (learnerIds.remove(/* element */ nodeId)) {
-      voterIds.add(nodeId);
-    } else if (!voterIds.remove(/* element */ nodeId) && !demotedIds.remove(/* element */ nodeId)) {
-      learnerIds.add(nodeId);
-    }
-    var membership =
-        Membership.newBuilder()
-            .addAllVoterIds(voterIds)
-            .addAllLearnerIds(learnerIds)
-            .addAllDemotedIds(demotedIds);
-    leader.runTurn(
-        raft -> {
-          if (voterIds.size() >= Math.min(2, raft.getMembership().getVoterIdsCount())
-              && raft.proposeMembership(membership.build())) {
-            cluster.checker.countEvent("membership change");
-          }
-        });
   }
 
   private void repairAll() {

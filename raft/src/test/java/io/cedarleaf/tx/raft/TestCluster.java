@@ -129,6 +129,23 @@ final class TestCluster {
     return twin;
   }
 
+  /** Removes node, and leaves its twin at the index of their ID. */
+  void removeTwin(TestNode node) {
+    TestNode secondNode = findNodes(node.id).getLast();
+    nodes.remove(secondNode);
+    if (!secondNode.equals(node)) {
+      nodes.set(node.id, secondNode);
+    }
+  }
+
+  long getHighestIndex() {
+    return nodes.stream()
+        .mapToLong(
+            node -> node.isRunning() ? node.replica.getLastIndex() : node.disk.getLastIndex())
+        .max()
+        .orElseThrow();
+  }
+
   /** Returns the node with nodeId and its twins. */
   List<TestNode> findNodes(int nodeId) {
     return nodes.stream().filter(node -> node.id == nodeId).toList();

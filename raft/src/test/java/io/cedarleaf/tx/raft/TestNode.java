@@ -127,6 +127,30 @@ final class TestNode implements RaftEffects {
     return index;
   }
 
+  /** Moves nodeId a step along the cycle of non-member, learner and voter. */
+  void proposeNextRole(Integer nodeId) {
+    List<Integer> voterIds = new ArrayList<>(replica.getMembership().getVoterIdsList());
+    List<Integer> learnerIds = new ArrayList<>(replica.getMembership().getLearnerIdsList());
+    List<Integer> demotedIds = new ArrayList<>(replica.getMembership().getDemotedIdsList());
+    if (learnerIds.remove(/* element */ nodeId)) {
+      voterIds.add(nodeId);
+    } else if (!voterIds.remove(/* element */ nodeId) && !demotedIds.remove(/* element */ nodeId)) {
+      learnerIds.add(nodeId);
+    }
+    var membership =
+        Membership.newBuilder()
+            .addAllVoterIds(voterIds)
+            .addAllLearnerIds(learnerIds)
+            .addAllDemotedIds(demotedIds);
+    runTurn(
+        raft -> {
+          if (voterIds.size() >= Math.min(2, raft.getMembership().getVoterIdsCount())
+              && raft.proposeMembership(membership.build())) {
+            checker.countEvent("membership change");
+          }
+        });
+  }
+
   long requestConfirmation() {
     long round = replica.requestConfirmation();
     confirmations.add(new Confirmation(replica.getTerm(), round, checker.getNewestLeaderTerm()));

@@ -1,0 +1,106 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableList;
+import io.cedarleaf.tx.raft.ModelWorld.Fault;
+import io.cedarleaf.tx.raft.ModelWorld.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Tries every sequence of faults up to a length, breadth first, on the production replicas. A
+ * replica cannot be copied, so each sequence is replayed from the start. See docs/replication.md.
+ */
+final class ModelCheckTest {
+  /** crashesLeaders adds a variant of each step for each membership entry that it causes. */
+  private record Scope(
+      int nodeCount, int voterCount, Set<Fault> faults, boolean crashesLeaders, int maxStepCount) {}
+
+  private record Result(List<Step> steps, String fingerprint, int entryCount) {}
+
+  @Test
+  void losesNoCommitThroughTrustDemotionAndEmptyDisks() {
+    var faults =
+        EnumSet.of(Fault.STOP, Fault.START, Fault.WIPE, Fault.TRUST, Fault.WAIT_FOR_DEMOTION);
+    assertThat(countStates(new Scope(3, 3, faults, false, 9))).isGreaterThan(100);
+  }
+
+  /** The properties raft.model.* widen the scope. */
+  @Test
+  void losesNoCommitThroughAnyFaults() {
+    String faultNames = System.getProperty("raft.model.faults");
+    Set<Fault> faults =
+        faultNames == null
+            ? EnumSet.allOf(Fault.class)
+            : EnumSet.copyOf(Arrays.stream(faultNames.split(",")).map(Fault::valueOf).toList());
+    var scope =
+        new Scope(
+            Integer.getInteger("raft.model.nodeCount", 3),
+            Integer.getInteger("raft.model.voterCount", 3),
+            faults,
+            true,
+            Integer.getInteger("raft.model.stepCount", 3));
+    assertThat(countStates(scope)).isGreaterThan(100);
+  }
+
+  /** Throws with a shortest sequence that violates a property. */
+  private static int countStates(Scope scope) {
+    Set<String> fingerprints = new HashSet<>();
+    List<List<Step>> frontier = List.of(List.of());
+    for (int stepCount = 1; stepCount <= scope.maxStepCount() && !frontier.isEmpty(); stepCount++) {
+      List<Result> results =
+          frontier.parallelStream()
+              .flatMap(steps -> runSuccessors(scope, steps).stream())
+              .filter(result -> !fingerprints.contains(result.fingerprint()))
+              .toList();
+      frontier = new ArrayList<>();
+      for (Result result : results) {
+        if (fingerprints.add(result.fingerprint())) {
+          frontier.add(result.steps());
+        }
+      }
+      System.out.printf("stepCount=%d stateCount=%d%n", stepCount, fingerprints.size());
+    }
+    return fingerprints.size();
+  }
+
+  private static List<Result> runSuccessors(Scope scope, List<Step> steps) {
+    ModelWorld world = replaySteps(scope, steps);
+    List<Result> results = new ArrayList<>();
+    for (int index = 0; index < world.cluster.nodes.size(); index++) {
+      for (Fault fault : scope.faults()) {
+        if (world.isEnabled(fault, world.cluster.nodes.get(index))) {
+          Result result = runSuccessor(scope, steps, new Step(fault, index, 0));
+          results.add(result);
+          for (int number = 1; scope.crashesLeaders() && number <= result.entryCount(); number++) {
+            results.add(runSuccessor(scope, steps, new Step(fault, index, number)));
+          }
+        }
+      }
+    }
+    return results;
+  }
+
+  private static Result runSuccessor(Scope scope, List<Step> prefix, Step step) {
+    List<Step> steps = ImmutableList.<Step>builder().addAll(prefix).add(step).build();
+    ModelWorld world = replaySteps(scope, steps);
+    return new Result(
+        steps, ModelFingerprint.describeWorld(world, scope.nodeCount()), world.getEntryCount());
+  }
+
+  private static ModelWorld replaySteps(Scope scope, List<Step> steps) {
+    var world = new ModelWorld(scope.nodeCount(), scope.voterCount());
+    try {
+      steps.forEach(world::runStep);
+    } catch (RuntimeException e) {
+      throw new AssertionError("steps=%s: %s".formatted(steps, e.getMessage()), e);
+    }
+    return world;
+  }
+}

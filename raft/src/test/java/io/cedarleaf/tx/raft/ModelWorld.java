@@ -1,0 +1,233 @@
+package io.cedarleaf.tx.raft;
+
+import static com.google.common.base.Verify.verify;
+
+import io.cedarleaf.tx.raft.proto.Membership;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** One group of production replicas after a sequence of faults, within the documented limits. */
+final class ModelWorld {
+  /** What happens to one process. */
+  enum Fault {
+    STOP,
+    START,
+    /** Moves it to the other side of the one partition. */
+    SWITCH_SIDE,
+    /** Starts it with an empty disk, which is marked lost. */
+    WIPE,
+    /** Takes the one copy of a disk that a history may have. */
+    COPY_DISK,
+    /** Starts it from that copy. */
+    ROLL_BACK,
+    /** Starts a second process from a clone of its disk, on the other side of the partition. */
+    CLONE,
+    TRUST,
+    /** Lets the demotion delay pass on it. */
+    WAIT_FOR_DEMOTION,
+    /** Moves its node a step along the cycle of non-member, learner and voter. */
+    MOVE
+  }
+
+  /**
+   * @param crashEntryNumber if positive, a leader crashes once it has stored, but not sent, the
+   *     membership entry with this number among those that follow the fault
+   */
+  record Step(Fault fault, int processIndex, int crashEntryNumber) {
+    @Override
+    public String toString() {
+      return fault + " " + processIndex + (crashEntryNumber > 0 ? " crash@" + crashEntryNumber : "");
+    }
+  }
+
+  private static final RaftOptions OPTIONS =
+      new RaftOptions(1, 3, 5, 25, 1_000_000, 1024, 16, 1024, 512, 1 << 20);
+  private static final int SETTLE_TICKS = 12;
+
+  final TestCluster cluster;
+
+  /** The nodes with an empty disk that have not recovered. Their number has no limit. */
+  final Set<Integer> wipedIds = new TreeSet<>();
+
+  /** The node with an old copy or a second process that has not recovered, or NO_NODE. */
+  int outdatedId = RaftReplica.NO_NODE;
+
+  /** A disk was trusted, and not all nodes have recovered since. */
+  boolean hasOpenTrust;
+
+  FakeDisk diskCopy;
+  int diskCopyId = RaftReplica.NO_NODE;
+
+  private final Set<Membership> seenMemberships =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private int entryCount;
+  private TestNode crashingNode;
+  private long recoveryIndex;
+
+  ModelWorld(int nodeCount, int voterCount) {
+    cluster = new TestCluster(nodeCount, voterCount, OPTIONS, 1);
+    cluster.partitionedNodes = new HashSet<>();
+    cluster.commitValue();
+    cluster.runTicks(2);
+  }
+
+  /** Returns how many membership entries the last step has caused. */
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  boolean isEnabled(Fault fault, TestNode node) {
+    boolean isOnlyLoss = outdatedId == RaftReplica.NO_NODE || outdatedId == node.id;
+    boolean mayBeOutdated =
+        isOnlyLoss && !hasOpenTrust && Set.of(node.id).containsAll(wipedIds) && !hasClone(node);
+    return switch (fault) {
+      case STOP -> node.isRunning();
+      case START -> !node.isRunning();
+      case SWITCH_SIDE -> true;
+      case WIPE -> isOnlyLoss && !hasClone(node);
+      case COPY_DISK -> diskCopy == null;
+      case ROLL_BACK -> mayBeOutdated && diskCopyId == node.id;
+      case CLONE -> mayBeOutdated && node.isRunning();
+      case TRUST ->
+          outdatedId == RaftReplica.NO_NODE
+              && node.isRunning()
+              && node.replica.getVoterState() instanceof VoterState.Recovering
+              && node.replica.getLeaderId() == RaftReplica.NO_NODE;
+      case WAIT_FOR_DEMOTION -> node.isLeader();
+      case MOVE -> cluster.getLeader() != null;
+    };
+  }
+
+  /** Injects the fault, lets the group react, and commits through every leader that can. */
+  void runStep(Step step) {
+    entryCount = 0;
+    crashingNode = null;
+    cluster.nodes.stream()
+        .filter(TestNode::isRunning)
+        .forEach(node -> seenMemberships.add(node.replica.getMembership()));
+    cluster.blockedMessages = message -> isLostInCrash(message, step.crashEntryNumber());
+    injectFault(step.fault(), cluster.nodes.get(step.processIndex()));
+    for (int i = 0; i < SETTLE_TICKS; i++) {
+      runTick();
+    }
+    if (isHealthy()) {
+      for (int i = 0; cluster.getLeader() == null && isHealthy(); i++) {
+        verify(i < 500, "no leader although every node runs: %s", cluster.nodes);
+        runTick();
+      }
+    }
+    for (TestNode node : cluster.nodes) {
+      if (node.isLeader() && node.replica.canPropose()) {
+        node.propose();
+        node.requestConfirmation();
+      }
+    }
+    runTick();
+    runTick();
+    endRecoveredLosses();
+  }
+
+  private void injectFault(Fault fault, TestNode node) {
+    switch (fault) {
+      case STOP -> stopProcess(node);
+      case START -> node.start();
+      case SWITCH_SIDE -> {
+        if (!cluster.partitionedNodes.remove(node)) {
+          cluster.partitionedNodes.add(node);
+        }
+      }
+      case WIPE -> {
+        wipedIds.add(node.id);
+        node.restartWith(node.disk.createLost());
+      }
+      case COPY_DISK -> {
+        diskCopy = node.disk.createCopy();
+        diskCopyId = node.id;
+      }
+      case ROLL_BACK -> {
+        outdatedId = node.id;
+        node.restartWith(diskCopy.createCopy());
+      }
+      case CLONE -> {
+        outdatedId = node.id;
+        TestNode clone = cluster.startTwin(node, node.disk.createCopy());
+        if (!cluster.partitionedNodes.contains(node)) {
+          cluster.partitionedNodes.add(clone);
+        }
+      }
+      case TRUST -> {
+        hasOpenTrust = true;
+        node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+      }
+      case WAIT_FOR_DEMOTION ->
+          node.runTurn(raft -> raft.reportSkippedTicks(OPTIONS.demotionTicks()));
+      case MOVE -> cluster.getLeader().proposeNextRole(node.id);
+    }
+  }
+
+  private boolean isLostInCrash(RaftMessage message, int crashEntryNumber) {
+    TestNode source = cluster.nodesByNonce.get(message.getNonce());
+    if (source.isLeader()
+        && seenMemberships.add(source.replica.getMembership())
+        && ++entryCount == crashEntryNumber) {
+      crashingNode = source;
+    }
+    return source.equals(crashingNode);
+  }
+
+  private void runTick() {
+    cluster.runTicks(1);
+    for (TestNode node : new ArrayList<>(cluster.nodes)) {
+      if (node.isRunning() && (node.equals(crashingNode) || node.replica.isSuperseded())) {
+        stopProcess(node);
+      } else if (node.isLeader()) {
+        cluster.checker.checkTermQuorum(node.replica, cluster.nodes);
+      }
+    }
+  }
+
+  /** One of two processes of a node ends for good. */
+  private void stopProcess(TestNode node) {
+    node.stop();
+    if (hasClone(node)) {
+      cluster.removeTwin(node);
+      cluster.partitionedNodes.remove(node);
+      // The other process lacks the votes and entries of this one until it applies a new entry.
+      recoveryIndex = cluster.getHighestIndex() + 1;
+    }
+  }
+
+  private void endRecoveredLosses() {
+    wipedIds.removeIf(this::hasRecovered);
+    if (outdatedId != RaftReplica.NO_NODE && hasRecovered(outdatedId)) {
+      outdatedId = RaftReplica.NO_NODE;
+    }
+    if (cluster.nodes.stream().allMatch(node -> hasRecovered(node.id))
+        && cluster.nodes.stream().map(node -> node.disk.getLastIndex()).distinct().count() == 1) {
+      hasOpenTrust = false;
+    }
+  }
+
+  private boolean hasRecovered(int nodeId) {
+    TestNode node = cluster.getNode(nodeId);
+    return !hasClone(node)
+        && node.isRunning()
+        && !node.replica.isRecovering()
+        && (nodeId != outdatedId || node.replica.getAppliedIndex() >= recoveryIndex);
+  }
+
+  private boolean isHealthy() {
+    return wipedIds.size() <= 1
+        && cluster.partitionedNodes.isEmpty()
+        && cluster.nodes.stream().allMatch(node -> node.isRunning() && !hasClone(node));
+  }
+
+  private boolean hasClone(TestNode node) {
+    return cluster.findNodes(node.id).size() > 1;
+  }
+}

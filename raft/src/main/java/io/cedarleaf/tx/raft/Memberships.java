@@ -28,6 +28,13 @@ final class Memberships {
     return VACANT;
   }
 
+  /** Returns the voters whose slots are not vacant. */
+  static List<Integer> listNamedVoterIds(Membership membership) {
+    return membership.getVoterIdsList().stream()
+        .filter(id -> getNonce(membership, id) != VACANT)
+        .toList();
+  }
+
   static Set<Integer> getMemberIds(Membership membership) {
     Set<Integer> memberIds = new TreeSet<>(membership.getVoterIdsList());
     memberIds.addAll(getNonVoterIds(membership));

@@ -18,8 +18,9 @@ final class Quorum {
   }
 
   static int getSize(Membership membership) {
-    int voterCount = membership.getVoterIdsCount();
-    return membership.getRequiresAllVoters() ? voterCount : voterCount / 2 + 1;
+    return membership.getRequiresAllVoters()
+        ? Memberships.listNamedVoterIds(membership).size()
+        : membership.getVoterIdsCount() / 2 + 1;
   }
 
   /**
@@ -55,7 +56,7 @@ final class Quorum {
     }
     // If a voter is gone for good, an operator can still continue with a trusted majority.
     return Math.max(
-        membership.getVoterIdsList().stream()
+        Memberships.listNamedVoterIds(membership).stream()
             .mapToLong(id -> getCountedValue(membership, id, valuesById))
             .min()
             .orElse(0),

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
+import org.agrona.concurrent.UnsafeBuffer;
+
 import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
@@ -77,6 +79,21 @@ public final class RaftReplica {
   }
 
   public void receive(RaftMessage message) {
+    if (!message.getControl().hasRelayedMessage()) {
+      handleMessage(message, NO_NODE);
+      return;
+    }
+    byte[] bytes = message.getControl().getRelayedMessage().toByteArray();
+    RaftMessage relayed = new RaftMessage().wrapBuffer(new UnsafeBuffer(bytes));
+    if (relayed.getTargetId() == state.nodeId) {
+      handleMessage(relayed, message.getSourceId());
+    } else {
+      state.queueMessage(relayed.getTargetId(), message.getControl().toBuilder());
+    }
+  }
+
+  /** relayId is the replica that has forwarded message, or NO_NODE. */
+  private void handleMessage(RaftMessage message, int relayId) {
     if (message.getControl().hasSupersededNotice()
         && message.getControl().getSupersededNotice().getNonce() == state.nonce) {
       voter.markSuperseded();
@@ -110,7 +127,7 @@ public final class RaftReplica {
       // The first pre-vote of this process had an old term.
       elector.shortenElectionTimeout();
     } else if (!stale) {
-      handleCurrentMessage(message);
+      handleCurrentMessage(message, relayId);
     } else if (message.hasAppendRequest() || message.getControl().hasVoteRequest()) {
       state.queueMessage(message.getSourceId(), ControlMessage.newBuilder());
     }
@@ -453,27 +470,27 @@ public final class RaftReplica {
     return applier.getAppliedIndex();
   }
 
-  private void handleCurrentMessage(RaftMessage message) {
+  private void handleCurrentMessage(RaftMessage message, int relayId) {
     if (message.hasAppendRequest()) {
       elector.recordLeaderNonce(message.getNonce());
       followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
     } else if (message.hasAppendResponse()) {
       handleAppendResponse(message);
     } else {
-      handleControlMessage(message);
+      handleControlMessage(message, relayId);
     }
   }
 
-  private void handleControlMessage(RaftMessage message) {
+  private void handleControlMessage(RaftMessage message, int relayId) {
     switch (message.getControl().getBodyCase()) {
       case VOTE_REQUEST -> {
         if (leader == null) {
-          elector.handleVoteRequest(message);
+          elector.handleVoteRequest(message, relayId);
         }
       }
       case VOTE_GRANT -> elector.handleGrant(message);
       case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getControl().getTimeoutNow());
-      case START_NOTICE, SUPERSEDED_NOTICE, PRESENCE_PROBE, BODY_NOT_SET -> {}
+      case START_NOTICE, SUPERSEDED_NOTICE, PRESENCE_PROBE, RELAYED_MESSAGE, BODY_NOT_SET -> {}
     }
   }
 

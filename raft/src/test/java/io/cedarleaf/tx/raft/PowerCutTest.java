@@ -1,0 +1,71 @@
+package io.cedarleaf.tx.raft;
+
+import static io.cedarleaf.tx.raft.TestCluster.involvesNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a group needs once every process has restarted. Node 0 leads at the start of each test. */
+final class PowerCutTest {
+  private TestCluster cluster = TestCluster.startCluster(3);
+
+  /** Node 0 has the newest log, but only node 1 reaches both others. */
+  @Test
+  void servesAlthoughTheNewestLogCannotReachEveryVoter() {
+    cluster.isolateNode(1);
+    long index = cluster.commitValue();
+    cluster.isolateNode(0);
+    cluster.getNode(0).propose();
+    cluster.drainIo();
+    cluster.blockedMessages = message -> involvesNode(message, 0) && involvesNode(message, 2);
+    restartNodes();
+
+    cluster.awaitConvergence(index);
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+  }
+
+  @Test
+  void servesBeforeAWipedVoterHasCaughtUp() {
+    long index = cluster.commitValue();
+    TestNode wipedNode = cluster.getNode(2);
+    wipedNode.disk = wipedNode.disk.createLost();
+    blockAppendsTo(wipedNode);
+    restartNodes();
+
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+    assertThat(wipedNode.replica.isLost()).isTrue();
+    assertThat(wipedNode.replica.getLastIndex()).isZero();
+    cluster.healNetwork();
+    cluster.awaitConvergence(index);
+  }
+
+  /** Nodes 0 to 2 are demoted, and node 3 is the one old copy, so only node 4 has the commit. */
+  @Test
+  void waitsForTheFifthOfFiveVoters() {
+    cluster = TestCluster.startCluster(5);
+    FakeDisk oldDisk = cluster.getNode(3).disk.createCopy();
+    for (int nodeId : List.of(0, 1, 2)) {
+      cluster.getNode(nodeId).stop();
+      cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 300);
+    }
+    long index = cluster.commitValue();
+    cluster.getNode(3).disk = oldDisk;
+    restartNodes();
+    cluster.getNode(4).stop();
+    cluster.runTicks(500);
+    assertThat(cluster.getLeader()).isNull();
+
+    cluster.getNode(4).start();
+    cluster.awaitConvergence(index);
+  }
+
+  private void blockAppendsTo(TestNode node) {
+    cluster.blockedMessages =
+        message -> message.hasAppendRequest() && message.getTargetId() == node.id;
+  }
+
+  private void restartNodes() {
+    cluster.nodes.forEach(node -> node.restartWith(node.disk));
+  }
+}

@@ -7,7 +7,6 @@ import io.cedarleaf.tx.raft.StoreState.Erased;
 import io.cedarleaf.tx.raft.StoreState.Failing;
 import io.cedarleaf.tx.raft.StoreState.Installing;
 import io.cedarleaf.tx.raft.StoreState.Intact;
-
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +67,9 @@ final class Applier {
   boolean beginInstall(SnapshotMetadata metadata) {
     long index = metadata.getIndex();
     boolean useful =
-        log.containsEntry(index, metadata.getTerm()) ? needsSnapshot() : index > log.getCommitIndex();
+        log.containsEntry(index, metadata.getTerm())
+            ? needsSnapshot()
+            : index > log.getCommitIndex();
     if (store instanceof Installing || !useful) {
       return false;
     }

@@ -169,7 +169,10 @@ final class Elector {
         && !request.getControl().getVoteRequest().getTransfer();
   }
 
-  /** Handles a request of the current term. A grant returns through relayId, and a refusal is not answered. */
+  /**
+   * Handles a request of the current term. A grant returns through relayId, and a refusal is not
+   * answered.
+   */
   void handleVoteRequest(RaftMessage message, int relayId) {
     VoteRequest request = message.getControl().getVoteRequest();
     state.voter.observeVoteRequest(request);
@@ -221,7 +224,8 @@ final class Elector {
    * that it does not know to be committed, which makes it a lost disk.
    */
   private boolean canDiscardUncommittedEntries(LogPosition candidatePosition) {
-    return state.applier.needsSnapshot() && state.applier.getStoreState().isDamaged()
+    return state.applier.needsSnapshot()
+        && state.applier.getStoreState().isDamaged()
         && RaftLog.comparePositions(
                 candidatePosition, state.log.getPosition(state.log.getCommitIndex()))
             >= 0;

@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
-import org.agrona.concurrent.UnsafeBuffer;
-
 import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
@@ -17,6 +15,7 @@ import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group. The package documentation states the required call order. */
@@ -307,8 +306,8 @@ public final class RaftReplica {
   /**
    * Declares that this replica's disk is current and that no other process has its node ID, so that
    * it counts before it is admitted. That has no effect while it has a leader, which admits it.
-   * Returns false, and changes nothing, if {@link #lacksData},
-   * unless acceptDataLoss is set. With it, a demoted replica also completes any half of the voters.
+   * Returns false, and changes nothing, if {@link #lacksData}, unless acceptDataLoss is set. With
+   * it, a demoted replica also completes any half of the voters.
    */
   public boolean trustDisk(boolean acceptDataLoss) {
     if (!isRecovering() || getLeaderId() != NO_NODE) {

@@ -1,13 +1,12 @@
 package io.cedarleaf.tx.raft;
 
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.VoterState.Added;
 import io.cedarleaf.tx.raft.VoterState.Admitted;
 import io.cedarleaf.tx.raft.VoterState.Lost;
 import io.cedarleaf.tx.raft.VoterState.Recovering;
 import io.cedarleaf.tx.raft.VoterState.Superseded;
 import io.cedarleaf.tx.raft.VoterState.Trusted;
-
-import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
@@ -88,8 +87,7 @@ final class VoterTracker {
 
   /** Without a leader, only a candidate can tell a demoted voter that it no longer counts. */
   void observeVoteRequest(VoteRequest request) {
-    if (request.getTargetNonce() != nonce
-        && log.compareWith(request.getLastPosition()) < 0) {
+    if (request.getTargetNonce() != nonce && log.compareWith(request.getLastPosition()) < 0) {
       unnamedPosition = request.getLastPosition();
       revokeAdmission();
     }
@@ -175,8 +173,7 @@ final class VoterTracker {
   }
 
   private boolean isAdmittedBy(Membership membership) {
-    return Memberships.getNonce(membership, nodeId) == nonce
-        && !membership.getRequiresAllVoters();
+    return Memberships.getNonce(membership, nodeId) == nonce && !membership.getRequiresAllVoters();
   }
 
   /** Returns whether a committed membership after namedIndex replaces voterNonce of voterId. */

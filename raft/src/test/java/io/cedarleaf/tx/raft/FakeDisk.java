@@ -1,9 +1,8 @@
 package io.cedarleaf.tx.raft;
 
-import io.cedarleaf.tx.raft.proto.LogPosition;
-
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import java.util.ArrayList;

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -41,7 +40,10 @@ final class ModelWorld {
   record Step(Fault fault, int processIndex, int crashEntryNumber) {
     @Override
     public String toString() {
-      return fault + " " + processIndex + (crashEntryNumber > 0 ? " crash@" + crashEntryNumber : "");
+      return fault
+          + " "
+          + processIndex
+          + (crashEntryNumber > 0 ? " crash@" + crashEntryNumber : "");
     }
   }
 

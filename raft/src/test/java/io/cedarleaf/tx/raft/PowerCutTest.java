@@ -3,7 +3,6 @@ package io.cedarleaf.tx.raft;
 import static io.cedarleaf.tx.raft.TestCluster.involvesNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a group needs once every process has restarted. Node 0 leads at the start of each test. */
@@ -40,17 +39,17 @@ final class PowerCutTest {
     cluster.awaitConvergence(index);
   }
 
-  /** Nodes 0 to 2 are demoted, and node 3 is the one old copy, so only node 4 has the commit. */
+  /** Five voters tolerate two old copies, so node 4 may be the only one with the commit. */
   @Test
   void waitsForTheFifthOfFiveVoters() {
     cluster = TestCluster.startCluster(5);
-    FakeDisk oldDisk = cluster.getNode(3).disk.createCopy();
-    for (int nodeId : List.of(0, 1, 2)) {
-      cluster.getNode(nodeId).stop();
-      cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 300);
-    }
+    FakeDisk firstCopy = cluster.getNode(0).disk.createCopy();
+    FakeDisk secondCopy = cluster.getNode(1).disk.createCopy();
+    cluster.blockedMessages = message -> involvesNode(message, 2) || involvesNode(message, 3);
     long index = cluster.commitValue();
-    cluster.getNode(3).disk = oldDisk;
+    cluster.healNetwork();
+    cluster.getNode(0).disk = firstCopy;
+    cluster.getNode(1).disk = secondCopy;
     restartNodes();
     cluster.getNode(4).stop();
     cluster.runTicks(500);

@@ -23,7 +23,7 @@ final class CompactionSpace {
   private static final int MAX_ROWS_PER_DELETION = 50;
 
   /** Compactions leave this fraction of the reserve to flushes and the log. */
-  private static final int MARGIN_DIVISOR = 5;
+  private static final int MARGIN_DIVISOR = 10;
 
   /** A flush fails above the file manager's limit, so only its buffer may restrict compactions. */
   private static final long FILE_LIMIT_BYTES = 1L << 60;
@@ -35,6 +35,7 @@ final class CompactionSpace {
   private final MutableColumnFamilyOptions normalOptions;
   private final MutableColumnFamilyOptions urgentOptions;
   private boolean urgent;
+  private boolean stopped;
 
   CompactionSpace(
       RocksDB database,
@@ -54,8 +55,11 @@ final class CompactionSpace {
     fileManager.setMaxAllowedSpaceUsage(FILE_LIMIT_BYTES);
   }
 
-  /** Call it after each flush. Does not wait for the compactions. */
+  /** Call it about once a second. Does not wait for the compactions. */
   synchronized void updateOptions() throws RocksDBException {
+    if (stopped) {
+      return;
+    }
     long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
     long availableBytes = directory.getAvailableBytes();
     long usableBytes = Math.max(0, availableBytes - reserveBytes / MARGIN_DIVISOR);
@@ -64,10 +68,15 @@ final class CompactionSpace {
         reserveBytes == 0 ? 0 : FILE_LIMIT_BYTES - fileManager.getTotalSize() - usableBytes);
     boolean needed = availableBytes < RESERVE_COUNT * reserveBytes && hasManyDeletions();
     if (needed != urgent) {
-      urgent = needed;
       // A file above the last level is compacted once its oldest row is older than the TTL.
       database.setOptions(family, needed ? urgentOptions : normalOptions);
+      urgent = needed;
     }
+  }
+
+  /** Must precede the closing of the database. */
+  synchronized void stopUpdates() {
+    stopped = true;
   }
 
   private boolean hasManyDeletions() {

@@ -101,6 +101,9 @@ public final class RocksResources implements AutoCloseable {
             RATE_UPDATE_PERIOD_MILLIS,
             RATE_UPDATE_PERIOD_MILLIS,
             TimeUnit.MILLISECONDS);
+    var _ =
+        rateUpdater.scheduleWithFixedDelay(
+            () -> stores.forEach(RocksStore::updateCompactionSpace), 1, 1, TimeUnit.SECONDS);
   }
 
   /** Deletes one database's table files in steps, since discarding a large file delays syncs. */

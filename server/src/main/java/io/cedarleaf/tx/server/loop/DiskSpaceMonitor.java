@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.storage.DiskReserve;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
@@ -19,17 +20,22 @@ final class DiskSpaceMonitor {
   /** Below this fraction of the reserve, even deletions are refused. */
   private static final int EXHAUSTED_DIVISOR = 2;
 
+  /** The reserve includes a compaction of this fraction of its size. */
+  private static final int COMPACTION_DIVISOR = 4;
+
   /** Heartbeats, votes and the entries of an idle group are smaller. */
   private static final int MAX_EXHAUSTED_RECORD_BYTES = 4 << 10;
 
   private final LoopContext context;
   private final LogDirectory directory;
   private final WriteAheadLog log;
+  private final KeyValueStore store;
   private DiskSpace space = DiskSpace.DISK_SPACE_AVAILABLE;
   private long reserveBytes;
   private long lastLogMeasurementBytes = -1;
 
-  DiskSpaceMonitor(LoopContext context, LogDirectory directory, WriteAheadLog log) {
+  DiskSpaceMonitor(LoopContext context, LogDirectory directory, WriteAheadLog log, KeyValueStore store) {
+    this.store = store;
     this.context = context;
     this.directory = directory;
     this.log = log;
@@ -54,6 +60,8 @@ final class DiskSpaceMonitor {
     if (availableBytes < FREQUENT_RESERVE_COUNT * reserveBytes) {
       availableBytes = directory.getAvailableBytes();
     }
+    // A compaction that no longer fits could never free the space that it needs.
+    availableBytes -= Math.max(0, store.getNextCompactionBytes() - reserveBytes / COMPACTION_DIVISOR);
     DiskSpace previous = space;
     space = classifySpace(availableBytes);
     if (space.compareTo(previous) < 0) {
@@ -62,7 +70,7 @@ final class DiskSpaceMonitor {
     }
     if (space != previous && context.getIdentity().loopIndex() == 0) {
       logger.warn(
-          "The disk is now {}: {} MiB are available, and the reserve is {} MiB",
+          "The disk is now {}: {} MiB remain beside the next compaction, and the reserve is {} MiB",
           space,
           availableBytes >> 20,
           reserveBytes >> 20);

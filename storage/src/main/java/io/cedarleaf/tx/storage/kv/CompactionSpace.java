@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
+import java.util.List;
 import io.cedarleaf.tx.storage.DiskReserve;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import org.rocksdb.ColumnFamilyHandle;
@@ -28,14 +29,19 @@ final class CompactionSpace {
   /** A flush fails above the file manager's limit, so only its buffer may restrict compactions. */
   private static final long FILE_LIMIT_BYTES = 1L << 60;
 
+  /** The base level can reach about this multiple of its target size during fast writes. */
+  private static final int BASE_LEVEL_BACKLOG_FACTOR = 4;
+
   private final RocksDB database;
   private final SstFileManager fileManager;
   private final ColumnFamilyHandle family;
   private final LogDirectory directory;
   private final MutableColumnFamilyOptions normalOptions;
   private final MutableColumnFamilyOptions urgentOptions;
+  private final long maxBaseLevelBytes;
   private boolean urgent;
   private boolean stopped;
+  private volatile long nextCompactionBytes;
 
   CompactionSpace(
       RocksDB database,
@@ -51,6 +57,7 @@ final class CompactionSpace {
     normalOptions =
         createOptions(
             options.level0FileNumCompactionTrigger(), options.ttl(), options.maxCompactionBytes());
+    maxBaseLevelBytes = BASE_LEVEL_BACKLOG_FACTOR * options.maxBytesForLevelBase();
     urgentOptions = createOptions(1, 1, options.maxCompactionBytes() / 4);
     fileManager.setMaxAllowedSpaceUsage(FILE_LIMIT_BYTES);
   }
@@ -60,13 +67,18 @@ final class CompactionSpace {
     if (stopped) {
       return;
     }
+    List<LevelMetaData> levels = database.getColumnFamilyMetaData(family).levels();
+    long baseLevelBytes =
+        levels.stream().skip(1).mapToLong(LevelMetaData::size).filter(size -> size > 0).findFirst().orElse(0);
+    // Level 0 goes to an empty level if the first one with files is far above the target size.
+    nextCompactionBytes = levels.getFirst().size() + Math.min(baseLevelBytes, maxBaseLevelBytes);
     long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
     long availableBytes = directory.getAvailableBytes();
     long usableBytes = Math.max(0, availableBytes - reserveBytes / MARGIN_DIVISOR);
     // A compaction starts only if the files, the inputs of all compactions and the buffer fit.
     fileManager.setCompactionBufferSize(
         reserveBytes == 0 ? 0 : FILE_LIMIT_BYTES - fileManager.getTotalSize() - usableBytes);
-    boolean needed = availableBytes < RESERVE_COUNT * reserveBytes && hasManyDeletions();
+    boolean needed = availableBytes < RESERVE_COUNT * reserveBytes && hasManyDeletions(levels);
     if (needed != urgent) {
       // A file above the last level is compacted once its oldest row is older than the TTL.
       database.setOptions(family, needed ? urgentOptions : normalOptions);
@@ -74,15 +86,20 @@ final class CompactionSpace {
     }
   }
 
+  /** Returns the space that compacting level 0 takes, as of the last update. Thread-safe. */
+  long getNextCompactionBytes() {
+    return nextCompactionBytes;
+  }
+
   /** Must precede the closing of the database. */
   synchronized void stopUpdates() {
     stopped = true;
   }
 
-  private boolean hasManyDeletions() {
+  private static boolean hasManyDeletions(List<LevelMetaData> levels) {
     long rowCount = 0;
     long deletionCount = 0;
-    for (LevelMetaData level : database.getColumnFamilyMetaData(family).levels()) {
+    for (LevelMetaData level : levels) {
       for (SstFileMetaData file : level.files()) {
         rowCount += file.numEntries();
         deletionCount += file.numDeletions();

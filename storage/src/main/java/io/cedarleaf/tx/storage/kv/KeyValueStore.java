@@ -124,6 +124,11 @@ public interface KeyValueStore extends AutoCloseable {
 
   BlobOptions getBlobOptions();
 
+  /** Returns the disk space that the next compaction takes. Does not block. */
+  default long getNextCompactionBytes() {
+    return 0;
+  }
+
   /** Returns the budget that all background I/O of the node shares. */
   default IoBudget getIoBudget() {
     return IoBudget.UNPACED;

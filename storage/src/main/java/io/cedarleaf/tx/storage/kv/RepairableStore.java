@@ -137,6 +137,12 @@ public final class RepairableStore implements KeyValueStore {
     return resources.ioBudget;
   }
 
+  /** Returns the largest among the stores of the node, which share its disk. */
+  @Override
+  public long getNextCompactionBytes() {
+    return resources.stores.stream().mapToLong(RocksStore::getNextCompactionBytes).max().orElse(0);
+  }
+
   @Override
   public BlobOptions getBlobOptions() {
     return blobOptions;

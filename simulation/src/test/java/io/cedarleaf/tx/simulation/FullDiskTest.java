@@ -72,6 +72,24 @@ class FullDiskTest extends ScriptedTest {
     assertCommitted(execute(createCommit(0, createPut(0, "new"))));
   }
 
+  @Test
+  void exhaustedFollowerCatchesUpOnlyOnceSpaceReturns() {
+    setAvailablePercent(2, EXHAUSTED_PERCENT);
+    cluster.getNode(2).kill();
+    cluster.runFor(SECOND.multipliedBy(3));
+    assertCommitted(execute(createCommit(0, createPut(0, "new"))));
+    long commitIndex = cluster.getNode(0).getReplicaStatuses().getFirst().getCommitIndex();
+
+    cluster.getNode(2).start();
+    cluster.runFor(SECOND.multipliedBy(3));
+    assertThat(cluster.getNode(2).getReplicaStatuses().getFirst().getLastIndex())
+        .isLessThan(commitIndex);
+
+    setAvailablePercent(2, AMPLE_PERCENT);
+    cluster.waitUntilReady();
+    assertCommitted(execute(createCommit(0, createPut(0, "later"))));
+  }
+
   private void setAvailablePercent(int nodeId, int percent) {
     for (MemoryDirectory files : cluster.getNode(nodeId).getDisk().logs()) {
       files.setCapacityBytes(CAPACITY_BYTES);

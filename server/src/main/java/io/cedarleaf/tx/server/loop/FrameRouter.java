@@ -106,7 +106,7 @@ final class FrameRouter {
         }
       }
       case RAFT -> {
-        if (replica != null) {
+        if (replica != null && replica.acceptsRecord(body.capacity())) {
           replica.getRaft().receive(raftMessage.wrapBuffer(body));
           replica.markRaftChanged();
         }

@@ -68,7 +68,7 @@ final class LoopDisk implements AutoCloseable {
     store = new LoopStore(keyValueStore, context);
     store.attachLog(log);
     store.setStoreCount(context.getIdentity().loopCount());
-    spaceMonitor = new DiskSpaceMonitor(context, directory, log);
+    spaceMonitor = new DiskSpaceMonitor(context, directory, log, keyValueStore);
     installSpace = new InstallSpace(store, keyValueStore);
     storeAvailableNanos = context.getNowNanos();
   }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage;
 
+import io.cedarleaf.tx.storage.wal.LogDirectory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -35,6 +36,9 @@ final class AsyncStore {
   /** Also the most loads that wait behind one cold read. */
   private static final int LOADS_PER_TASK = 32;
 
+  /** Half of the space at which clients' deletes stop, so that their tombstones can be collected. */
+  private static final int DELETION_RESERVE_DIVISOR = 4;
+
   private static final int POINT_WORKER_COUNT = 8;
   private static final int RANGE_WORKER_COUNT = 4;
 
@@ -67,6 +71,7 @@ final class AsyncStore {
   }
 
   private final BlobStore store;
+  private final KeyValueStore base;
   private final StorageEnvironment environment;
   private final BackgroundTasks backgroundTasks;
   private final WorkerGroup pointWorkers;
@@ -89,6 +94,7 @@ final class AsyncStore {
 
   AsyncStore(KeyValueStore base, StorageEnvironment environment) {
     this.environment = environment;
+    this.base = base;
     backgroundTasks = new BackgroundTasks(environment);
     store = new BlobStore(base, backgroundTasks);
     garbageLocations = new GarbageLocations(base::getWriteBufferBytes);
@@ -219,6 +225,15 @@ final class AsyncStore {
 
   boolean isCollectionPending() {
     return store.isCollectionPending();
+  }
+
+  /** Returns false if further deletion markers could keep their own compaction from fitting. */
+  boolean hasRoomForDeletions() {
+    LogDirectory directory = base.getBlobOptions().directory();
+    long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
+    return reserveBytes == 0
+        || directory.getAvailableBytes() - base.getNextCompactionBytes()
+            >= reserveBytes / DELETION_RESERVE_DIVISOR;
   }
 
   long getBacklogBytes() {

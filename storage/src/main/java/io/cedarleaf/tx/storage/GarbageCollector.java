@@ -127,6 +127,10 @@ final class GarbageCollector {
       environment.schedule(STEP_DELAY_NANOS, nextStep);
       return;
     }
+    if (!store.hasRoomForDeletions()) {
+      environment.schedule(FULL_DISK_DELAY_NANOS, nextStep);
+      return;
+    }
     store.loadRange(
         sweep::findDeletes,
         deletes -> {

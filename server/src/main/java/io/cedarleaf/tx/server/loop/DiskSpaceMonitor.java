@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.storage.DiskReserve;
+import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
@@ -20,9 +20,6 @@ final class DiskSpaceMonitor {
   /** Below this fraction of the reserve, even deletions are refused. */
   private static final int EXHAUSTED_DIVISOR = 2;
 
-  /** The reserve includes a compaction of this fraction of its size. */
-  private static final int COMPACTION_DIVISOR = 4;
-
   /** Heartbeats, votes and the entries of an idle group are smaller. */
   private static final int MAX_EXHAUSTED_RECORD_BYTES = 4 << 10;
 
@@ -34,7 +31,8 @@ final class DiskSpaceMonitor {
   private long reserveBytes;
   private long lastLogMeasurementBytes = -1;
 
-  DiskSpaceMonitor(LoopContext context, LogDirectory directory, WriteAheadLog log, KeyValueStore store) {
+  DiskSpaceMonitor(
+      LoopContext context, LogDirectory directory, WriteAheadLog log, KeyValueStore store) {
     this.store = store;
     this.context = context;
     this.directory = directory;
@@ -61,7 +59,7 @@ final class DiskSpaceMonitor {
       availableBytes = directory.getAvailableBytes();
     }
     // A compaction that no longer fits could never free the space that it needs.
-    availableBytes -= Math.max(0, store.getNextCompactionBytes() - reserveBytes / COMPACTION_DIVISOR);
+    availableBytes -= store.getNextCompactionBytes();
     DiskSpace previous = space;
     space = classifySpace(availableBytes);
     if (space.compareTo(previous) < 0) {

@@ -1,8 +1,8 @@
 package io.cedarleaf.tx.storage.kv;
 
-import java.util.List;
 import io.cedarleaf.tx.storage.DiskReserve;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
+import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -69,7 +69,12 @@ final class CompactionSpace {
     }
     List<LevelMetaData> levels = database.getColumnFamilyMetaData(family).levels();
     long baseLevelBytes =
-        levels.stream().skip(1).mapToLong(LevelMetaData::size).filter(size -> size > 0).findFirst().orElse(0);
+        levels.stream()
+            .skip(1)
+            .mapToLong(LevelMetaData::size)
+            .filter(size -> size > 0)
+            .findFirst()
+            .orElse(0);
     // Level 0 goes to an empty level if the first one with files is far above the target size.
     nextCompactionBytes = levels.getFirst().size() + Math.min(baseLevelBytes, maxBaseLevelBytes);
     long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());

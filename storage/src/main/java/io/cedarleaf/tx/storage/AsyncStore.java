@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.storage;
 
-import io.cedarleaf.tx.storage.wal.LogDirectory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -11,6 +10,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.wal.LogDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,7 +36,9 @@ final class AsyncStore {
   /** Also the most loads that wait behind one cold read. */
   private static final int LOADS_PER_TASK = 32;
 
-  /** Half of the space at which clients' deletes stop, so that their tombstones can be collected. */
+  /**
+   * Half of the space at which clients' deletes stop, so that their tombstones can be collected.
+   */
   private static final int DELETION_RESERVE_DIVISOR = 4;
 
   private static final int POINT_WORKER_COUNT = 8;

@@ -41,6 +41,14 @@ at once, into the last 12 to 25 MiB, beside a compaction. Three changes followed
 - While the reserve is in use, a group's collector takes one step in 2 s, not in 5 ms.
 - A compaction whose input does not fit waits. `SstFileManager`'s limit would also fail a flush, so it is set out of reach, and its compaction buffer does the limiting.
 
+**That guard then stopped all progress, three times:**
+
+| Run | Cause | Change |
+|---|---|---|
+| One node stayed 94% full | The space for compactions was measured at each flush, and a full node stops flushing | It is measured every second |
+| All stayed 94% full | Fast writes had left 35 files in level 0 and 59 in the base level, more than the reserve | The next compaction counts as used space |
+| One fell to 8.5 MiB, before it recovered | The collectors kept adding markers to the compaction that did not fit | They wait while less than a quarter of the reserve would remain beside it |
+
 ## Not covered
 
 - Another program that takes the rest of the reserve still halts the node.

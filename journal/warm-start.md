@@ -1,4 +1,49 @@
 # Warm starts
 
-A node runs synthetic requests on three private nodes inside its process before it is ready.
-In one run each on three nodes of two cores, the first 12 s of 5,000 saves/s failed 28,714 saves without that, and none with it.
+## Problem
+
+A new JVM fails saves at a rate that it later carries with ease. A node compiles for about 40 s of CPU before its compiler goes quiet, and a restarted node took leadership after one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Synthetic requests on three private nodes inside the process | Chosen. They use the classes of a real node, so type profiles stay as they are |
+| The same with the in-memory store and log of the simulation | Not built: it would add a second class at the store's call sites, and skip RocksDB's |
+| The same with sockets and a real client | Not built: a secured node would open plaintext ports, and compile the client's own copy of Netty. So **the client port, TLS and the peer sockets are not warmed up** |
+| Warm-up threads at idle priority | Not built: shared threads that they start inherit the priority, and each safepoint waits for them |
+| JDK 25's AOT cache, with classes and method profiles | Measured below, and as good without a delay. Not shipped yet: it must be trained under load, for each build and JDK |
+
+The private nodes fail over every 1.5 s from the start, because the compiler omits branches that have never run.
+
+## Results
+
+Three nodes on two cores each, 5,000 `cedarleaf` saves/s, and **one run** of each option, all verified. Other work kept the 32 cores at the load average shown.
+So the failures are an indication, and the latencies hardly that. The cache was trained on one node under 38 s of real load; it has 96 MiB, and took 11 s to assemble.
+
+| | Neither | Warm-up | AOT cache | Both |
+|---|---:|---:|---:|---:|
+| Load average at the end | 35 | 77 | 42 | 64 |
+| New cluster ready after, s | 10 | 24 | 3.2 | 19 |
+| First 25 s of load: failed saves | 5,128 | 0 | 0 | 0 |
+| Median and worst p99 of those seconds, ms | 1,417, failed | 63, 831 | 67, 1,073 | 41, 536 |
+| One node restarts under load: failed saves | 9,882 | 0 | 0 | 0 |
+| Median and worst p99 of those seconds, ms | 238, failed | 68, 503 | 16, 452 | 1,466, 4,554 |
+| All nodes restart under load: full rate after, s | 17 | over 40 | 14 | over 40 |
+| CPU per save from second 25 to 35, loops and port, µs | 530 | 426 | 395 | 442 |
+
+The last row shows no polluted profiles, but no node had finished compiling then.
+
+**A restart of all nodes under load is not solved.** The warm-up ends or never starts there, as the logs of both slow runs confirm, so their difference is probably the machine's.
+Those nodes took 11 to 16 s from their start to being ready, and 5 to 6 s in the run with the cache alone.
+
+An earlier trial of the cache ([other-paths.md](other-paths.md)) measured throughput, saw no gain, and missed this one. The next step is to train it in `bin/package`.
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| The warm-up can start with the process | After a restart of all nodes it competed with the recovery, and nothing committed for 24 s. It now waits for the recovery, and ends if the node leads under load |
+| Counting answered requests detects that load | A cold leader answers none. The warm-up looks at the requests in progress |
+| A node that leads nothing gets no client traffic | By reading: the Java client kept a dead node first in each route whose successor had sent no hint, and would return to it at once. It now stays with the successor. That alone did not end the failures during a catch-up. They ended with the credits and the routing around slow nodes, which landed meanwhile |
+| 15 s compile everything | On two cores they cover about half: 13 s of compiler time before the load, and 17 s in its first 25 s |

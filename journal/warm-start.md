@@ -35,7 +35,7 @@ So the failures are an indication, and the latencies hardly that. The cache was 
 The last row shows no polluted profiles, but no node had finished compiling then.
 
 **A restart of all nodes under load is not solved.** The warm-up ends or never starts there, as the logs of both slow runs confirm, so their difference is probably the machine's.
-Those nodes took 11 to 16 s from their start to being ready, and 5 to 6 s in the run with the cache alone.
+Those nodes took 11 to 16 s from the start of their loops to being ready, and 5 to 6 s in the run with the cache alone.
 
 An earlier trial of the cache ([other-paths.md](other-paths.md)) measured throughput, saw no gain, and missed this one. The next step is to train it in `bin/package`.
 
@@ -43,7 +43,7 @@ An earlier trial of the cache ([other-paths.md](other-paths.md)) measured throug
 
 | Guess | What happened |
 |---|---|
-| The warm-up can start with the process | After a restart of all nodes it competed with the recovery, and nothing committed for 24 s. It now waits for the recovery, and ends if the node leads under load |
-| Counting answered requests detects that load | A cold leader answers none. The warm-up looks at the requests in progress |
-| A node that leads nothing gets no client traffic | By reading: the Java client kept a dead node first in each route whose successor had sent no hint, and would return to it at once. It now stays with the successor. That alone did not end the failures during a catch-up. They ended with the credits and the routing around slow nodes, which landed meanwhile |
-| 15 s compile everything | On two cores they cover about half: 13 s of compiler time before the load, and 17 s in its first 25 s |
+| The warm-up can start with the process | After a restart of all nodes it ran beside the recovery for its whole 15 s, and committed only 3,576 synthetic saves. It now waits for the recovery, and ends if the node leads under load |
+| Counting answered requests detects that load | The warm-up did not end, since a recovering cluster answers nothing but refusals. The warm-up looks at the requests in progress |
+| A node that leads nothing gets no client traffic | By reading: the Java client kept a dead node first in each route whose successor had sent no hint, and would return to it at once. It now stays with the successor. That alone did not end the failures during a catch-up. They were gone in the runs above, which also have credits and routing around slow nodes |
+| 15 s compile everything | On two cores they cover about half: 20 s of compiler time before the load, and 17 s in its first 25 s |

@@ -293,6 +293,22 @@ tests:
         eval_time: 30m
         exp_samples:
           - { labels: '{alertname="CedartxScrubOverdue"}', value: 1 }
+  - name: one node is evicted repeatedly, and another once
+    interval: 1m
+    input_series:
+      - {
+          series: 'cedartx_events_total{event="slowness_detected",job="cedartx",instance="a"}',
+          values: 0x60 1+1x7,
+        }
+      - {
+          series: 'cedartx_events_total{event="slowness_detected",job="cedartx",instance="b"}',
+          values: 0x60 4x7,
+        }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 68m
+        exp_samples:
+          - { labels: '{alertname="CedartxNodeSlow",instance="a"}', value: 1 }
   - name: one node is slow for five minutes, and another for one scrape
     interval: 1m
     input_series:

@@ -80,10 +80,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches node {{ $labels.peer }} only through a third node"}
       - alert: CedartxNodeSlow
-        # Without leaders a slow node may seem healthy for a while.
-        expr: max_over_time(cedartx_node_slow[10m]) > 0 and avg_over_time(cedartx_node_slow[30m]) > 0.05
+        expr: |
+          max_over_time(cedartx_node_slow[10m]) > 0 and avg_over_time(cedartx_node_slow[30m]) > 0.05
+          # Without leaders a slow node may seem healthy. Each of up to four loops counts one eviction.
+          or increase(cedartx_events_total{event="slowness_detected"}[1h]) > 5
         labels: {severity: warning}
-        annotations: {summary: "The {{ $labels.resource }} of {{ $labels.instance }} is far slower than on its peers"}
+        annotations: {summary: "{{ $labels.instance }} is far slower than its peers"}
       - alert: CedartxNodeRestarting
         expr: changes(process_start_time_seconds{job=~"cedartx.*"}[30m]) >= 3
         labels: {severity: warning}

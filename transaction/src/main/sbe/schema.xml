@@ -181,7 +181,7 @@
     <field name="groupNumber" id="3" type="int32"/>
     <field name="callerLoopIndex" id="4" type="int16" description="-1 in a reply."/>
     <field name="messageType" id="5" type="MessageType"/>
-    <field name="congested" id="6" type="uint8" description="1 in the reply of a loop that is congested."/>
+    <field name="load" id="6" type="uint8" description="In a reply, the load of its loop in percent."/>
   </sbe:message>
 
   <sbe:message name="ResolveCall" id="33" description="Tells a participant that its intent is committed.">

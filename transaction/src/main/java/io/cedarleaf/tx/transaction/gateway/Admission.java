@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.gateway;
 
+import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cedarleaf.tx.api.Limits;
@@ -29,6 +30,9 @@ final class Admission {
   /** A newer leader may still be compiling its code, so its congestion is expected to end. */
   private static final long LEADER_WARM_UP_NANOS = SECONDS.toNanos(30);
 
+  /** Stands for a resource that no loop measures. */
+  private static final int LATE_REQUEST_LOAD = 150;
+
   private final LoopContext context;
   private final Router router;
   private final Consumer<ClientRequest> starter;
@@ -39,12 +43,12 @@ final class Admission {
   /** Includes every busy queue, so that an idle tick does not visit all. */
   private final BitSet activeQueues = new BitSet();
 
+  private final OverloadDetector overload = new OverloadDetector();
   private int requestCount;
   private long requestBytes;
-  private long lastTickNanos;
   private long periodEndNanos;
-  private boolean hasFinishedRead;
-  private boolean hasFinishedWrite;
+  private int finishedReadCount;
+  private int finishedWriteCount;
 
   /** No waiting request has an earlier deadline. */
   private long earliestDeadlineNanos;
@@ -55,9 +59,8 @@ final class Admission {
     this.router = router;
     this.starter = starter;
     queues = new CreditQueue[2 * context.map.getShardsCount() + 1];
-    lastTickNanos = context.getNowNanos();
-    periodEndNanos = lastTickNanos;
-    earliestDeadlineNanos = lastTickNanos;
+    periodEndNanos = context.getNowNanos();
+    earliestDeadlineNanos = periodEndNanos;
   }
 
   void addRequest(ClientRequest request) {
@@ -88,53 +91,58 @@ final class Admission {
             ? outcome.getStatus() != TransactionStatus.UNKNOWN
                 && outcome.getReason() != AbortReason.ABORT_REASON_UNAVAILABLE
             : response.getRefusal().getCode() != RefusalCode.UNAVAILABLE;
-    hasFinishedRead |= isAnswered && request.type == Request.BodyCase.READ;
-    hasFinishedWrite |= isAnswered && request.type != Request.BodyCase.READ;
+    finishedReadCount += isAnswered && request.type == Request.BodyCase.READ ? 1 : 0;
+    finishedWriteCount += isAnswered && request.type != Request.BodyCase.READ ? 1 : 0;
     // With more concurrency, requests would miss their deadlines. A conflict is held on purpose.
     boolean isLate =
         outcome.getStatus() != TransactionStatus.ABORTED
-            && context.hasPassed(request.startNanos + request.getMaxWaitNanos());
+            && context.hasPassed(request.startNanos + request.getTimeoutNanos() / 2);
     for (int index = 0; index < request.creditedShards.length; index++) {
       CreditQueue queue = getQueue(request, index);
-      queue.releaseCredits(request.cost, isAnswered, isLate || isCongested(request, queue));
+      int load = isLate ? LATE_REQUEST_LOAD : getLoad(request, queue);
+      if (isAnswered && load >= HIGH_LOAD && !hasNewLeader(queue)) {
+        overload.recordCongestedRequest();
+      }
+      queue.releaseCredits(request.cost, isAnswered, load);
       startWaitingRequests(queue);
     }
   }
 
-  private boolean isCongested(ClientRequest request, CreditQueue queue) {
-    boolean congested = context.congestion.isCongested();
+  private int getLoad(ClientRequest request, CreditQueue queue) {
+    int load = context.congestion.getLoad();
     if (queue.shard != CreditQueue.ALL_SHARDS) {
-      return congested || router.isCongested(queue.shard);
+      return Math.max(load, router.getLoad(queue.shard));
     }
     for (int shard : request.shards) {
-      congested |= router.isCongested(shard);
+      load = Math.max(load, router.getLoad(shard));
     }
-    return congested;
+    return load;
   }
 
   void tick() {
-    long nowNanos = context.getNowNanos();
     boolean periodEnded = context.hasPassed(periodEndNanos);
     boolean deadlinePassed = context.hasPassed(earliestDeadlineNanos);
     if (deadlinePassed) {
       earliestDeadlineNanos = context.getDeadlineNanos(Limits.MAX_TIMEOUT_MILLIS);
     }
+    int waitingCount = 0;
     for (int index = activeQueues.nextSetBit(0);
         index >= 0;
         index = activeQueues.nextSetBit(index + 1)) {
       CreditQueue queue = getQueue(index);
       refuseExpiredRequests(queue, deadlinePassed);
-      queue.updateShedding(nowNanos - lastTickNanos, hasNewLeader(queue));
+      waitingCount += queue.waitingRequests.size();
+      queue.updateMaxLength(overload.isOverloaded());
       if (periodEnded) {
-        finishPeriod(queue, index % 2 == 1 ? hasFinishedRead : hasFinishedWrite);
+        finishPeriod(queue, (index % 2 == 1 ? finishedReadCount : finishedWriteCount) > 0);
       }
       activeQueues.set(index, queue.isBusy());
     }
-    lastTickNanos = nowNanos;
     if (periodEnded) {
-      periodEndNanos = nowNanos + CreditQueue.PERIOD_NANOS;
-      hasFinishedRead = false;
-      hasFinishedWrite = false;
+      overload.finishPeriod(finishedReadCount + finishedWriteCount, waitingCount);
+      periodEndNanos = context.getNowNanos() + CreditQueue.PERIOD_NANOS;
+      finishedReadCount = 0;
+      finishedWriteCount = 0;
     }
   }
 
@@ -144,7 +152,7 @@ final class Admission {
     } else {
       // A loop that forwards its commits to their homes gets no other reply from a participant.
       router.probeIfSilent(queue.shard, CreditQueue.PERIOD_NANOS);
-      if (isAnswering(queue) && !router.isCongested(queue.shard)) {
+      if (isAnswering(queue) && router.getLoad(queue.shard) < HIGH_LOAD) {
         queue.extendCredits(isFinishing);
       }
     }
@@ -188,11 +196,14 @@ final class Admission {
   private void enqueueRequest(ClientRequest request, CreditQueue queue) {
     // The last quarter of each limit is reserved for the requests that need not wait.
     TransactionOptions options = context.options;
-    if (requestCount > options.maxRequestCount() - options.maxRequestCount() / 4
-        || requestBytes - request.sizeBytes > options.maxRequestBytes() / 4 * 3
-        || !queue.offerRequest(request)) {
+    if (queue.isFull()) {
+      overload.recordRefusal();
+      refuseRequest(request, createRefusal(queue));
+    } else if (requestCount > options.maxRequestCount() - options.maxRequestCount() / 4
+        || requestBytes - request.sizeBytes > options.maxRequestBytes() / 4 * 3) {
       refuseRequest(request, createRefusal(queue));
     } else {
+      queue.waitingRequests.add(request);
       addDeadline(request);
     }
   }
@@ -217,7 +228,7 @@ final class Admission {
   }
 
   private boolean isExpired(ClientRequest request) {
-    return context.hasPassed(request.arrivalNanos + request.getMaxWaitNanos());
+    return context.hasPassed(request.getLatestStartNanos());
   }
 
   private void addDeadline(ClientRequest request) {

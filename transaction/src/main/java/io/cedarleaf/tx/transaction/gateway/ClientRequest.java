@@ -32,6 +32,8 @@ final class ClientRequest {
   /** A request of a higher cost is large. So is a scan or a page of a backup, at this cost. */
   private static final int MAX_SMALL_COST = 8;
 
+  private static final long RESERVED_RUN_NANOS = 2_000_000_000;
+
   private static final int[] ALL_SHARDS = {CreditQueue.ALL_SHARDS};
 
   final long requestId;
@@ -54,8 +56,6 @@ final class ClientRequest {
 
   /** The number of credit queues that the request has entered or passed, from the last shard on. */
   int passedQueueCount;
-
-  long enqueuedNanos;
 
   /** When the request got its credits. */
   long startNanos;
@@ -140,9 +140,13 @@ final class ClientRequest {
     return shards;
   }
 
-  /** Returns how long the request may wait for credits, which is half its timeout. */
-  long getMaxWaitNanos() {
-    return (deadlineNanos - arrivalNanos) / 2;
+  long getTimeoutNanos() {
+    return deadlineNanos - arrivalNanos;
+  }
+
+  /** Returns the time after which too little of the timeout remains for the request to start. */
+  long getLatestStartNanos() {
+    return deadlineNanos - Math.min(RESERVED_RUN_NANOS, getTimeoutNanos() / 2);
   }
 
   /** Requires the type COMMIT. */

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.gateway;
 
+import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.FULL_LOAD;
+import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -16,13 +18,11 @@ final class CreditQueue {
   /** The shard of the queue for large requests. */
   static final int ALL_SHARDS = -1;
 
-  /** For this long, a congestion mark or a leader's reply describes the present. */
+  /** For this long, a load or a leader's reply describes the present. */
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
-  /** The queueing delay that congestion may cause before the queue stops growing. */
-  private static final long MAX_CONGESTION_DELAY_NANOS = 2 * PERIOD_NANOS;
-
-  private static final long SHEDDING_NANOS = 4 * PERIOD_NANOS;
+  /** For this long after congestion, credits grow only as requests end. */
+  private static final long CONGESTION_MEMORY_NANOS = 4 * PERIOD_NANOS;
 
   /** The minimum credits of all nodes together, which an unprepared leader may get at once. */
   private static final int CLUSTER_MIN_CREDITS = 1_024;
@@ -34,10 +34,8 @@ final class CreditQueue {
   /** Credits above this multiple of the used ones decay. */
   private static final int HEADROOM_FACTOR = 4;
 
-  // What a finished request changes, per credit that it held.
-  private static final double DECREASE = 0.25;
-  private static final double INCREASE_AFTER_CONGESTION = 0.125;
-  private static final double INCREASE = 1;
+  /** The part of a request's credits that ends with it if it has no answer, or they are unused. */
+  private static final double DECAY = 0.25;
 
   final int shard;
   final ArrayDeque<ClientRequest> waitingRequests = new ArrayDeque<>();
@@ -49,10 +47,6 @@ final class CreditQueue {
   private double credits;
   private int usedCredits;
   private long congestedNanos;
-  private long refusedNanos;
-
-  /** The part of the oldest request's wait that is due to a stall, latency or a new leader. */
-  private long toleratedDelayNanos;
 
   /** Finite while the queue sheds load. */
   private double maxLength = Double.POSITIVE_INFINITY;
@@ -70,7 +64,7 @@ final class CreditQueue {
     minCredits =
         Math.min(maxCredits, shard == ALL_SHARDS ? MIN_LARGE_REQUEST_CREDITS : shareOfCluster);
     credits = minCredits;
-    congestedNanos = context.getNowNanos() - SHEDDING_NANOS;
+    congestedNanos = context.getNowNanos() - CONGESTION_MEMORY_NANOS;
     overloadRefusal =
         Messages.createRefusal(
             RefusalCode.OVERLOADED,
@@ -83,9 +77,9 @@ final class CreditQueue {
     return usedCredits < credits;
   }
 
-  /** Returns whether the credits exceed the minimum, or limit a request. */
+  /** Returns whether the queue differs from a new one. */
   boolean isBusy() {
-    return credits > minCredits || !waitingRequests.isEmpty();
+    return credits > minCredits || !waitingRequests.isEmpty() || Double.isFinite(maxLength);
   }
 
   void acquireCredits(int cost) {
@@ -93,16 +87,19 @@ final class CreditQueue {
     maxLength = Math.max(credits, maxLength - 0.5);
   }
 
-  /** A request without an answer says nothing about the load. */
-  void releaseCredits(int cost, boolean isAnswered, boolean isCongested) {
-    if (isAnswered && isCongested) {
+  /**
+   * In each round trip, credits double at the load of an idle loop, stay at FULL_LOAD, and fall by
+   * three quarters at the highest load. A request without an answer says nothing about the load.
+   */
+  void releaseCredits(int cost, boolean isAnswered, int load) {
+    if (isAnswered && load >= HIGH_LOAD) {
       congestedNanos = context.getNowNanos();
     }
-    if (!isAnswered || isCongested || usedCredits * HEADROOM_FACTOR < credits) {
-      addCredits(-DECREASE * cost);
-    } else {
-      addCredits((wasCongested(PERIOD_NANOS) ? INCREASE_AFTER_CONGESTION : INCREASE) * cost);
+    double change = Math.min(1, (FULL_LOAD - load) / (2.0 * Math.clamp(load, 1, FULL_LOAD)));
+    if (!isAnswered || usedCredits * HEADROOM_FACTOR < credits) {
+      change = Math.min(change, -DECAY);
     }
+    addCredits(change * cost);
     usedCredits -= cost;
   }
 
@@ -111,41 +108,27 @@ final class CreditQueue {
    * isFinishing, the whole cluster may be stalled, and would get all started requests at once.
    */
   void extendCredits(boolean isFinishing) {
-    if (!hasCredit() && !wasCongested(SHEDDING_NANOS)) {
+    if (!hasCredit() && !wasCongested() && context.congestion.getLoad() < HIGH_LOAD) {
       addCredits(isFinishing ? credits : minCredits);
     }
   }
 
-  /** Returns false if the queue sheds load and is full. */
-  boolean offerRequest(ClientRequest request) {
-    if (waitingRequests.size() >= maxLength) {
-      refusedNanos = context.getNowNanos();
-      return false;
-    }
-    request.enqueuedNanos = context.getNowNanos();
-    waitingRequests.add(request);
-    return true;
+  /** Returns whether the queue sheds load and has no room. */
+  boolean isFull() {
+    return waitingRequests.size() >= maxLength;
   }
 
-  /** Starts or stops shedding. Called on each tick while requests wait or the queue sheds. */
-  void updateShedding(long elapsedNanos, boolean hasNewLeader) {
-    long nowNanos = context.getNowNanos();
-    long delayNanos =
-        waitingRequests.isEmpty() ? 0 : nowNanos - waitingRequests.element().enqueuedNanos;
-    if (hasNewLeader || !wasCongested(PERIOD_NANOS)) {
-      toleratedDelayNanos += elapsedNanos;
-    }
-    toleratedDelayNanos = Math.min(toleratedDelayNanos, delayNanos);
-    if (delayNanos - toleratedDelayNanos > MAX_CONGESTION_DELAY_NANOS) {
-      maxLength = Math.min(maxLength, waitingRequests.size());
-      refusedNanos = nowNanos;
-    } else if (context.hasPassed(refusedNanos + SHEDDING_NANOS)) {
+  /** Under overload, the queue of a congested shard stops growing, and shrinks to the credits. */
+  void updateMaxLength(boolean isOverloaded) {
+    if (!isOverloaded) {
       maxLength = Double.POSITIVE_INFINITY;
+    } else if (wasCongested()) {
+      maxLength = Math.min(maxLength, Math.max(credits, waitingRequests.size()));
     }
   }
 
-  private boolean wasCongested(long durationNanos) {
-    return !context.hasPassed(congestedNanos + durationNanos);
+  private boolean wasCongested() {
+    return !context.hasPassed(congestedNanos + CONGESTION_MEMORY_NANOS);
   }
 
   private void addCredits(double amount) {

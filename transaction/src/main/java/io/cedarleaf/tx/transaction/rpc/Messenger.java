@@ -143,7 +143,7 @@ public final class Messenger {
         .term(0)
         .callerLoopIndex((short) environment.getLoopIndex())
         .messageType(type)
-        .congested((short) 0);
+        .load((short) 0);
   }
 
   private void writeReplyHeader(MutableDirectBuffer buffer, Responder responder, MessageType type) {
@@ -154,6 +154,6 @@ public final class Messenger {
         .term(responder.term())
         .callerLoopIndex((short) NO_LOOP)
         .messageType(type)
-        .congested((short) (context.congestion.isCongested() ? 1 : 0));
+        .load((short) context.congestion.getLoad());
   }
 }

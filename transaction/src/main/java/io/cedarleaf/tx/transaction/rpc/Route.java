@@ -22,8 +22,8 @@ final class Route {
   /** When the leader last answered a call. */
   long replyNanos;
 
-  /** Whether that answer had the congestion mark. */
-  boolean congested;
+  /** The load in percent that came with that answer. */
+  int load;
 
   /** When this loop learned of the leader. */
   long leaderNanos;

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.rpc;
 
 import static com.google.common.base.Verify.verify;
+import static io.cedarleaf.tx.transaction.runtime.CongestionDetector.HIGH_LOAD;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.Sharding;
@@ -101,9 +102,9 @@ public final class Router {
     return routes.get(shard).leaderId;
   }
 
-  /** Returns whether the last reply of the leader of shard had the congestion mark. */
-  public boolean isCongested(int shard) {
-    return routes.get(shard).congested;
+  /** Returns the load in percent that the leader of shard has reported last. */
+  public int getLoad(int shard) {
+    return routes.get(shard).load;
   }
 
   /** Returns whether the leader of shard has answered a call within the last durationNanos. */
@@ -216,7 +217,7 @@ public final class Router {
     }
     if (sourceNodeId == route.leaderId) {
       route.replyNanos = context.getNowNanos();
-      route.congested = reply.isCongested();
+      route.load = reply.getLoad();
     }
     if (reply.getTerm() > route.term
         || (callId == probeCallId && (reply.getTerm() == route.term || !route.serving))) {
@@ -327,8 +328,10 @@ public final class Router {
       }
       long waitNanos = nowNanos - pending.sentNanos;
       overdueNanos = Math.max(overdueNanos, nowNanos - pending.dueNanos);
-      // A congested leader is more likely to be working on the call than to have lost it.
-      int doublingCount = pending.timeoutCount + (route.congested ? MAX_RESEND_DOUBLINGS : 0);
+      // A congested or local leader is more likely to be working on the call than to have lost it.
+      boolean isLossUnlikely =
+          route.load >= HIGH_LOAD || route.leaderId == context.environment.getNodeId();
+      int doublingCount = pending.timeoutCount + (isLossUnlikely ? MAX_RESEND_DOUBLINGS : 0);
       long timeoutNanos = RESEND_TIMEOUT_NANOS << Math.min(doublingCount, MAX_RESEND_DOUBLINGS);
       if (route.serving
           && resendCredit > 0

@@ -76,9 +76,9 @@ public final class TransactionMessage {
     return header.term();
   }
 
-  /** Returns whether the loop that sent a reply asks its callers for less work. */
-  boolean isCongested() {
-    return header.congested() != 0;
+  /** Returns the load in percent of the loop that sent a reply. */
+  int getLoad() {
+    return header.load();
   }
 
   int getCallerLoopIndex() {

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.loop.NodeLoop;
+import io.cedarleaf.tx.server.loop.RequestInbox;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.monitoring.StageMetrics;
 import io.cedarleaf.tx.server.security.Grant;
@@ -152,7 +153,10 @@ final class RequestDispatcher implements RequestExecutor {
   /** Divides the requests in one buffer among the loops. */
   private final class Dispatch {
     private final Routing routing = currentRouting;
-    private final @Nullable LoopBatch[] batches = new LoopBatch[routing.queues().size()];
+
+    /** One for each loop, and last one for the requests for the cluster map. */
+    private final @Nullable LoopBatch[] batches = new LoopBatch[routing.queues().size() + 1];
+
     private final long startNanos = System.nanoTime();
     private final List<ClientResponse> refusals = new ArrayList<>();
     private final ByteBuf buffer;
@@ -178,7 +182,7 @@ final class RequestDispatcher implements RequestExecutor {
             request, RefusalCode.PERMISSION_DENIED, grant.describeDenial(request.getBodyCase()));
         return;
       }
-      if (batches.length == 0) {
+      if (routing.queues().isEmpty()) {
         refuseRequest(request, RefusalCode.UNAVAILABLE, "the node is starting");
         return;
       }
@@ -190,11 +194,14 @@ final class RequestDispatcher implements RequestExecutor {
       }
       freeBytes -= chargeBytes;
       unusedBytes -= length;
-      int loopIndex = request.getPreferredGroup(routing.shardCount()) % batches.length;
-      LoopBatch batch = batches[loopIndex];
+      int loopIndex = request.getPreferredGroup(routing.shardCount()) % routing.queues().size();
+      // A client whose probe waited behind its backlog would send that backlog to another node.
+      boolean isProbe = request.getBodyCase() == Request.BodyCase.GET_CLUSTER_MAP;
+      int batchIndex = isProbe ? batches.length - 1 : loopIndex;
+      LoopBatch batch = batches[batchIndex];
       if (batch == null) {
-        batch = new LoopBatch(this, routing.queues().get(loopIndex));
-        batches[loopIndex] = batch;
+        batch = new LoopBatch(this, routing.queues().get(loopIndex), isProbe);
+        batches[batchIndex] = batch;
       }
       batch.addRequest(request.getBytes().getOffset(), length, chargeBytes);
     }
@@ -221,9 +228,10 @@ final class RequestDispatcher implements RequestExecutor {
   }
 
   /** The requests of a dispatch that go to one loop. */
-  private final class LoopBatch implements ResponseSink {
+  private final class LoopBatch implements ResponseSink, RequestInbox.Batch {
     private final Dispatch dispatch;
     private final LoopQueue queue;
+    private final boolean bypassesInbox;
 
     /** The offset in the buffer's array and the length of each request. */
     private final IntArrayList ranges = new IntArrayList();
@@ -236,9 +244,12 @@ final class RequestDispatcher implements RequestExecutor {
 
     private int chargedCount;
     private int remainingCount;
+    private int submittedCount;
     private long enqueueNanos;
+    private long queuedNanos;
 
-    LoopBatch(Dispatch dispatch, LoopQueue queue) {
+    LoopBatch(Dispatch dispatch, LoopQueue queue, boolean bypassesInbox) {
+      this.bypassesInbox = bypassesInbox;
       this.dispatch = dispatch;
       this.queue = queue;
     }
@@ -262,19 +273,49 @@ final class RequestDispatcher implements RequestExecutor {
     }
 
     private void submitRequests(NodeLoop loop) {
-      long queueNanos = System.nanoTime() - enqueueNanos;
-      byte[] array = dispatch.buffer.array();
-      for (int index = 0; index < ranges.size(); index += 2) {
-        RequestView request =
-            queue.view().wrap(array, ranges.getInt(index), ranges.getInt(index + 1));
-        metrics.sampleKeys(request);
-        if (request.getBodyCase() == Request.BodyCase.COMMIT) {
-          queue.thread().recordStage(CommitStage.PORT, enqueueNanos - dispatch.startNanos);
-          queue.thread().recordStage(CommitStage.QUEUE, queueNanos);
-        }
-        loop.submit(request, this);
+      dispatch.buffer.retain();
+      if (!bypassesInbox) {
+        loop.enqueueRequests(this);
+        return;
       }
+      boolean hasMore = true;
+      while (hasMore) {
+        hasMore = submitNextRequest(loop);
+      }
+    }
+
+    @Override
+    public boolean submitNextRequest(NodeLoop loop) {
+      if (submittedCount == 0) {
+        queuedNanos = System.nanoTime() - enqueueNanos;
+      }
+      int index = 2 * submittedCount++;
+      RequestView request =
+          queue
+              .view()
+              .wrap(dispatch.buffer.array(), ranges.getInt(index), ranges.getInt(index + 1));
+      metrics.sampleKeys(request);
+      if (request.getBodyCase() == Request.BodyCase.COMMIT) {
+        queue.thread().recordStage(CommitStage.PORT, enqueueNanos - dispatch.startNanos);
+        queue.thread().recordStage(CommitStage.QUEUE, queuedNanos);
+      }
+      loop.submit(request, this);
+      if (2 * submittedCount < ranges.size()) {
+        return true;
+      }
+      releaseRequests();
+      return false;
+    }
+
+    @Override
+    public void releaseRequests() {
       queue.view().releaseBytes();
+      dispatch.buffer.release();
+    }
+
+    @Override
+    public long getQueuedNanos() {
+      return queuedNanos;
     }
 
     @Override

@@ -30,6 +30,9 @@ final class SaveGenerator {
   /** Above this rate, the viral counter's adds and reads grow no further. */
   private static final double PEAK_SAVE_RATE = 40_000;
 
+  /** Keeps a closed loop from spinning on refusals. */
+  private static final long MIN_CLOSED_LOOP_INTERVAL_NANOS = 50_000_000;
+
   private static final Key VIRAL_KEY = Steps.key("citation/viral", "");
 
   /** The results of the requests of one kind that started during one interval. */
@@ -53,35 +56,46 @@ final class SaveGenerator {
 
   private final EventQueue events;
   private final List<CedartxClient> clients;
-  private final ScaleOptions options;
+  private final int readsPerSave;
   private final RandomGenerator random;
   private Sample saves = new Sample();
   private Sample reads = new Sample();
+  private int currentSaveRate = 1;
   private int userCount;
   private int pendingCount;
+  private long committedCount;
 
   SaveGenerator(
-      EventQueue events,
-      List<CedartxClient> clients,
-      ScaleOptions options,
-      RandomGenerator random) {
+      EventQueue events, List<CedartxClient> clients, int readsPerSave, RandomGenerator random) {
     this.events = events;
     this.clients = clients;
-    this.options = options;
+    this.readsPerSave = readsPerSave;
     this.random = random;
   }
 
-  /** Starts requests until the simulated time endNanos. */
-  void generateUntil(long endNanos) {
-    double meanGapNanos = 1e9 / options.saveRate() / (1 + options.readsPerSave());
+  /** Starts saveRate saves a second, and their reads, until the simulated time endNanos. */
+  void generateUntil(long endNanos, int saveRate) {
+    currentSaveRate = saveRate;
+    double meanGapNanos = 1e9 / saveRate / (1 + readsPerSave);
     long gapNanos = Math.round(random.nextExponential() * meanGapNanos);
     if (events.getNowNanos() + gapNanos < endNanos) {
       events.schedule(
           gapNanos,
           () -> {
-            startRequest();
-            generateUntil(endNanos);
+            startRequest(() -> {});
+            generateUntil(endNanos, saveRate);
           });
+    }
+  }
+
+  /** Keeps one more request in progress until the simulated time endNanos. */
+  void runClosedLoopUntil(long endNanos) {
+    if (events.getNowNanos() < endNanos) {
+      long retryNanos = events.getNowNanos() + MIN_CLOSED_LOOP_INTERVAL_NANOS;
+      startRequest(
+          () ->
+              events.schedule(
+                  retryNanos - events.getNowNanos(), () -> runClosedLoopUntil(endNanos)));
     }
   }
 
@@ -91,13 +105,17 @@ final class SaveGenerator {
     reads = readSample;
   }
 
+  long getCommittedCount() {
+    return committedCount;
+  }
+
   boolean hasPendingRequests() {
     return pendingCount > 0;
   }
 
-  private void startRequest() {
+  private void startRequest(Runnable onEnd) {
     CedartxClient client = clients.get(random.nextInt(clients.size()));
-    boolean isSave = random.nextInt(1 + options.readsPerSave()) == 0;
+    boolean isSave = random.nextInt(1 + readsPerSave) == 0;
     Sample sample = isSave ? saves : reads;
     long startNanos = events.getNowNanos();
     pendingCount++;
@@ -108,10 +126,12 @@ final class SaveGenerator {
                 response -> {
                   pendingCount--;
                   sample.latenciesNanos.add(events.getNowNanos() - startNanos);
-                  if (!response.hasReadResult()
-                      && response.getOutcome().getStatus() != TransactionStatus.COMMITTED) {
+                  if (response.getOutcome().getStatus() == TransactionStatus.COMMITTED) {
+                    committedCount++;
+                  } else if (!response.hasReadResult()) {
                     sample.failedCount++;
                   }
+                  onEnd.run();
                 });
   }
 
@@ -148,7 +168,7 @@ final class SaveGenerator {
   }
 
   private double getViralScale() {
-    return Math.min(1, PEAK_SAVE_RATE / options.saveRate());
+    return Math.min(1, PEAK_SAVE_RATE / currentSaveRate);
   }
 
   private static Key getNoteKey(int user) {

@@ -38,7 +38,7 @@ public final class ScaleSimulation {
   /** Covers one period of each periodic task. */
   private static final Duration IDLE_TIME = Duration.ofSeconds(3);
 
-  /** Lets the concurrency limit of a hot shard's loop grow. */
+  /** Lets the credits for a hot shard grow. */
   private static final Duration WARM_UP_TIME = Duration.ofMillis(400);
 
   /** Also lets nodes and clients find their delays, and work off the backlog of that time. */
@@ -79,7 +79,7 @@ public final class ScaleSimulation {
     cluster = new SimulatedCluster(config, map, random.nextLong());
     cluster.disableJitter();
     clients = Stream.generate(cluster::createClient).limit(options.clientCount()).toList();
-    generator = new SaveGenerator(cluster.getEvents(), clients, options, random);
+    generator = new SaveGenerator(cluster.getEvents(), clients, options.readsPerSave(), random);
   }
 
   /**
@@ -131,7 +131,8 @@ public final class ScaleSimulation {
     generator.setSamples(new Sample(), new Sample());
     Duration warmUpTime = options.packetCost().isZero() ? WARM_UP_TIME : METERED_WARM_UP_TIME;
     generator.generateUntil(
-        cluster.getEvents().getNowNanos() + warmUpTime.plus(options.duration()).toNanos());
+        cluster.getEvents().getNowNanos() + warmUpTime.plus(options.duration()).toNanos(),
+        options.saveRate());
     cluster.runFor(warmUpTime);
     var saves = new Sample();
     var reads = new Sample();

@@ -6,42 +6,34 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The core of one event loop. It runs one task at a time, in the order of a TurnEventLoop, and the
- * next task waits until the time that was charged to the last one has passed.
+ * The core of one event loop. A turn runs the frames and tasks that were ready at its start, and
+ * then its end. Each task waits until the time that was charged to the previous one has passed.
  */
 final class SimulatedCpu {
   // The costs at a cost factor of 1.
-  static final long TASK_NANOS = 2_000;
+  private static final long TASK_NANOS = 2_000;
   static final long REQUEST_NANOS = 2_000;
   static final long RESPONSE_NANOS = 1_000;
   private static final long FRAME_NANOS = 10_000;
   private static final long RECORD_NANOS = 3_000;
   private static final long NANOS_PER_BYTE = 2;
 
-  /** The longest time for which tasks delay the sockets and the end of the turn. */
-  private static final long TASK_QUANTUM_NANOS = 2_000_000;
-
-  private enum Phase {
-    FRAMES,
-    TASKS_BEFORE_TURN_END,
-    TASKS_AFTER_TURN_END
-  }
-
+  private final EventQueue events;
   private final ObjLongConsumer<Runnable> scheduler;
   private final DoubleSupplier costFactor;
   private final ArrayDeque<Runnable> frames = new ArrayDeque<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> turnInput = new ArrayDeque<>();
   private @Nullable Runnable turnEndTask;
-  private Phase phase = Phase.FRAMES;
-  private int polledFrameCount;
-  private long quantumNanos;
+  private long taskStartNanos;
   private long chargedNanos;
   private long busyNanos;
   private boolean busy;
   private long packetNanos = FRAME_NANOS;
 
   /** scheduler runs a task of the process after a delay in nanoseconds. */
-  SimulatedCpu(ObjLongConsumer<Runnable> scheduler, DoubleSupplier costFactor) {
+  SimulatedCpu(EventQueue events, ObjLongConsumer<Runnable> scheduler, DoubleSupplier costFactor) {
+    this.events = events;
     this.scheduler = scheduler;
     this.costFactor = costFactor;
   }
@@ -49,6 +41,11 @@ final class SimulatedCpu {
   /** Returns false if tasks take no time, and need no queue. */
   boolean isMetered() {
     return busy || costFactor.getAsDouble() > 0;
+  }
+
+  /** Returns the simulated time, which advances within a task by what is charged to it. */
+  long getNowNanos() {
+    return Math.max(events.getNowNanos(), taskStartNanos + chargedNanos);
   }
 
   long getBusyNanos() {
@@ -75,15 +72,27 @@ final class SimulatedCpu {
   }
 
   void submitFrame(Runnable task) {
-    submit(frames, task);
+    submit(frames, addTaskCost(task));
   }
 
   void submitTask(Runnable task) {
+    submit(tasks, addTaskCost(task));
+  }
+
+  /** Like submitTask, at no cost of its own, since a client's requests share their tasks. */
+  void submitRequestTask(Runnable task) {
     submit(tasks, task);
   }
 
+  private Runnable addTaskCost(Runnable task) {
+    return () -> {
+      chargeNanos(TASK_NANOS);
+      task.run();
+    };
+  }
+
   void submitTurnEnd(Runnable task) {
-    turnEndTask = task;
+    turnEndTask = addTaskCost(task);
     wakeUp();
   }
 
@@ -104,43 +113,37 @@ final class SimulatedCpu {
   }
 
   private void runNextTask() {
-    if (frames.isEmpty() && tasks.isEmpty() && turnEndTask == null) {
+    Runnable task = takeTask();
+    if (task == null) {
       busy = false;
       return;
     }
-    Runnable task = null;
-    while (task == null) {
-      task = takeTask();
-    }
     chargedNanos = 0;
-    chargeNanos(TASK_NANOS);
+    taskStartNanos = events.getNowNanos();
     task.run();
-    quantumNanos -= chargedNanos;
     busyNanos += chargedNanos;
     scheduler.accept(this::runNextTask, chargedNanos);
   }
 
-  /** Returns the next task of the current phase, or starts the next phase and may return null. */
   private @Nullable Runnable takeTask() {
-    if (phase == Phase.FRAMES && polledFrameCount > 0) {
-      polledFrameCount--;
-      return frames.remove();
-    }
-    if (phase != Phase.FRAMES && quantumNanos > 0 && !tasks.isEmpty()) {
-      return tasks.remove();
-    }
-    quantumNanos = TASK_QUANTUM_NANOS;
-    if (phase == Phase.FRAMES) {
-      phase = Phase.TASKS_BEFORE_TURN_END;
-    } else if (phase == Phase.TASKS_BEFORE_TURN_END && turnEndTask != null) {
-      phase = Phase.TASKS_AFTER_TURN_END;
+    if (turnInput.isEmpty() && turnEndTask != null) {
       Runnable task = turnEndTask;
       turnEndTask = null;
-      return task;
-    } else {
-      phase = Phase.FRAMES;
-      polledFrameCount = frames.size();
+      return () -> {
+        task.run();
+        pollInput();
+      };
     }
-    return null;
+    if (turnInput.isEmpty()) {
+      pollInput();
+    }
+    return turnInput.poll();
+  }
+
+  private void pollInput() {
+    turnInput.addAll(frames);
+    turnInput.addAll(tasks);
+    frames.clear();
+    tasks.clear();
   }
 }

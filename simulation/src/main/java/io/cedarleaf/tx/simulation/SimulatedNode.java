@@ -20,7 +20,6 @@ import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -453,22 +452,8 @@ public final class SimulatedNode {
               random.nextInt(4) == 0
                   ? chooseLoop(current)
                   : current.getLoopOf(view.getPreferredGroup(cluster.getConfig().shardCount()));
-          SimulatedCpu cpu = current.getCpu(loop);
-          cpu.submitTask(() -> runRequest(loop, cpu, view, callback));
+          new SimulatedRequest(view, current.getCpu(loop), callback).sendTo(loop);
         });
-  }
-
-  private static void runRequest(
-      NodeLoop loop, SimulatedCpu cpu, RequestView view, Consumer<Response> callback) {
-    cpu.chargeNanos(SimulatedCpu.REQUEST_NANOS);
-    loop.submit(
-        view,
-        response -> {
-          cpu.chargeNanos(SimulatedCpu.RESPONSE_NANOS);
-          callback.accept(response.decode());
-        });
-    // Exposes a later use of the bytes, which a server reuses.
-    Arrays.fill(view.getBytes().getArray(), (byte) 0xDB);
   }
 
   double getCpuCostFactor() {

@@ -160,6 +160,7 @@ final class SimulatedProcess {
     private final RandomGenerator loopRandom;
     private final SimulatedCpu cpu =
         new SimulatedCpu(
+            events,
             (task, delayNanos) -> events.schedule(delayNanos, () -> runTask(task)),
             node::getCpuCostFactor);
     private long lastTaskNanos;
@@ -173,7 +174,7 @@ final class SimulatedProcess {
 
     @Override
     public long getNowNanos() {
-      return clockOriginNanos + events.getNowNanos();
+      return clockOriginNanos + cpu.getNowNanos();
     }
 
     @Override

@@ -26,6 +26,7 @@ final class PlacementTestCluster {
 
   final SimulatedCluster cluster;
   private final SaveGenerator generator;
+  private final int saveRate;
 
   PlacementTestCluster(ClusterConfig config, int saveRate, long seed) {
     cluster = new SimulatedCluster(config, seed);
@@ -36,18 +37,17 @@ final class PlacementTestCluster {
         .forEach(
             group -> cluster.moveLeader(group, Sharding.getReplicaNodes(map, group).getFirst()));
     List<CedartxClient> clients = Stream.generate(cluster::createClient).limit(2).toList();
-    var options =
-        new ScaleOptions(
-            3, 1, 1, 1, 1, saveRate, 2, Duration.ofSeconds(1), Duration.ofMillis(1), false, seed);
+    this.saveRate = saveRate;
     generator =
-        new SaveGenerator(cluster.getEvents(), clients, options, new SplittableRandom(seed));
+        new SaveGenerator(
+            cluster.getEvents(), clients, /* readsPerSave= */ 2, new SplittableRandom(seed));
   }
 
   Period runLoad(int seconds) {
     var period = new Period(new Sample(), new Sample());
     generator.setSamples(period.saveSample(), period.readSample());
     Duration duration = Duration.ofSeconds(seconds);
-    generator.generateUntil(cluster.getEvents().getNowNanos() + duration.toNanos());
+    generator.generateUntil(cluster.getEvents().getNowNanos() + duration.toNanos(), saveRate);
     cluster.runFor(duration);
     return period;
   }

@@ -70,6 +70,7 @@ public final class NodeLoop implements AutoCloseable {
   private final MoveExecutor moves;
   private final ReplicaSet replicaSet;
   private final FrameRouter router;
+  private final RequestInbox inbox;
   private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
 
   private boolean started;
@@ -94,6 +95,7 @@ public final class NodeLoop implements AutoCloseable {
     this.environment = environment;
     context = new LoopContext(identity, map, options, environment, this::endTurn);
     disk = new LoopDisk(context, logDirectory, store, markDirectory);
+    inbox = new RequestInbox(this, context);
     frameBudget = new FrameBudget(context);
     outbox = new Outbox(context, environment, frameBudget);
     var pacer = new ReplicationPacer(context, frameBudget);
@@ -216,6 +218,12 @@ public final class NodeLoop implements AutoCloseable {
     return linkMonitor.listCutNodeIds();
   }
 
+  /** Submits the requests of batch after those of earlier batches, as the loop has time. */
+  public void enqueueRequests(RequestInbox.Batch batch) {
+    inbox.addBatch(batch);
+    context.runTask(inbox::submitRequests);
+  }
+
   /** Runs a client request. Calls sink exactly once, by the request's timeout. */
   public void submit(RequestView request, ResponseSink sink) {
     if (started) {
@@ -293,6 +301,7 @@ public final class NodeLoop implements AutoCloseable {
   @Override
   public void close() throws IOException {
     context.stop();
+    inbox.close();
     scrubber.close();
     snapshotSender.close();
     disk.close();
@@ -344,6 +353,7 @@ public final class NodeLoop implements AutoCloseable {
   }
 
   private void endTurn() {
+    inbox.submitRequests();
     if (started) {
       snapshotReceiver.resumeInstalls();
       scheduler.unblockReplicas();
@@ -360,7 +370,8 @@ public final class NodeLoop implements AutoCloseable {
       localFrames.sendSiblingFrames(identity.nodeId());
     }
     context.finishTurn();
-    if (started && (scheduler.hasDirtyReplicas() || localFrames.hasOwnFrame())) {
+    if (inbox.finishTurn()
+        || (started && (scheduler.hasDirtyReplicas() || localFrames.hasOwnFrame()))) {
       context.requestTurnEnd();
     }
   }

@@ -1,0 +1,110 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.simulation.MeteredLoad.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open-loop saves on nodes that are so slow that about 2,000 a second saturate them. */
+class OverloadTest extends ScriptedTest {
+  private static final double COST_FACTOR = 50;
+
+  /** About half of the capacity. */
+  private static final int RATE = 1_000;
+
+  private final List<Phase> phases = new ArrayList<>();
+
+  @Test
+  void keepsItsGoodputAtThreeTimesItsCapacityAndRecovers() {
+    MeteredLoad load = startLoad();
+    // Until then, leaders count as cold, and their requests wait instead of being refused.
+    cluster.runFor(Duration.ofSeconds(30));
+    int capacity = (int) load.measureCapacity(1_024, 3);
+    Phase before = load.runPhase(capacity / 4, 1_000);
+
+    Phase overload = load.runPhase(3 * capacity, 8_000);
+    load.runPhase(capacity / 4, 2_000);
+    Phase after = load.runPhase(capacity / 4, 1_000);
+    load.waitUntilIdle();
+
+    assertThat(overload.goodput() / capacity).isBetween(0.95, 1.1);
+    assertThat(after.getFailedCount()).isZero();
+    assertThat(after.getSaves().p99Millis()).isLessThan(1.2 * before.getSaves().p99Millis());
+    assertThat(cluster.getEventCounts())
+        .containsEntry("request_timed_out", 0L)
+        .containsEntry("aborted_unavailable", 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 80})
+  void failsNoSaveWhenAllRoundTripsRise(int extraMillis) {
+    MeteredLoad load = startLoad();
+    cluster.runFor(Duration.ofSeconds(30));
+    phases.add(load.runPhase(RATE, 500));
+    load.setExtraRoundTrip(Duration.ofMillis(extraMillis));
+    phases.add(load.runPhase(RATE, 1_500));
+    phases.add(load.runPhase(RATE, 1_000));
+
+    assertNoFailure(load);
+    assertThat(phases.getLast().getSaves().p99Millis()).isLessThan(150 + 4 * extraMillis);
+  }
+
+  @Test
+  void failsNoSaveWhenAllDisksStallForTwoSeconds() {
+    MeteredLoad load = startLoad();
+    cluster.runFor(Duration.ofSeconds(30));
+    phases.add(load.runPhase(RATE, 500));
+    cluster.getNodes().forEach(node -> node.setDiskStalled(true));
+    phases.add(load.runPhase(RATE, 2_000));
+    cluster.getNodes().forEach(node -> node.setDiskStalled(false));
+    phases.add(load.runPhase(RATE, 4_000));
+
+    assertNoFailure(load);
+  }
+
+  @Test
+  void queuesSavesWhileOneNodeIsCold() {
+    MeteredLoad load = startLoad();
+    for (int slowdown = 8; slowdown > 0; slowdown /= 2) {
+      cluster.getNode(0).setCpuCostFactor(slowdown * COST_FACTOR);
+      phases.add(load.runPhase(RATE, 1_200));
+    }
+
+    assertNoFailure(load);
+  }
+
+  @Test
+  void clearsTheBacklogOfAPowerCutOnColdNodes() {
+    MeteredLoad load = startLoad();
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    phases.add(load.runPhase(RATE, 2_000));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    for (int slowdown = 4; slowdown > 1; slowdown--) {
+      load.setCpuCostFactor(slowdown * COST_FACTOR);
+      phases.add(load.runPhase(RATE, 700));
+    }
+    load.setCpuCostFactor(COST_FACTOR);
+    phases.add(load.runPhase(RATE, 10_000));
+    phases.add(load.runPhase(RATE, 500));
+
+    assertNoFailure(load);
+    assertThat(phases.getLast().getSaves().p99Millis()).isLessThan(500);
+  }
+
+  private MeteredLoad startLoad() {
+    startCluster(3, 6);
+    var load = new MeteredLoad(cluster, /* readsPerSave= */ 0, /* seed= */ 1);
+    load.setCpuCostFactor(COST_FACTOR);
+    return load;
+  }
+
+  private void assertNoFailure(MeteredLoad load) {
+    load.waitUntilIdle();
+    assertThat(phases).extracting(Phase::getFailedCount).containsOnly(0L);
+  }
+}

@@ -403,7 +403,10 @@ final class Dispatcher implements Transport.Listener {
             : response;
     RefusalCode code = call.lastRefusal.getRefusal().getCode();
     boolean retryable = code == RefusalCode.UNAVAILABLE;
-    if (code == RefusalCode.OVERLOADED) {
+    if (call.lastRefusal.getRefusal().hasContendedKey()) {
+      // The node has capacity, and the same steps would only conflict again.
+      retryable = call.hasUnknownOutcome();
+    } else if (code == RefusalCode.OVERLOADED) {
       Node firstNode = requireNonNull(call.firstNode);
       firstNode.window.recordOverload(firstNode.callCount);
       // Without the budget, a node that refuses its backlog would receive it twice more.

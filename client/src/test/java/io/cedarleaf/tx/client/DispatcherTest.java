@@ -244,6 +244,19 @@ class DispatcherTest {
   }
 
   @Test
+  void neitherRetriesNorShedsAfterRefusalsOfAContendedKey() {
+    var client = cluster.createConnectedClient();
+    Response.Builder contended = OVERLOADED.toBuilder();
+    contended.getRefusalBuilder().setContendedKey(STEPS.get(0).getKey());
+    cluster.handler = request -> contended.build();
+    assertThat(countFailures(client, 100)).isEqualTo(100);
+    assertThat(cluster.sends).hasSize(100);
+
+    cluster.handler = request -> COMMITTED;
+    assertThat(countFailures(client, 1_000)).isZero();
+  }
+
+  @Test
   void boundsOutstandingRequestsAndBytes() {
     cluster.handler = request -> COMMITTED;
     var options = ClientOptions.create(List.of("seed:1"));

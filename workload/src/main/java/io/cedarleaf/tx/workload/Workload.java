@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
+import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
@@ -48,6 +51,9 @@ public final class Workload {
         CedartxClient client = connectClient(clientOptions, recorder);
         closer.register(client::close);
         clients.add(client);
+        if (clientOptions.timeout().toMillis() < Limits.DEFAULT_TIMEOUT_MILLIS) {
+          openConnection(client);
+        }
       }
       GeneratorResult result = Generator.runGenerator(clients, options, timelineStream, progress);
       result.writeTo(resultStream);
@@ -98,6 +104,16 @@ public final class Workload {
       ClientOptions options, @Nullable HistoryRecorder recorder) {
     return CedartxClient.connect(
         recorder == null ? options : options.withInterceptor(createRecordingInterceptor(recorder)));
+  }
+
+  /** A new JVM may need longer for its first request than a short timeout allows. */
+  private static void openConnection(CedartxClient client) {
+    Request request =
+        Request.newBuilder()
+            .setTimeoutMillis(Limits.DEFAULT_TIMEOUT_MILLIS)
+            .setGetClusterMap(ClusterMapRequest.getDefaultInstance())
+            .build();
+    var _ = client.execute(request).join();
   }
 
   private static GeneratorResult readResult(Path file) throws IOException {

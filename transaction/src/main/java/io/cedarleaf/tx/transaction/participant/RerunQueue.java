@@ -40,6 +40,14 @@ public final class RerunQueue {
    */
   private static final int MAX_ATTEMPT_RATE = 500;
 
+  /** Half of a client's default run timeout. A turn is lost if its client has given up. */
+  private static final long MAX_BACKLOG_NANOS = 15_000_000_000L;
+
+  /** Bounds each sample, so that one stall does not make the key look slow. */
+  private static final long MAX_TURN_NANOS = 400_000_000;
+
+  private static final int MEAN_SAMPLE_COUNT = 32;
+
   /** Sorts after every ID, so that a reservation does not hold back its own priority. */
   private static final long RESERVATION_ID_HALF = Long.MAX_VALUE;
 
@@ -56,6 +64,8 @@ public final class RerunQueue {
     /** The priority of the youngest rerun so far. An older one may always return. */
     long admittedPriority;
 
+    long turnStartNanos = leadership.context.getNowNanos();
+    long meanTurnNanos;
     @Nullable Response refusal;
 
     KeyQueue(KeyState key) {
@@ -95,6 +105,10 @@ public final class RerunQueue {
           return;
         }
       }
+      long nowNanos = leadership.context.getNowNanos();
+      long turnNanos = Math.min(nowNanos - turnStartNanos, MAX_TURN_NANOS);
+      meanTurnNanos += (turnNanos - meanTurnNanos) / MEAN_SAMPLE_COUNT;
+      turnStartNanos = nowNanos;
       Rerun rerun = reruns.remove();
       reservation = new Claim(RESERVATION_ID_HALF, RESERVATION_ID_HALF, rerun.priority());
       claims.addKeyUse(reservation, key, Access.EXCLUSIVE);
@@ -141,7 +155,8 @@ public final class RerunQueue {
     KeyQueue queue = queues.get(key);
     if (queue == null
         || request.priority <= queue.admittedPriority
-        || queue.reruns.size() <= MAX_ATTEMPT_RATE * getWaitMillis(request) / 1_000) {
+        || (queue.reruns.size() <= MAX_ATTEMPT_RATE * getWaitMillis(request) / 1_000
+            && queue.reruns.size() * queue.meanTurnNanos <= MAX_BACKLOG_NANOS)) {
       return null;
     }
     if (queue.refusal == null) {

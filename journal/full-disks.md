@@ -49,6 +49,8 @@ at once, into the last 12 to 25 MiB, beside a compaction. Three changes followed
 | All stayed 94% full | Fast writes had left 35 files in level 0 and 59 in the base level, more than the reserve | The next compaction counts as used space |
 | One fell to 8.5 MiB, before it recovered | The collectors kept adding markers to the compaction that did not fit | They wait while less than a quarter of the reserve would remain beside it |
 
+With all of these, the values of 200 bytes were deleted and their space freed in 146 s.
+
 ## Not covered
 
 - Another program that takes the rest of the reserve still halts the node.

@@ -125,7 +125,9 @@ abstract class DataCommand implements Callable<Integer> {
     while (true) {
       Response response = client.execute(request.build()).join();
       ReadResult page = response.getReadResult();
-      if (page.getRecordsCount() > 0 || page.getCursor().isEmpty()) {
+      if (page.getRecordsCount() > 0
+          || page.getCursor().isEmpty()
+          || page.getCursor().equals(request.getScan().getCursor())) {
         return response;
       }
       request.getScanBuilder().setCursor(page.getCursor());

@@ -129,7 +129,9 @@ class DataCommandTest {
     node.setResponse("read_result { snapshot: 5 cursor: 'b' }");
     assertThat(runCommand("scan p --prefix x --limit 2 --cursor YQ").out())
         .isEqualTo("snapshot=5 cursor=Yg\n");
-    assertRequest("scan { partition: 'p' prefix: 'x' limit: 2 cursor: 'a' }");
+    // The first page is empty, so the command continues until the cursor stops advancing.
+    assertThat(node.requests.remove().getScan().getCursor().toStringUtf8()).isEqualTo("a");
+    assertRequest("scan { partition: 'p' prefix: 'x' limit: 2 cursor: 'b' }");
     runCommand("get p a --snapshot 5 --cursor YQ --entry-limit 3 --allow-stale");
     assertRequest(
         "read { keys { partition: 'p' item: 'a' } snapshot: 5 cursor: 'a' entry_limit: 3 allow_stale: true }");

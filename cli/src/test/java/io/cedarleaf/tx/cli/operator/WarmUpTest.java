@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.client.CedartxClient;
@@ -69,8 +70,14 @@ class WarmUpTest {
     assertThat(isReady()).isFalse();
 
     long addCount = 1;
-    for (; !isReady(); addCount += 100) {
-      Stream.generate(this::addToCounter).limit(100).toList().forEach(CompletableFuture::join);
+    // The status query is asynchronous, since the warm-up ends only under a load without gaps.
+    CompletableFuture<NodeStatus> status = client.getNodeStatus(endpoint);
+    for (boolean ready = false; !ready; addCount += 2_000) {
+      if (status.isDone()) {
+        ready = status.join().getReadyTimeMillis() > 0;
+        status = client.getNodeStatus(endpoint);
+      }
+      Stream.generate(this::addToCounter).limit(2_000).toList().forEach(CompletableFuture::join);
     }
 
     assertThat(client.read(List.of(COUNTER)).join().getRecords(0).getCounter()).isEqualTo(addCount);

@@ -3,10 +3,10 @@ package io.cedarleaf.tx.storage.blob;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
-import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.SharedSegment;
+import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -172,10 +172,8 @@ final class BlobFile {
       source.read(offset, target);
     } catch (EOFException error) {
       throw new CorruptBlobException(number, "ends before offset=" + (offset + target.limit()));
-    } catch (IOException error) {
-      throw DamageException.isUnreadableSector(error)
-          ? new CorruptBlobException(number, "is unreadable at offset=" + offset)
-          : error;
+    } catch (UnreadableRangeException error) {
+      throw new CorruptBlobException(number, "is unreadable: " + error.getMessage());
     }
     return target.flip();
   }

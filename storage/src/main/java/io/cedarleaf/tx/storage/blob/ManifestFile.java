@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.storage.blob;
 
-import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.proto.BlobManifest;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -31,11 +31,8 @@ final class ManifestFile {
     try (LogFile file = directory.openFile(NAME)) {
       bytes = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
       file.read(0, bytes);
-    } catch (IOException error) {
-      if (DamageException.isUnreadableSector(error)) {
-        return Optional.empty();
-      }
-      throw error;
+    } catch (UnreadableRangeException error) {
+      return Optional.empty();
     }
     int length = bytes.capacity() - Integer.BYTES;
     if (length <= 0

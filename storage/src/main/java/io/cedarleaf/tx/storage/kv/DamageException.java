@@ -16,11 +16,6 @@ public final class DamageException extends UncheckedIOException {
     group = Ints.fromByteArray(key);
   }
 
-  /** Returns whether error is Linux's EIO, which a read returns for an unreadable sector. */
-  public static boolean isUnreadableSector(Exception error) {
-    return String.valueOf(error.getMessage()).contains("Input/output error");
-  }
-
   public int getGroup() {
     return group;
   }

@@ -195,7 +195,7 @@ public final class RepairableStore implements KeyValueStore {
       change.applyTo(current.getRows());
       return true;
     } catch (UncheckedIOException error) {
-      if (RocksErrors.isCorruption(error)) {
+      if (RocksErrors.isCompactionDamage(error, getGenerationDirectory())) {
         return false;
       }
       throw error;
@@ -225,7 +225,7 @@ public final class RepairableStore implements KeyValueStore {
     try {
       return openGeneration();
     } catch (IOException error) {
-      if (!RocksErrors.isDamage(error)) {
+      if (!RocksErrors.isOpenDamage(error, getGenerationDirectory())) {
         throw error;
       }
       StoreGeneration.createDirectory(directory, ++number, groups);
@@ -233,8 +233,12 @@ public final class RepairableStore implements KeyValueStore {
     }
   }
 
+  private Path getGenerationDirectory() {
+    return StoreGeneration.resolveDirectory(directory, number);
+  }
+
   private StoreGeneration openGeneration() throws IOException {
-    Path path = StoreGeneration.resolveDirectory(directory, number);
+    Path path = getGenerationDirectory();
     return new StoreGeneration(path, RocksStore.open(path, resources));
   }
 

@@ -75,7 +75,7 @@ final class RocksViews {
   }
 
   private UncheckedIOException wrapReadError(byte[] key, RocksDBException error) {
-    if (!RocksErrors.isDamage(error) && !DamageException.isUnreadableSector(error)) {
+    if (!RocksErrors.isReadDamage(error)) {
       return RocksErrors.wrapError(error);
     }
     damageListener.run();

@@ -127,7 +127,7 @@ final class DirectFile implements LogFile {
 
   private void readBlocks(long position, ByteBuffer target) throws IOException {
     long end = position + target.remaining();
-    if (channel.read(target, position) < end - position) {
+    if (UnreadableRangeException.readChannel(channel, target, position) < end - position) {
       throw new EOFException("end of file before position " + end);
     }
   }
@@ -138,7 +138,8 @@ final class DirectFile implements LogFile {
       int offset = (int) (position % BLOCK_BYTES);
       int length = Math.min(target.remaining(), MAX_READ_BYTES - offset);
       var blocks = ByteBuffer.allocate(Math.ceilDiv(offset + length, BLOCK_BYTES) * BLOCK_BYTES);
-      if (channel.read(blocks, position - offset) < offset + length) {
+      if (UnreadableRangeException.readChannel(channel, blocks, position - offset)
+          < offset + length) {
         throw new EOFException("end of file before position " + (position + length));
       }
       target.put(blocks.array(), offset, length);

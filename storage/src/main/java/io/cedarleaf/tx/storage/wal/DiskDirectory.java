@@ -129,7 +129,8 @@ public final class DiskDirectory implements LogDirectory {
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
       while (target.hasRemaining()) {
-        int byteCount = channel.read(limitTransfer(target), position);
+        int byteCount =
+            UnreadableRangeException.readChannel(channel, limitTransfer(target), position);
         if (byteCount < 0) {
           throw new EOFException("end of file at position " + position);
         }

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -92,15 +93,14 @@ final class EntryReader {
 
   private static @Nullable Entry readEntry(Location location) throws IOException {
     try {
-      LogRecord record =
-          LogFormat.decodeRecord(
-              LogRecovery.readBytes(
-                  location.segment().getFile(), location.position(), location.sizeBytes()));
+      var bytes = ByteBuffer.allocate(location.sizeBytes());
+      location.segment().getFile().read(location.position(), bytes);
+      LogRecord record = LogFormat.decodeRecord(bytes.flip());
       if (record == null) {
         return null;
       }
       return record.hasCopiedEntry() ? record.getCopiedEntry() : record.getEntry();
-    } catch (EOFException truncatedFile) {
+    } catch (EOFException | UnreadableRangeException damage) {
       return null;
     }
   }

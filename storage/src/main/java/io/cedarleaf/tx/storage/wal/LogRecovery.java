@@ -9,6 +9,7 @@ import io.cedarleaf.tx.storage.wal.LogFormat.FrameHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class LogRecovery {
   private final NewestSegmentMark mark;
   private final LogIndex index;
   private long oldestRequiredSequence;
+  private long unreadableBlockCount;
   private @Nullable String firstProblem;
 
   LogRecovery(LogDirectory directory, SegmentFiles files, NewestSegmentMark mark, LogIndex index) {
@@ -136,7 +138,15 @@ final class LogRecovery {
     long end = Math.min(expectedBytes, segment.getFile().getSize());
     while (segment.sizeBytes + FRAME_HEADER_BYTES <= end) {
       if (!replayFrame(segment, end, expectedBytes == UNKNOWN_SIZE)) {
+        boolean isUnreadable =
+            !tryRead(segment.getFile(), segment.sizeBytes, ByteBuffer.allocate(FRAME_HEADER_BYTES));
         long nextPosition = findNextFrame(segment, end);
+        if (nextPosition < 0 && isUnreadable && !isAtFirstFrame(segment)) {
+          // Unlike a torn frame, this one may have been acknowledged. The next segment records the
+          // larger size, so that each later start finds the gap too.
+          markGap(segment);
+          segment.sizeBytes += FRAME_ALIGNMENT;
+        }
         if (nextPosition < 0) {
           break;
         }
@@ -163,10 +173,12 @@ final class LogRecovery {
     if (header == null || position + LogFormat.getFrameBytes(header.payloadBytes()) > end) {
       return false;
     }
+    long previousUnreadableCount = unreadableBlockCount;
     ByteBuffer payload = readBytes(file, position + FRAME_HEADER_BYTES, header.payloadBytes());
     boolean isIntact = LogFormat.computeChecksum(payload) == header.payloadChecksum();
     if (!isIntact
         && mayBeTorn
+        && unreadableBlockCount == previousUnreadableCount
         && !isAtDurableFirstFrame(segment)
         && findNextFrame(segment, end) < 0
         && !DamageLocator.hasSingleByteError(
@@ -216,7 +228,7 @@ final class LogRecovery {
   }
 
   /** Returns the position of the first valid frame header after the segment's size, or -1. */
-  private static long findNextFrame(Segment segment, long end) throws IOException {
+  private long findNextFrame(Segment segment, long end) throws IOException {
     for (long start = segment.sizeBytes + FRAME_ALIGNMENT; start < end; start += SEARCH_BYTES) {
       int length = (int) Math.min(SEARCH_BYTES + FRAME_HEADER_BYTES, end - start);
       ByteBuffer bytes = readBytes(segment.getFile(), start, length);
@@ -229,10 +241,31 @@ final class LogRecovery {
     return -1;
   }
 
-  static ByteBuffer readBytes(LogFile file, long position, int length) throws IOException {
+  /** Returns zeros for each unreadable block, which the checksums then treat as damage. */
+  private ByteBuffer readBytes(LogFile file, long position, int length) throws IOException {
     var buffer = ByteBuffer.allocate(length);
-    file.read(position, buffer);
-    return buffer.flip();
+    if (!tryRead(file, position, buffer.duplicate())) {
+      int blockBytes = directory.getBlockBytes();
+      for (int start = 0; start < length; ) {
+        int end = (int) Math.min(length, start + blockBytes - (position + start) % blockBytes);
+        if (!tryRead(file, position + start, buffer.slice(start, end - start))) {
+          Arrays.fill(buffer.array(), start, end, (byte) 0);
+          unreadableBlockCount++;
+        }
+        start = end;
+      }
+    }
+    return buffer;
+  }
+
+  private static boolean tryRead(LogFile file, long position, ByteBuffer target)
+      throws IOException {
+    try {
+      file.read(position, target);
+      return true;
+    } catch (UnreadableRangeException error) {
+      return false;
+    }
   }
 
   private void markGap(Segment segment) {

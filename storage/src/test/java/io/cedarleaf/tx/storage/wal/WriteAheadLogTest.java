@@ -452,7 +452,9 @@ class WriteAheadLogTest {
 
   private void flipByte(LogDirectory target, String name, int position) throws IOException {
     LogDirectory.LogFile file = target.openFile(name);
-    byte original = LogRecovery.readBytes(file, position, 1).get();
+    var bytes = ByteBuffer.allocate(1);
+    file.read(position, bytes);
+    byte original = bytes.get(0);
     file.write(position, ByteBuffer.wrap(new byte[] {(byte) (original ^ random.nextInt(1, 256))}));
   }
 }

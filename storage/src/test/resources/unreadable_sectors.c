@@ -1,0 +1,40 @@
+// An LD_PRELOAD library. A read that would return MARKER fails with EIO, so a sector that is filled
+// with it is unreadable until it is rewritten. No errno has its English text, as in another locale.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static const char MARKER[] = "BADBLOCK";
+
+static ssize_t check_result(ssize_t byte_count, const void *buffer) {
+  if (byte_count > 0 && memmem(buffer, byte_count, MARKER, strlen(MARKER)) != NULL) {
+    errno = EIO;
+    return -1;
+  }
+  return byte_count;
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
+  return check_result(syscall(SYS_pread64, descriptor, buffer, length, offset), buffer);
+}
+
+ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
+  return pread64(descriptor, buffer, length, offset);
+}
+
+ssize_t read(int descriptor, void *buffer, size_t length) {
+  return check_result(syscall(SYS_read, descriptor, buffer, length), buffer);
+}
+
+char *strerror_r(int error_number, char *buffer, size_t length) {
+  snprintf(buffer, length, "Fehler %d", error_number);
+  return buffer;
+}
+
+int __xpg_strerror_r(int error_number, char *buffer, size_t length) {
+  strerror_r(error_number, buffer, length);
+  return 0;
+}

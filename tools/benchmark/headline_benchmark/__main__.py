@@ -27,6 +27,8 @@ LOOKUP_SECONDS = 4
 # The timeline covers only whole seconds.
 MARGIN_SECONDS = 3
 VOID_EXIT_CODE = 3
+# A growing heap, or a counters file on the nodes' busy disk, would stall the generator.
+GENERATOR_JVM_OPTIONS = "-Xms12g -Xmx12g -XX:+PerfDisableSharedMem"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -114,7 +116,12 @@ class Benchmark:
         )
         log_file = self.directory / "generator.log"
         with log_file.open("wb") as log:
-            generator = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+            generator = subprocess.Popen(
+                command,
+                env={"CEDARTX_JAVA_OPTIONS": GENERATOR_JVM_OPTIONS} | dict(os.environ),
+                stdout=subprocess.PIPE,
+                stderr=log,
+            )
         self.cleanup.callback(generator.kill)
         while not (self.timeline_file.exists() and self.timeline_file.stat().st_size):
             if generator.poll() is not None:

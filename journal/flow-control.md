@@ -60,3 +60,32 @@ committed 4 or 9 of 21 updates a second (timeouts of 1 s and 10 s), and the p99 
 - On real machines one client made 31 updates a second, so 1,000 waiting reruns would outlast the client's run timeout of 30 s,
   and the oldest would give up at their turn. The queue is therefore also bounded by its measured turn time.
 
+## Real machines
+
+Three 3-core virtual machines in three zones, and an 8-core generator; `uniform`. One run per row, each on a new cluster, all verified.
+Capacity is that of a closed loop of 8,192 clients, and the overload is three times that for 20 s. Every failure was a refusal.
+
+| Version | Capacity | Goodput | p99 before | p99 in the third second afterward |
+|---|---:|---:|---:|---:|
+| Proportional credits, local calls resent | 32,074/s | 93% | 45 ms | 63 ms |
+| No such resends, full load at 22 ms ticks | 31,680/s | 97% | 60 ms | 67 ms |
+| The same with 30 ms: the product | 26,319/s | 102% | 61 ms | 54 ms |
+
+The last capacity is 17% lower. One run cannot tell whether the 30 ms, a shorter warm-up or the host caused that. 30 ms stays, because an idle
+loop would otherwise report 45%, and credits would grow more slowly after a step in latency.
+
+In the last two rows, the new cluster got 20,000 saves/s as soon as it was ready, and failed none. Its first second committed 8,300 and 11,400.
+
+| One value beside 5,000 saves/s | One client | Open loop at 20 times that | Median p99 of the saves, before and during |
+|---|---:|---:|---:|
+| Timeout of 1 s | 44/s | 59/s | 41 and 45 ms |
+| Timeout of 10 s | 48/s | 71/s | 39 and 31 ms |
+
+## Left open
+
+- The design has fewer mechanisms, but not less code: the files that it adds or replaces grew by 145 lines.
+- It still has constants: the two full loads, the minimum credits, and a period of 250 ms. None depends on the network's latency.
+- Where fixed costs make turns long, credits reach their balance below the highest throughput. In `OverloadTest`, the backlog of a
+  power cut drains more slowly than with the one-bit mark at 40 ms: 8 s after the restart, the p99 was still 1.3 s.
+- With the first version, a node that became four times slower at 70% load failed 671 of 25,284 simulated saves; the old design failed
+  none. That was not measured again.

@@ -74,7 +74,7 @@ backlog as fast as they could, 4 MiB for each of 30 groups at once. Their timers
 200 to 1,400 ms. p99 was up to 2.8 s for 6 s; with eviction, both senders were evicted in turn, and 7,629 saves failed.
 
 A loaded loop now sends a backlog at 1.5 times its own write rate. The store's I/O budget was not used: its rate follows flushes,
-and could stay below the write rate, so that a follower never catches up.
+and could stay below the write rate, so that a follower never catches up. The simulation confirms the rate; the pause was not repeated on real machines in this trial.
 
 ## Placement by load
 

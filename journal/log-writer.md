@@ -119,7 +119,7 @@ The first round rejected it because reads would miss the page cache; the [value 
 ### One log per node
 
 Commit 470ccca, reverted, has one thread write all loops' frames with one write and one sync. It has no recovery. A run at 3,000 saves/s with a
-failover verified, on a machine too busy for its timings to count. The probe above is the only evidence for its gain.
+failover verified, on a machine too busy for its timings to count. On the benchmark machine it [halved the logs' CPU, and gained no latency](save-latency.md#with-reserved-cores).
 
 ### Long tasks
 

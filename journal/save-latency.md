@@ -22,8 +22,7 @@ client's batch delay, its threads and the sockets are not stages. With a node do
 
 ## The long stalls are the disk's
 
-Whenever the all-up p99 exceeded 150 ms, that of `sync` was 85 ms or more. The worst seconds mostly had 2 to 6 cores of I/O wait, and little withheld CPU. **The guesses of fresh memory
-pages and of the compiler were wrong** as first causes; the compiler becomes busy only after a backlog has formed.
+Whenever the all-up p99 exceeded 150 ms, that of `sync` was 85 ms or more. The worst seconds mostly had 2 to 6 cores of I/O wait, and little withheld CPU. The compiler becomes busy only after a backlog has formed.
 
 A C probe ran nine `O_DIRECT` writers at 400 MB/s for 24 to 60 s. Times are from a byte's arrival until it is durable, in a typical 2 s window:
 
@@ -40,7 +39,23 @@ development machine had found only 16 to 22 ms. `SpaceReleaser` and RocksDB's `S
 with steps of 4 MiB and one without could not be told apart (p99 59 and 49 ms): it reuses most segments. The steps stay on the probe's evidence.
 They cost three defects, which a review found: truncating a segment that a blob file still used, `*.trash` files that outlived a repair, and a repair in place that got its space too late.
 
-Stalls of 0.2 to 2 s remain, in all three [final runs](../docs/performance.md#headline). The probe's single 237 ms window suggests the host's own writeback of new blocks; that is not confirmed.
+### The machine's floor
+
+Stalls of 0.2 to 2 s remained. The same probe, for 120 s per row and with nothing else running, shows that **the disk cannot sustain three nodes' writes**. The last two rows had another host.
+
+| MB/s | Files | p99 of each 4 s, ms |
+|---:|---|---|
+| 480 | New | 4 to 24 for 40 s. Then 10 of 20 windows above 500, most of them above a second |
+| 480 | Reused in a ring of 46 GB | 3 to 17, and 12 of 30 windows above 500 |
+| 480 | Reused in a ring of 4.6 GB | 2 to 16, with no stall |
+| 380 | New | 16 to 87 |
+| 260 | New | 3 to 9 |
+
+A small ring never stalls, and a large one stalls like new files. So the limit is the rate of *distinct* blocks, probably at which the host writes its own cache back, and reusing files is no cure: 60 s of history make the ring large.
+Three nodes write 480 MB/s and two 380. The notes alone are 245 MB/s, and incompressible. A commit needs two syncs, so its p99 of 25 ms needs about 300 MB/s or less on this disk, or 7.5 KB per save;
+[the formats need 9.9 KB](storage-cpu.md#bytes-written). A warm-up of 200 s, after which the log reuses files, did not help either: the sync p99 was 225 ms.
+
+Some stalls of that time were not the disk's, although they coincided with I/O wait: the heap [had shrunk, and grew within pauses](loop-cost.md#the-heap-shrank-and-grew-again-within-pauses). So the guess of fresh pages was right for those.
 
 ## Fixed delays and loops
 
@@ -92,24 +107,33 @@ refused connection. All seven ZGC runs, whose heap has small pages, had gaps of 
 Admission allowed a queue delay of 3 s only after it had seen a shard without progress for 300 ms. Elections had become faster than that, so their backlog met the limit of 500 ms.
 Every change of leader now counts. Before, 6 of 8 runs failed 800 to 12,000 saves after the kill; afterward, 1 of 14 did, which had two loops.
 
-## What remains
+## Each design alone
 
-The three final runs at 0cfac0a, in µs of CPU per save:
+One run each at 04cd9ac, all nodes up, with 1 million notes and a phase of 30 s. The host withheld 2.6 to 2.9 cores in all three, so only large differences count.
 
-| Threads | All up | One down |
-|---|---:|---:|
-| Event loops | 193-196 | 121-122 |
-| Disk threads: write buffer, drains, garbage and blob collection, scrubbing | 62 | 50-52 |
-| Client port | 28-29 | 16-17 |
-| Logs (goal: 15) | 23-27 | 16 |
-| RocksDB's flushes and compactions | 12 | 27-30 |
-| Compiler and collector | 4-5 | 4 |
+| Variant | Saves/s | p50 / p99, ms | Sync p99, ms | CPU per save, µs | Allocated, KB |
+|---|---:|---:|---:|---:|---:|
+| Unchanged | 39,800 | 31 / 196 | 21 | 273 | 8 |
+| No budget for background I/O | 40,200 | 64 / 1,868 | 398 | 256 | 10 |
+| A buffered log, and no value cache | 31,700 | 124 / failed | 842 | 364 | 26 |
 
-With no fixed intervals, spare time turns into smaller batches, so CPU per save overstates the need: two loops did the same work for 239 µs in all. The floor of a commit
-is two syncs, about 4 ms at p99 on reused files. The next steps, in the order of their likely gain:
+## With reserved cores
 
-1. **Disk stalls with all nodes up.** The store still grows during that phase, so the log writes new blocks, at 480 MB/s for the three nodes with the table files. Run the probe for the
-   same three minutes and rate, to learn whether the machine can meet the goal at all. Then write less: 12 KB per save, for 6 KB of notes on three replicas.
-2. **The loops with a node down.** Their profile is flat. The value cache's chains are its largest item, at 4% of all CPU. The blob collector takes 9%, and compactions start in that phase.
-3. **One log per node** (470ccca) has not run on the benchmark machine. Neither have paced flushes, direct writes or the value cache alone.
-4. The scrubber allocates an array for each piece of a file, about 4 KB per save at 8,000 saves/s. `headline` counts a hard-linked segment twice.
+The wait with a node down was [the kernel's scheduler](core-reservation.md), not the loops' work. One run each at 3cd426a, on one machine, with phases of 30 s except in the first row:
+
+| Variant | p50, ms | p99, ms | Typical p99, ms | Sync p50, ms | Longest pause, ms | CPU per save, µs | Of that, logs | Written, KB |
+|---|---|---|---|---|---|---|---|---|
+| Default | 6.7 / 5.8 | 155 / 18 | 22 / 13 | 1.4 / 0.8 | 26 / 19 | 337 / 233 | 36 / 28 | 12.4 / 9.5 |
+| Generational Shenandoah | 6.1 / 5.9 | 162 / 20 | 14 / 12 | 1.2 / 1.0 | 6.8 / 3.5 | 344 / 235 | 39 / 29 | 11.9 / 9.5 |
+| One log per node, all up only | 6.6 | 144 | 12 | 1.8 | 17 | 306 | 18 | 11.0 |
+| 3 x 8 cores | 6.6 / 5.7 | 352 / 62 | 19 / 11 | 1.9 / 1.3 | 14 / 17 | 393 / 275 | 36 / 32 | 11.9 / 9.4 |
+| 3 x 4 cores | 197 / 3,457 | failed | failed | 0.9 / 1.0 | 133 / 288 | 201 / 193 | 16 / 4 | 10.9 / 9.0 |
+
+- **Shenandoah** nearly meets the pause goal, and now costs nothing that these runs show. It gained no p99 over the whole phase either, and some JDK builds lack it, so G1 stays the default.
+- **One log per node** halves the logs' CPU, and still misses their budget of 15 µs. It has the same p50 and the same stalls. Its phase also began 20 s earlier, before the collector's copies.
+  For 5% of the CPU, it would need shared recovery and a migration, and one lost sector would cost every group of a node. It stays a prototype (470ccca).
+- **More cores** only make smaller batches. The stalls are the same disk's.
+- **3 x 4 cores** completed 37,800 and 26,500 saves/s, with only 7.6 of 12 and 5.1 of 8 cores busy. So something other than the total CPU limits it. Two loops per node, and a value cache that is
+  smaller than the notes, are the suspects: a save allocated 16 to 20 KB, as it does without that cache. This was not investigated.
+
+[The roofline](roofline.md) accounts for the remaining microseconds.

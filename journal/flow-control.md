@@ -89,3 +89,5 @@ In the last two rows, the new cluster got 20,000 saves/s as soon as it was ready
   power cut drains more slowly than with the one-bit mark at 40 ms: 8 s after the restart, the p99 was still 1.3 s.
 - With the first version, a node that became four times slower at 70% load failed 671 of 25,284 simulated saves; the old design failed
   none. That was not measured again.
+- The `overload` scenario, on 4 cores of a machine with a load average of 55, had only refusals but missed two limits: a goodput of 86%,
+  and a p99 of 5.2 s in the third second afterward. The cause of that tail is not known. It has not run on an idle machine.

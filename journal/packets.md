@@ -58,5 +58,7 @@ and a budget of 10,000. Packets fell by about a quarter. Those machines were sho
 
 ## Decision
 
+[frame-pacing.md](frame-pacing.md) has since replaced the tuned rate, and added two hops.
+
 All rows of the first table are on. The budget's default is 12,000 frames a second per core, at which an ordinary network pays little
 latency. On a tunnel, 3,000 per core did best of the values tried.

@@ -146,6 +146,7 @@ def run_twin(cluster, node, is_admitted):
     cluster.kill_nodes(node, TWIN, allowed_exit_code=SUPERSEDED_EXIT_CODE)
     print(f"  exit_codes={[cluster.processes[n].returncode for n in (node, TWIN)]}", flush=True)
     cluster.proxies.route_to_twin(-1, ())
+    (twin_directory / "superseded").unlink(missing_ok=True)
     cluster.replace_disk(node, twin_directory)
     cluster.start_nodes(node)
 

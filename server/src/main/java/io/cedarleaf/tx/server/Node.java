@@ -16,6 +16,7 @@ import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.cpu.CoreReservation;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.ReplicaMarks;
+import io.cedarleaf.tx.server.loop.SupersededException;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
@@ -30,6 +31,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -137,6 +139,10 @@ public final class Node implements Closeable {
         securityDirectory == null ? null : resources.register(new NodeSecurity(securityDirectory));
     PeerSecurity peerSecurity = security == null ? PeerSecurity.NONE : security;
     DataDirectory directory = resources.register(new DataDirectory(config.dataDirectory()));
+    Optional<Path> supersededMark = directory.findSupersededMark();
+    if (supersededMark.isPresent()) {
+      throw new SupersededException(supersededMark.get());
+    }
     var loader = new MetadataLoader(config, directory);
     int loopCount = loader.getLoopCount();
 
@@ -184,7 +190,7 @@ public final class Node implements Closeable {
                 peerSecurity,
                 metrics.getStageMetrics(),
                 budget,
-                fatalErrorHandler));
+                error -> handleFatalError(directory, error)));
     loopGroup.start();
     loops = loopGroup;
     resources.register(
@@ -202,6 +208,18 @@ public final class Node implements Closeable {
         metadata.getClusterMap().getClusterId(),
         loopCount,
         config.client().advertisedAddress());
+  }
+
+  private void handleFatalError(DataDirectory directory, Throwable error) {
+    try {
+      if (error.getCause() instanceof SupersededException) {
+        directory.markSuperseded();
+      }
+    } catch (IOException e) {
+      logger.error("Cannot mark --data-directory {} as superseded", config.dataDirectory(), e);
+    } finally {
+      fatalErrorHandler.accept(error);
+    }
   }
 
   private ClientServer startClientServer(

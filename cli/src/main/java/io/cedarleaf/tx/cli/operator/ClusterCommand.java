@@ -21,8 +21,13 @@ import picocli.CommandLine.Option;
 /** The commands that manage a LocalCluster. */
 @Command(
     name = "cluster",
-    description = "Start or stop a cluster on this machine, or configure any cluster.",
-    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class, ConfigureCommand.class})
+    description = "Start or stop a cluster on this machine, or manage any cluster.",
+    subcommands = {
+      ClusterCommand.Start.class,
+      ClusterCommand.Stop.class,
+      ConfigureCommand.class,
+      TrustDisksCommand.class
+    })
 public final class ClusterCommand {
   @Command(
       name = "start",

@@ -152,15 +152,16 @@ final class ClusterProblems {
       return "An election is in progress. If this lasts, check that the nodes can reach each"
           + " other's peer addresses.";
     }
-    String commands =
-        group.recoveringNodeIds().stream()
-            .map(id -> "'cedartx node trust-disk --endpoints " + nodes.get(id).address() + "'")
-            .collect(Collectors.joining(" and "));
+    String command =
+        "'cedartx %s --endpoints %s'"
+            .formatted(
+                group.recoveringNodeIds().size() == 1 ? "node trust-disk" : "cluster trust-disks",
+                nodes.get(group.recoveringNodeIds().getFirst()).address());
     return ("Nodes %s restarted, and cannot verify that their disks are current while nodes %s are"
             + " down. Restart nodes %s. If they are gone for good, run %s. If that does not help,"
             + " they may hold commits that no other node has: "
             + DATA_LOSS_REMEDY)
-        .formatted(group.recoveringNodeIds(), down, down, commands);
+        .formatted(group.recoveringNodeIds(), down, down, command);
   }
 
   static String formatGroups(List<GroupSummary> groups, int shardCount) {

@@ -182,7 +182,7 @@ public record ClusterStatus(
         ClusterProblems.findProblems(nodes, groups, statuses));
   }
 
-  static boolean isLostOrDamaged(ReplicaStatus replica) {
+  private static boolean isLostOrDamaged(ReplicaStatus replica) {
     return replica.getLost() || !replica.getDamage().isEmpty();
   }
 

@@ -54,6 +54,9 @@ final class NodeStartCommand implements Callable<Integer> {
       node.close();
     } catch (DecommissionedException e) {
       // The stored map already says so.
+    } catch (SupersededException e) {
+      command.commandLine().getErr().println(e.getMessage());
+      return SUPERSEDED_EXIT_CODE;
     }
     command.commandLine().getErr().println(DecommissionedException.MESSAGE);
     return DECOMMISSIONED_EXIT_CODE;

@@ -18,6 +18,15 @@ import picocli.CommandLine.Option;
         "Declare the disk of a recovering node current, so that it votes again although another"
             + " replica is gone. Loses commits if the disk is old or empty.")
 final class TrustDiskCommand implements Callable<Integer> {
+  static final String RISKS =
+      """
+      If a node only restarted, with its disk intact, trusting the disk loses nothing by itself.
+      But the missing nodes do not learn of the trust. Until they are back or decommissioned and
+      every node has recovered, starting any node from a copy of its disk can lose commits.
+      If a disk was wiped, replaced or restored from a copy, commits that only its node and
+      the missing nodes held are lost for good, and transactions can be left half applied.
+      """;
+
   private record Result(int nodeId, List<Integer> trustedGroups, List<Integer> refusedGroups) {}
 
   @Mixin private EndpointOptions endpoints;
@@ -69,8 +78,8 @@ final class TrustDiskCommand implements Callable<Integer> {
     return result.refusedGroups().isEmpty() ? 0 : 1;
   }
 
-  private static boolean isUntrustworthy(ReplicaStatus replica) {
-    return ClusterStatus.isLostOrDamaged(replica) || replica.getInconsistent();
+  static boolean isUntrustworthy(ReplicaStatus replica) {
+    return replica.getLacksData() || replica.getInconsistent();
   }
 
   private void printInconsistencyWarning(List<ReplicaStatus> trusted) {
@@ -96,19 +105,13 @@ final class TrustDiskCommand implements Callable<Integer> {
         .printf(
             """
             Node %d has %d recovering replicas, %d of them empty, damaged or known to have lost data.
-            If it only restarted, with its disk intact, trusting the disk loses nothing by itself.
-            But the missing nodes do not learn of the trust. Until they are back or decommissioned and
-            every node has recovered, starting any node from a copy of its disk can lose commits.
-            If its disk was wiped, replaced or restored from a copy, commits that only this node
-            and the missing node held are lost for good, and transactions can be left half applied.
-            """,
+            %s""",
             nodeId,
             trusted.size(),
             trusted.stream()
-                .filter(
-                    replica ->
-                        replica.getLastIndex() == 0 || ClusterStatus.isLostOrDamaged(replica))
-                .count());
+                .filter(replica -> replica.getLastIndex() == 0 || replica.getLacksData())
+                .count(),
+            RISKS);
     if (acceptDataLoss) {
       output
           .getErr()

@@ -91,6 +91,10 @@ class TwinProcessTest {
     assertThat(cluster.getNode(NODE_ID).getLogFile())
         .content()
         .contains("Another process runs as node 1");
+    cluster.startNode(NODE_ID);
+    assertThatThrownBy(() -> cluster.waitUntil(_ -> false, LocalCluster.START_TIMEOUT))
+        .hasMessageContaining("node 1 exited with code 80");
+    assertThat(cluster.getNode(NODE_ID).getLogFile()).content().contains("a start would end it");
     assertThat(twin.isAlive()).isTrue();
     for (int nodeId : List.of(0, 2)) {
       Response read =

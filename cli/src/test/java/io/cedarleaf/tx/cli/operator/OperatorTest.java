@@ -83,6 +83,31 @@ class OperatorTest {
   }
 
   @Test
+  void endsTheStallAfterAPowerCutWithOneCommand() throws Exception {
+    startClusterWithNote(3);
+    LocalCluster processes = cluster.processes;
+    processes.kill();
+    processes.startNode(0);
+    processes.startNode(1);
+    processes.waitUntil(
+        status -> status.listGroups().stream().allMatch(g -> g.recoveringNodeIds().size() == 2),
+        START_TIMEOUT);
+    String endpoint = cluster.getEndpoint(0);
+    assertThat(runCommand("status", "--endpoints", endpoint).text())
+        .contains("cedartx cluster trust-disks --endpoints");
+
+    Reply unconfirmed = runCommand("cluster", "trust-disks", "--endpoints", endpoint);
+    assertThat(unconfirmed.status()).isNotZero();
+    assertThat(unconfirmed.text()).contains("Nodes [0, 1]", "not answer: [2]", "lost for good");
+    assertThat(processes.fetchStatus().serving()).isFalse();
+
+    assertThat(runCommand("cluster", "trust-disks", "--yes", "--endpoints", endpoint).status())
+        .isZero();
+    processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);
+    assertThat(cluster.readRecord(1, "note").get("value").asString()).isEqualTo("saved");
+  }
+
+  @Test
   void singleNodeKeepsItsSettingsAndNeverDiscardsItsOnlyCopy() throws Exception {
     startClusterWithNote(1);
     String option = "--data-directory=" + directory;

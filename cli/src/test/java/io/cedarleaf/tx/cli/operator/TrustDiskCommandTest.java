@@ -74,7 +74,7 @@ class TrustDiskCommandTest {
   @Test
   void warnsOfInconsistentReplicasBeforeItAsksForConfirmation() {
     addReplica(ReplicaStatus.newBuilder().setInconsistent(true));
-    addReplica(ReplicaStatus.newBuilder().setRecovering(true).setLost(true));
+    addReplica(ReplicaStatus.newBuilder().setRecovering(true).setLacksData(true));
 
     Reply unconfirmed = runTrustDisk("--accept-data-loss");
     assertThat(unconfirmed.status()).isNotZero();

@@ -29,6 +29,7 @@ public final class DataDirectory implements Closeable {
   private static final int FORMAT_VERSION = 2;
   private static final String METADATA_FILE = "node.meta";
   private static final String METADATA_COPY_FILE = "node.meta.copy";
+  private static final String SUPERSEDED_FILE = "superseded";
   private static final String LOOP_PREFIX = "loop-";
   private static final String FOUNDING_PREFIX = "founding.";
   private static final String FOUNDING_REQUEST_FILE = FOUNDING_PREFIX + "request";
@@ -80,6 +81,17 @@ public final class DataDirectory implements Closeable {
   public static boolean holdsNode(Path directory) {
     return Stream.of(METADATA_FILE, METADATA_COPY_FILE, LOOP_PREFIX + 0)
         .anyMatch(name -> Files.exists(directory.resolve(name)));
+  }
+
+  /** Durably records that another process has taken over this node's ID. */
+  public void markSuperseded() throws IOException {
+    Files.write(path.resolve(SUPERSEDED_FILE), new byte[0]);
+    syncPath(path);
+  }
+
+  /** Returns the file that {@link #markSuperseded} has created, unless it was deleted since. */
+  public Optional<Path> findSupersededMark() {
+    return Optional.of(path.resolve(SUPERSEDED_FILE)).filter(Files::exists);
   }
 
   boolean isFoundingRequested() {

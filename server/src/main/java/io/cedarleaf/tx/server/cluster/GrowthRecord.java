@@ -13,9 +13,10 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * The peer addresses of the nodes that have joined a single founder. The file is outside the data
- * directory, so that it outlives a rollback to a copy from before the growth. It exists from the
- * founding on and has an end marker, so that neither its loss nor a truncation means "no peers".
+ * The peer addresses of the nodes to which a single founder has given replicas. The file is outside
+ * the data directory, so that it outlives a rollback to a copy from before the growth. It exists
+ * from the founding on and has an end marker, so that neither its loss nor a truncation means "no
+ * peers".
  *
  * <p>A data directory that has moved keeps updating its earlier files, because an old copy may be
  * restored beside any of them.

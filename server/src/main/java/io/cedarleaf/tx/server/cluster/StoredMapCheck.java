@@ -2,8 +2,6 @@ package io.cedarleaf.tx.server.cluster;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
-import io.cedarleaf.tx.api.proto.MemberState;
-import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,11 +45,18 @@ final class StoredMapCheck {
             group -> Sharding.getPlacement(map, group).getNodeIdsList().equals(List.of(nodeId)));
   }
 
-  /** Returns the peer addresses of the members other than nodeId. */
+  /**
+   * Returns the peer addresses of the other nodes to which map gives a replica. No other node can
+   * become a voter before a sole voter has recorded a later map.
+   */
   static List<String> listPeerAddresses(ClusterMap map, int nodeId) {
-    return map.getNodesList().stream()
-        .filter(node -> node.getNodeId() != nodeId && node.getState() != MemberState.DECOMMISSIONED)
-        .map(NodeDescriptor::getPeerAddress)
+    return IntStream.rangeClosed(0, Sharding.getMetadataGroup(map))
+        .boxed()
+        .flatMap(group -> Sharding.getReplicaNodes(map, group).stream())
+        .filter(id -> id != nodeId)
+        .distinct()
+        .sorted()
+        .map(id -> map.getNodes(id).getPeerAddress())
         .toList();
   }
 

@@ -73,6 +73,7 @@ final class ReplicaHealth {
         .setDiskSpace(disk.getSpaceMonitor().getSpace())
         .setRecovering(raft.isRecovering())
         .setLost(raft.isLost())
+        .setLacksData(raft.lacksData())
         .setDamage(raft.getStoreState().damage())
         .setInconsistent(isInconsistent())
         .setComparisonAgeMillis(replica.getComparison().getPassAgeMillis())

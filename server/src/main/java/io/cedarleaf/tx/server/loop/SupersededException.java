@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
+import java.nio.file.Path;
+
 /**
  * The cause of {@link LoopEnvironment#reportFatalError} when another process has taken over this
  * node ID. A restart of this process would supersede the other one in turn.
@@ -12,5 +14,13 @@ public final class SupersededException extends RuntimeException {
         ("Another process runs as node %d, and group %d has admitted it in place of this one. Do not"
                 + " restart this process while the other one runs.")
             .formatted(nodeId, group));
+  }
+
+  /** Refuses a start from the data directory that holds markFile. */
+  public SupersededException(Path markFile) {
+    super(
+        ("Another process has taken over this node's ID, and a start would end it. Only if no other"
+                + " process runs as this node, delete %s and start again.")
+            .formatted(markFile));
   }
 }

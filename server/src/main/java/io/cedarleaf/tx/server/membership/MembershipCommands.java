@@ -111,7 +111,7 @@ final class MembershipCommands {
                 + " %d; add or restart a node first")
             .formatted(nodeId, machineCount, replicaCount, replicaCount);
       }
-      if (!health.hasLiveMajority(voterIds)) {
+      if (!health.canCommit(map, group)) {
         return "group %d has no live majority among nodes %s; restart them first"
             .formatted(group, voterIds);
       }

@@ -226,7 +226,7 @@ final class MovePlanner {
     GroupPlacement placement = getPlacement(group);
     // During a move the voters are unknown, and may have a majority that node_ids lacks.
     return (availableMoveCount > 0 || isCountedMove(group))
-        && (placement.hasMove() || health.hasLiveMajority(placement.getNodeIdsList()));
+        && (placement.hasMove() || health.canCommit(editor.getMap(), group));
   }
 
   private void tryMove(int group, int sourceId) {

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.membership;
 
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import java.util.BitSet;
@@ -23,6 +25,15 @@ record NodeHealth(BitSet liveIds, BitSet deadIds) {
   /** Returns whether node may receive replicas. */
   boolean isUsable(NodeDescriptor node) {
     return node.getState() == MemberState.ACTIVE && isLive(node.getNodeId());
+  }
+
+  /**
+   * Returns whether group can commit a change. The metadata group does, because its leader asks;
+   * after demotions, that takes less than a majority of its nodes in map.
+   */
+  boolean canCommit(ClusterMap map, int group) {
+    return group == Sharding.getMetadataGroup(map)
+        || hasLiveMajority(Sharding.getPlacement(map, group).getNodeIdsList());
   }
 
   boolean hasLiveMajority(List<Integer> nodeIds) {

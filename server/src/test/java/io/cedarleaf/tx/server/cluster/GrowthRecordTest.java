@@ -41,6 +41,19 @@ class GrowthRecordTest {
   }
 
   @Test
+  void startsWithoutAJoinerThatNeverReceivedAReplica() throws Exception {
+    ClusterMap joinedMap =
+        oldCopy.getClusterMap().toBuilder()
+            .addNodes(BootstrapTest.createConfig(1).createDescriptor())
+            .build();
+    try (var directory = new DataDirectory(firstVolume.resolve("data"))) {
+      new MetadataLoader(createConfig(firstVolume), directory).recordGrowth(joinedMap, 0);
+      directory.writeMetadata(oldCopy.toBuilder().setClusterMap(joinedMap).build());
+    }
+    assertThat(tryToStart(firstVolume)).isTrue();
+  }
+
+  @Test
   void oldCopyWaitsOnAnotherVolume() throws Exception {
     growCluster(firstVolume);
 
@@ -99,13 +112,14 @@ class GrowthRecordTest {
         .hasMessageContaining("set CEDARTX_GROWTH_DIRECTORY");
   }
 
-  /** Records a join, and stores a map in which every group has both nodes. */
+  /** Records a move to a joiner, and stores a map in which every group has both nodes. */
   private void growCluster(Path volume) throws IOException {
     ClusterMap firstMap = oldCopy.getClusterMap();
     var joiner = BootstrapTest.createConfig(1).createDescriptor();
     try (var directory = new DataDirectory(volume.resolve("data"))) {
-      new MetadataLoader(createConfig(volume), directory)
-          .recordGrowth(firstMap.toBuilder().addNodes(joiner).build(), 0);
+      ClusterMap.Builder movingMap = firstMap.toBuilder().addNodes(joiner);
+      movingMap.getMetadataBuilder().getMoveBuilder().addAddedNodeIds(1);
+      new MetadataLoader(createConfig(volume), directory).recordGrowth(movingMap.build(), 0);
       ClusterMap grownMap =
           Placement.createMap(firstMap.getClusterId(), List.of(firstMap.getNodes(0), joiner), 8);
       directory.writeMetadata(

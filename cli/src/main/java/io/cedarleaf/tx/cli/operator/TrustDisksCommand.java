@@ -1,0 +1,111 @@
+package io.cedarleaf.tx.cli.operator;
+
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MemberState;
+import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.cli.ConfirmationOptions;
+import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.OutputOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "trust-disks",
+    description =
+        "Declare the disks of all running nodes current, so that their shards serve although a node"
+            + " is gone. Loses commits if one of those disks is an old copy.")
+final class TrustDisksCommand implements Callable<Integer> {
+  private record Result(
+      List<Integer> trustedNodes,
+      List<Integer> missingNodes,
+      List<Integer> refusedNodes,
+      List<String> failures) {}
+
+  @Mixin private EndpointOptions endpoints;
+  @Mixin private OutputOptions output;
+  @Mixin private ConfirmationOptions confirmation;
+
+  @Override
+  public Integer call() {
+    var admin = new AdminClient(endpoints);
+    ClusterMap map = admin.fetchClusterMap(endpoints.getEndpoints());
+    Map<Integer, NodeStatus> statuses = admin.fetchNodeStatuses(map);
+    List<Integer> missingIds =
+        map.getNodesList().stream()
+            .filter(node -> node.getState() != MemberState.DECOMMISSIONED)
+            .map(NodeDescriptor::getNodeId)
+            .filter(id -> !statuses.containsKey(id))
+            .toList();
+    List<Integer> waitingIds =
+        findStalledNodes(statuses, replica -> !TrustDiskCommand.isUntrustworthy(replica));
+    if (!waitingIds.isEmpty()) {
+      printWarning(waitingIds, missingIds);
+      confirmation.requireConfirmation();
+    }
+    var result =
+        new Result(
+            new ArrayList<>(),
+            missingIds,
+            findStalledNodes(statuses, TrustDiskCommand::isUntrustworthy),
+            new ArrayList<>());
+    for (int nodeId : waitingIds) {
+      try {
+        admin.trustDisk(map.getNodes(nodeId).getClientAddress(), /* acceptDataLoss= */ false);
+        result.trustedNodes().add(nodeId);
+      } catch (CommandException e) {
+        result.failures().add("Node %d: %s.".formatted(nodeId, e.getMessage()));
+      }
+    }
+    output.printResult(result, formatResult(result));
+    return result.refusedNodes().isEmpty() && result.failures().isEmpty() ? 0 : 1;
+  }
+
+  /** Returns the nodes with a recovering replica that has no leader and satisfies predicate. */
+  private static List<Integer> findStalledNodes(
+      Map<Integer, NodeStatus> statuses, Predicate<ReplicaStatus> predicate) {
+    return statuses.entrySet().stream()
+        .filter(
+            node ->
+                node.getValue().getReplicasList().stream()
+                    .filter(replica -> replica.getRecovering() && replica.getLeaderId() < 0)
+                    .anyMatch(predicate))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  private static String formatResult(Result result) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        result.trustedNodes().isEmpty()
+            ? "No disk was trusted."
+            : "Declared the disks of nodes %s current.".formatted(result.trustedNodes()));
+    lines.addAll(result.failures());
+    if (!result.refusedNodes().isEmpty()) {
+      lines.add(
+          ("Refused the replicas on nodes %s that have lost data or are damaged or inconsistent. If"
+                  + " their shards stay unavailable, follow 'cedartx status'.")
+              .formatted(result.refusedNodes()));
+    }
+    return String.join("\n", lines);
+  }
+
+  private void printWarning(List<Integer> waitingIds, List<Integer> missingIds) {
+    output
+        .getErr()
+        .printf(
+            """
+            Nodes %s cannot verify that their disks are current. Nodes that do not answer: %s.
+            Starting the missing nodes ends the wait without any risk.
+            %s""",
+            waitingIds, missingIds, TrustDiskCommand.RISKS);
+  }
+}

@@ -169,11 +169,8 @@ final class Elector {
         && !request.getControl().getVoteRequest().getTransfer();
   }
 
-  /**
-   * Handles a request of the current term. A grant returns through relayId, and a refusal is not
-   * answered.
-   */
-  void handleVoteRequest(RaftMessage message, int relayId) {
+  /** Handles a request of the current term. A refusal is not answered. */
+  void handleVoteRequest(RaftMessage message) {
     VoteRequest request = message.getControl().getVoteRequest();
     state.voter.observeVoteRequest(request);
     int candidateId = message.getSourceId();
@@ -184,10 +181,6 @@ final class Elector {
         // even if it is no voter by its own membership: its refusal may block every other
         // candidate.
         startPreVote(true);
-      }
-      if (election != null && isLeaderOverdue()) {
-        // Only the candidate may reach every voter. Even a short leadership gives it this log.
-        election.setRelayId(candidateId);
       }
       return;
     }
@@ -216,7 +209,7 @@ final class Elector {
             .setPreVote(request.getPreVote())
             .setRequestNonce(message.getNonce())
             .setHasNewerLog(logOrder > 0);
-    state.queueMessageVia(relayId, candidateId, ControlMessage.newBuilder().setVoteGrant(grant));
+    state.queueMessage(candidateId, ControlMessage.newBuilder().setVoteGrant(grant));
   }
 
   /**
@@ -247,11 +240,6 @@ final class Elector {
     election.requestVotes();
     scheduleRetry();
     failedElectionCount++;
-  }
-
-  /** Returns whether a candidate that needs no relay has had time to win. */
-  private boolean isLeaderOverdue() {
-    return state.nowTick - leaderContactTick > 2L * state.options.maxElectionTicks();
   }
 
   private boolean canCampaign() {

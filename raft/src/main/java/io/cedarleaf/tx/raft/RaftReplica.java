@@ -15,7 +15,6 @@ import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group. The package documentation states the required call order. */
@@ -78,21 +77,6 @@ public final class RaftReplica {
   }
 
   public void receive(RaftMessage message) {
-    if (!message.getControl().hasRelayedMessage()) {
-      handleMessage(message, NO_NODE);
-      return;
-    }
-    byte[] bytes = message.getControl().getRelayedMessage().toByteArray();
-    RaftMessage relayed = new RaftMessage().wrapBuffer(new UnsafeBuffer(bytes));
-    if (relayed.getTargetId() == state.nodeId) {
-      handleMessage(relayed, message.getSourceId());
-    } else {
-      state.queueMessage(relayed.getTargetId(), message.getControl().toBuilder());
-    }
-  }
-
-  /** relayId is the replica that has forwarded message, or NO_NODE. */
-  private void handleMessage(RaftMessage message, int relayId) {
     if (message.getControl().hasSupersededNotice()
         && message.getControl().getSupersededNotice().getNonce() == state.nonce) {
       voter.markSuperseded();
@@ -126,7 +110,7 @@ public final class RaftReplica {
       // The first pre-vote of this process had an old term.
       elector.shortenElectionTimeout();
     } else if (!stale) {
-      handleCurrentMessage(message, relayId);
+      handleCurrentMessage(message);
     } else if (message.hasAppendRequest() || message.getControl().hasVoteRequest()) {
       state.queueMessage(message.getSourceId(), ControlMessage.newBuilder());
     }
@@ -469,27 +453,27 @@ public final class RaftReplica {
     return applier.getAppliedIndex();
   }
 
-  private void handleCurrentMessage(RaftMessage message, int relayId) {
+  private void handleCurrentMessage(RaftMessage message) {
     if (message.hasAppendRequest()) {
       elector.recordLeaderNonce(message.getNonce());
       followLeader(message.getSourceId()).handleAppend(message.getAppendRequest());
     } else if (message.hasAppendResponse()) {
       handleAppendResponse(message);
     } else {
-      handleControlMessage(message, relayId);
+      handleControlMessage(message);
     }
   }
 
-  private void handleControlMessage(RaftMessage message, int relayId) {
+  private void handleControlMessage(RaftMessage message) {
     switch (message.getControl().getBodyCase()) {
       case VOTE_REQUEST -> {
         if (leader == null) {
-          elector.handleVoteRequest(message, relayId);
+          elector.handleVoteRequest(message);
         }
       }
       case VOTE_GRANT -> elector.handleGrant(message);
       case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getControl().getTimeoutNow());
-      case START_NOTICE, SUPERSEDED_NOTICE, PRESENCE_PROBE, RELAYED_MESSAGE, BODY_NOT_SET -> {}
+      case START_NOTICE, SUPERSEDED_NOTICE, PRESENCE_PROBE, BODY_NOT_SET -> {}
     }
   }
 

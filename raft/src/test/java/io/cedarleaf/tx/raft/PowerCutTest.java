@@ -9,21 +9,6 @@ import org.junit.jupiter.api.Test;
 final class PowerCutTest {
   private TestCluster cluster = TestCluster.startCluster(3);
 
-  /** Node 0 has the newest log, but only node 1 reaches both others. */
-  @Test
-  void servesAlthoughTheNewestLogCannotReachEveryVoter() {
-    cluster.isolateNode(1);
-    long index = cluster.commitValue();
-    cluster.isolateNode(0);
-    cluster.getNode(0).propose();
-    cluster.drainIo();
-    cluster.blockedMessages = message -> involvesNode(message, 0) && involvesNode(message, 2);
-    restartNodes();
-
-    cluster.awaitConvergence(index);
-    assertThat(cluster.commitValue()).isGreaterThan(index);
-  }
-
   @Test
   void servesBeforeAWipedVoterHasCaughtUp() {
     long index = cluster.commitValue();

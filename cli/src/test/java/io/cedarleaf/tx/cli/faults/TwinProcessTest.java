@@ -92,7 +92,7 @@ class TwinProcessTest {
         .content()
         .contains("Another process runs as node 1");
     cluster.startNode(NODE_ID);
-    assertThatThrownBy(() -> cluster.waitUntil(_ -> false, LocalCluster.START_TIMEOUT))
+    assertThatThrownBy(() -> cluster.waitUntil(_ -> false, Duration.ofSeconds(30)))
         .hasMessageContaining("node 1 exited with code 80");
     assertThat(cluster.getNode(NODE_ID).getLogFile()).content().contains("a start would end it");
     assertThat(twin.isAlive()).isTrue();

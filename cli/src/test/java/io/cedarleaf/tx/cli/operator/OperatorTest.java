@@ -78,7 +78,7 @@ class OperatorTest {
     processes.waitUntil(ClusterStatus::serving, START_TIMEOUT);
     assertThat(cluster.readRecord(1, "note").get("value").asString()).isEqualTo("saved");
     Reply degraded = runCommand("status", "--json", "--endpoints", cluster.getEndpoint(0));
-    assertThat(degraded.status()).isZero();
+    assertThat(degraded.status()).as(degraded.text()).isZero();
     assertThat(degraded.getField("/nodes/2/state")).isEqualTo("DOWN");
   }
 

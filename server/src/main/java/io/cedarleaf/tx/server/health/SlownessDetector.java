@@ -21,8 +21,11 @@ public final class SlownessDetector {
   /** A peer that has answered no probe for this long is down or cut off, and is ignored. */
   private static final long PEER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Above this, the loop's own work explains its lag, which would follow the leaders elsewhere. */
-  private static final double BUSY_UTILIZATION = 0.6;
+  /**
+   * Above this, no peer can give a loop three times as much CPU time. Its own work explains its
+   * lag, which would follow the leaders elsewhere.
+   */
+  private static final double BUSY_UTILIZATION = 1.0 / 3;
 
   private static final long RECOVERY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MIN_BACKOFF_NANOS = Duration.ofSeconds(30).toNanos();

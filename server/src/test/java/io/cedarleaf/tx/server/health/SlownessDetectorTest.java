@@ -1,0 +1,37 @@
+package io.cedarleaf.tx.server.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.Slowness.Resource;
+import io.cedarleaf.tx.server.proto.Delays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlownessDetectorTest {
+  private static final long HEALTHY_NANOS = MILLISECONDS.toNanos(2);
+  private static final long LAG_NANOS = MILLISECONDS.toNanos(40);
+
+  /** A saturated loop that shares its core with one other thread has a utilization of 0.5. */
+  @ParameterizedTest
+  @CsvSource({"0.1, CPU", "0.25, CPU", "0.45, NONE", "0.9, NONE"})
+  void attributesLagToTheCpuOnlyAtALowUtilization(double utilization, Resource expectedResource) {
+    var detector = new SlownessDetector();
+    Delays peerDelays =
+        Delays.newBuilder()
+            .setCpuNanos(HEALTHY_NANOS)
+            .setDiskNanos(HEALTHY_NANOS)
+            .setNetworkNanos(HEALTHY_NANOS)
+            .build();
+
+    for (int interval = 1; interval <= 40; interval++) {
+      long nowNanos = interval * SlownessDetector.INTERVAL_NANOS;
+      detector.addLocalSamples(interval <= 20 ? HEALTHY_NANOS : LAG_NANOS, HEALTHY_NANOS);
+      detector.addProbeReply(1, HEALTHY_NANOS, peerDelays, nowNanos);
+      detector.addProbeReply(2, HEALTHY_NANOS, peerDelays, nowNanos);
+      detector.finishInterval(utilization, nowNanos);
+    }
+
+    assertThat(detector.getSlowness().getResource()).isEqualTo(expectedResource);
+  }
+}

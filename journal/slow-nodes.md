@@ -84,3 +84,9 @@ rose from 52% to 61%. Nothing moved afterward. The gain is small because the nod
 The effect on a real cluster's capacity was not measured.
 
 A group with over half of its loop's calls never moves for load. By the estimate alone, it would move to an idle follower and back forever.
+
+## A sample that was always taken at the wrong moment
+
+Once moves had to end under load, 29 of 100,000 seeds timed out, all with a store backlog limit of 500 bytes: a leader that had to leave found no successor. A replica refused leadership while its
+store's backlog was full, and sampled that once per report, in a tick that also writes checkpoints. In four of those seeds, most nodes reported a full backlog every time, without any lag.
+The condition is gone. A backlog that stays full shows as unapplied entries, and as a slow disk.

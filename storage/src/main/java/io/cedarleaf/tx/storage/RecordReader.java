@@ -34,12 +34,11 @@ final class RecordReader {
    */
   private static final int LOG_CURSOR_BYTES = Long.BYTES + RecordKey.STEP_SUFFIX_BYTES;
 
-  /** The room that a scan needs to be sure that one more record fits. */
-  private static final int MAX_RECORD_BYTES =
-      Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + Limits.LOG_ENTRY_OVERHEAD_BYTES;
-
-  /** With its encoding, such a page is below the 4 MiB that stock gRPC clients accept. */
-  private static final int DEFAULT_SCAN_PAGE_BYTES = 3 << 20;
+  /**
+   * Only a page with one record is larger. Saves wait while the event loop copies a page, and stock
+   * gRPC clients accept 4 MiB, including the encoding.
+   */
+  private static final int MAX_SCAN_PAGE_BYTES = 3 << 20;
 
   /** The most keys that one query passes without a result. Each may cost a seek. */
   static final int MAX_SKIPPED_KEY_COUNT = 1_000;
@@ -177,8 +176,7 @@ final class RecordReader {
       }
       if (recordKey.getType(row) != RecordKey.TOMBSTONE) {
         Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
-        if (result.getRecordsCount() == getPageSize(request.getLimit())
-            || remainingBytes < MAX_RECORD_BYTES) {
+        if (result.getRecordsCount() == getPageSize(request.getLimit()) || exceedsScanPage()) {
           result.setCursor(encodeScanCursor(request, key));
           break;
         }
@@ -187,9 +185,7 @@ final class RecordReader {
         if (record.getKind() == RecordKind.LOG) {
           readLog(record, recordKey, row, snapshot, Limits.DEFAULT_PAGE_SIZE);
         }
-        if (request.getLimit() == 0
-            && result.getRecordsCount() > 0
-            && Limits.MAX_RESULT_BYTES - remainingBytes > DEFAULT_SCAN_PAGE_BYTES) {
+        if (result.getRecordsCount() > 0 && exceedsScanPage()) {
           result.setCursor(encodeScanCursor(request, key));
           break;
         }
@@ -201,6 +197,10 @@ final class RecordReader {
     // The records cache their sizes, which the event loop would otherwise compute.
     var _ = response.getSerializedSize();
     return response;
+  }
+
+  private boolean exceedsScanPage() {
+    return Limits.MAX_RESULT_BYTES - remainingBytes > MAX_SCAN_PAGE_BYTES;
   }
 
   /** Moves to the next key's first row. The cursor is at row if that is a value or a tombstone. */

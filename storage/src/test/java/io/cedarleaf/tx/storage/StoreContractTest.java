@@ -340,23 +340,19 @@ abstract class StoreContractTest {
   }
 
   @Test
-  void endsDefaultScanPageBelowReceiveLimitOfStockClients() {
+  void endsScanPageBelowReceiveLimitOfStockClientsWithAnyLimit() {
     putValues(5, 1_000_000);
-    var scan = ScanRequest.newBuilder().setPartition("p").setSnapshot(9);
+    for (int limit : List.of(0, 5, Limits.MAX_PAGE_SIZE)) {
+      var scan = ScanRequest.newBuilder().setPartition("p").setSnapshot(9).setLimit(limit);
 
-    Response first = scan(scan);
-    assertThat(first.getSerializedSize()).isLessThan(4 << 20);
-    assertThat(scan(scan.clone().setLimit(5)).getReadResult().getRecordsList())
-        .hasSize(5)
-        .startsWith(first.getReadResult().getRecordsList().toArray(KeyRecord[]::new))
-        .endsWith(
-            scan(scan.setCursor(first.getReadResult().getCursor()))
-                .getReadResult()
-                .getRecordsList()
-                .toArray(KeyRecord[]::new));
-    assertThat(
-            first.getReadResult().getRecordsCount() + scan(scan).getReadResult().getRecordsCount())
-        .isEqualTo(5);
+      Response first = scan(scan);
+      assertThat(first.getSerializedSize()).isLessThan(4 << 20);
+      ReadResult second = scan(scan.setCursor(first.getReadResult().getCursor())).getReadResult();
+      assertThat(second.getCursor()).isEmpty();
+      assertThat(first.getReadResult().toBuilder().mergeFrom(second).getRecordsList())
+          .extracting(record -> record.getKey().getItem())
+          .containsExactly("0", "1", "2", "3", "4");
+    }
   }
 
   /** Puts the items 0 to count - 1 of partition p. */

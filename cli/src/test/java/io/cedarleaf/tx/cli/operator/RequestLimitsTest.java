@@ -147,7 +147,7 @@ class RequestLimitsTest {
     }
   }
 
-  /** Reads the most keys from one shard, and then nearly the most bytes from two and in a scan. */
+  /** Reads the most keys from one shard, nearly the most bytes from two, and scans a full value. */
   private void readRecords(int shard) {
     List<Key> keys =
         IntStream.range(0, Limits.MAX_READ_KEY_COUNT)
@@ -163,8 +163,7 @@ class RequestLimitsTest {
         read(List.of(note, note, createKey(shard, "log"), createKey(shard, "filler"), otherKey));
     assertThat(values.getSerializedSize()).isGreaterThan(Limits.MAX_RESULT_BYTES * 9 / 10);
 
-    var scan =
-        ScanRequest.newBuilder().setPartition(getPartition(shard)).setLimit(Limits.MAX_PAGE_SIZE);
+    var scan = ScanRequest.newBuilder().setPartition(getPartition(shard)).setPrefix("note");
     assertThat(execute(Request.newBuilder().setScan(scan)).getReadResult().getSerializedSize())
         .isGreaterThan(MAX_VALUE_BYTES);
   }

@@ -34,8 +34,12 @@ import java.util.stream.IntStream;
 
 /** Legal requests that would exhaust a node's memory, workers or descriptors, beside saves. */
 final class ResourceScenario {
-  /** The smallest node of docs/sizing.md, which has one loop. */
-  static final List<String> JVM_OPTIONS = List.of("-Xmx1g", "-XX:ActiveProcessorCount=2");
+  /**
+   * The smallest node of docs/sizing.md, which has one loop. Its heap is fixed and touched, as
+   * bin/cedartx makes it: a LocalCluster's heap grows, and takes its page faults within pauses.
+   */
+  static final List<String> JVM_OPTIONS =
+      List.of("-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:ActiveProcessorCount=2");
 
   private static final int MIB = 1 << 20;
   private static final int STAGED_NOTE_COUNT = 800;

@@ -10,22 +10,28 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.io.DirectBufferOutputStream;
 
 /** Nests the rare messages, which are Protocol Buffers, in Agrona buffers. */
 public final class ProtoBuffers {
+  /** A larger message reaches a buffer outside the heap without a temporary array of its size. */
+  private static final int MAX_TEMPORARY_BYTES = 16 << 10;
+
   private ProtoBuffers() {}
 
   public static void writeMessage(MessageLite message, MutableDirectBuffer buffer, int offset) {
     int length = message.getSerializedSize();
     buffer.checkLimit(offset + length); // Grows an expandable buffer.
     byte[] array = buffer.byteArray();
-    if (array == null) {
-      buffer.putBytes(offset, message.toByteArray());
-      return;
-    }
     try {
-      message.writeTo(
-          CodedOutputStream.newInstance(array, buffer.wrapAdjustment() + offset, length));
+      if (array != null) {
+        message.writeTo(
+            CodedOutputStream.newInstance(array, buffer.wrapAdjustment() + offset, length));
+      } else if (length <= MAX_TEMPORARY_BYTES) {
+        buffer.putBytes(offset, message.toByteArray());
+      } else {
+        message.writeTo(new DirectBufferOutputStream(buffer, offset, length));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("a message exceeds its length=" + length, e);
     }

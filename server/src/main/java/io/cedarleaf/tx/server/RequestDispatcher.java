@@ -90,9 +90,21 @@ final class RequestDispatcher implements RequestExecutor {
         new Dispatch(
             Unpooled.wrappedBuffer(view.getBytes().getArray()),
             grant,
-            (response, _) -> callback.accept(response.decode()));
+            (response, _) -> callback.accept(decodeOrRefuse(response)));
     dispatch.addRequest(view);
     dispatch.enqueueBatches();
+  }
+
+  /** Runs on a loop, which must not copy a result that the caller would have no room to charge. */
+  private Response decodeOrRefuse(ClientResponse response) {
+    long chargeBytes = budget.estimateCharge(response.getSerializedSize());
+    if (chargeBytes > MAX_SMALL_CHARGE_BYTES
+        && RequestExecutor.isReadOnly(response.getRequestType())
+        && !budget.checkHeadroom(budget.getFreeBytes() - chargeBytes, chargeBytes)) {
+      String message = budget.describeShortage("the result");
+      return response.toRefusal(RefusalCode.OVERLOADED, message).decode();
+    }
+    return response.decode();
   }
 
   /** Like executeBatch, for a buffer with one serialized Request. */

@@ -176,6 +176,7 @@ public final class TransactionService {
    * Must be called at the end of each loop turn, before proposals are taken and frames are sent.
    */
   public void finishTurn() {
+    context.resultPacer.finishTurn();
     do {
       context.runDeferredTasks();
       gateway.finishTurn();

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -103,6 +104,27 @@ class LargeRequestTest extends Scenario {
   }
 
   @Test
+  void largeResultsArePacedAndChargedWhileSmallOnesPass() {
+    ByteString value = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+    commit(PARTICIPANT, put(KEY, value, ANY));
+    List<PendingResponse> reads = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      // Equal reads would share one call.
+      reads.add(startRead(KEY, createKey(PARTICIPANT, "absent" + index)));
+    }
+
+    startRead(createKey(PARTICIPANT, "small")).awaitRead();
+    cluster.advanceMillis(100);
+    assertThat(reads.stream().filter(PendingResponse::isDone).count()).isBetween(1L, 5L);
+    assertThat(sumLoadCharges()).isGreaterThan(15L * value.size());
+
+    for (PendingResponse read : reads) {
+      assertThat(read.awaitRead().getRecords(0).getValue()).isEqualTo(value);
+    }
+    assertThat(sumLoadCharges()).isZero();
+  }
+
+  @Test
   void inspectionOfLongKeysFitsInOneMessage() {
     Step step = add(createKey(PARTICIPANT, "k".repeat(4_000)), 1);
     startStage(0, Collections.nCopies(6_500, step)).awaitResponse();
@@ -110,6 +132,12 @@ class LargeRequestTest extends Scenario {
     Outcome outcome = startInspect().awaitOutcome(OPEN);
     assertThat(outcome.getSerializedSize()).isLessThan(Limits.MAX_MESSAGE_BYTES);
     assertThat(outcome.getStagedSteps(6_499).getStep()).isEqualTo(step);
+  }
+
+  private long sumLoadCharges() {
+    return cluster.getNodes().stream()
+        .mapToLong(node -> node.getMemoryBudget().getUsedBytes(Use.LOADS))
+        .sum();
   }
 
   private static Step[] createSteps(int stepCount, IntFunction<Step> factory) {

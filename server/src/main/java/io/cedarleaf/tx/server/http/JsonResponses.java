@@ -250,11 +250,10 @@ public final class JsonResponses {
   }
 
   private void writeValue(ByteString value) {
-    byte[] bytes = value.toByteArray();
     if (value.isValidUtf8()) {
-      json.writeName("value").writeUTF8String(bytes, 0, bytes.length);
+      json.writeName("value").writeUTF8String(value.toByteArray(), 0, value.size());
     } else {
-      json.writeBinaryProperty("value_base64", bytes);
+      json.writeName("value_base64").writeBinary(value.newInput(), value.size());
     }
   }
 

@@ -113,7 +113,7 @@ public final class ClientResponse {
   public Response decode() {
     var buffer = new UnsafeBuffer(new byte[getSerializedSize()]);
     writeTo(buffer, 0);
-    return ProtoBuffers.parseMessage(Response.parser(), buffer, 0, buffer.capacity());
+    return ProtoBuffers.parseInPlace(Response.parser(), buffer, 0, buffer.capacity());
   }
 
   public ClientResponse reset(long newRequestId, Request.BodyCase newRequestType) {

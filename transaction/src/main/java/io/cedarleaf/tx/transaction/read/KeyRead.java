@@ -17,7 +17,6 @@ import io.cedarleaf.tx.transaction.runtime.KeyListReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A read of a list of keys. */
@@ -149,7 +148,7 @@ final class KeyRead extends SnapshotRead {
       stored.forEachRemaining(merged::addRecords);
       result = merged.build();
     }
-    sendResult(new UnsafeBuffer(result.toByteArray()), result.getSerializedSize());
+    sendResult(result);
   }
 
   private KeyListReader listKeys() {

@@ -1,13 +1,16 @@
 package io.cedarleaf.tx.transaction.read;
 
+import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
+import io.cedarleaf.tx.transaction.runtime.ResultPacer;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.timestamp.TickWaiter;
@@ -127,19 +130,32 @@ abstract class SnapshotRead implements TickWaiter {
   }
 
   /**
-   * Runs load with the callback to give to the store, unless the store is reading for an earlier
-   * send of this call. The reply to that send answers this one too.
+   * Runs load with the callback to give to the store, unless an earlier send of this call is still
+   * being served. The reply to that send answers this one too.
    */
   final void loadOnce(Consumer<Consumer<Response>> load, Consumer<Response> callback) {
     if (reader.loadingCalls.add(responder)) {
       leadership.context.countEvent(Event.READ_FROM_STORE);
-      load.accept(
-          leadership.guardCallback(
-              response -> {
-                reader.loadingCalls.remove(responder);
-                callback.accept(response);
-              }));
+      load.accept(leadership.guardCallback(response -> finishLoad(response, callback)));
     }
+  }
+
+  private void finishLoad(Response response, Consumer<Response> callback) {
+    if (response.getSerializedSize() < ResultPacer.MIN_RESULT_BYTES) {
+      reader.loadingCalls.remove(responder);
+      callback.accept(response);
+      return;
+    }
+    leadership.context.resultPacer.addResult(
+        response.getSerializedSize(),
+        () -> {
+          reader.loadingCalls.remove(responder);
+          boolean isAwaited = leadership.isActiveBefore(deadlineNanos);
+          if (isAwaited) {
+            callback.accept(response);
+          }
+          return isAwaited;
+        });
   }
 
   final void sendResponse(Response response) {
@@ -154,6 +170,15 @@ abstract class SnapshotRead implements TickWaiter {
       responder
           .reserveReply(MessageType.READ_RESULT, length)
           .putBytes(TransactionMessage.BODY_OFFSET, buffer, 0, length);
+    }
+  }
+
+  final void sendResult(ReadResult result) {
+    if (!refuseExpiredSnapshot()) {
+      ProtoBuffers.writeMessage(
+          result,
+          responder.reserveReply(MessageType.READ_RESULT, result.getSerializedSize()),
+          TransactionMessage.BODY_OFFSET);
     }
   }
 

@@ -20,6 +20,7 @@ final class LoopContext {
 
   public final TransactionOptions options;
   public final CongestionDetector congestion;
+  public final ResultPacer resultPacer;
   public final StepDigester digester = new StepDigester();
   public final DataLossReports dataLossReports = new DataLossReports();
 
@@ -36,6 +37,7 @@ final class LoopContext {
     this.map = map;
     this.options = options;
     this.congestion = new CongestionDetector(environment.getNowNanos());
+    this.resultPacer = new ResultPacer(environment);
     // A reply to a call of an earlier start must not match a call of this one.
     this.nextCallId = environment.getIncarnation();
   }

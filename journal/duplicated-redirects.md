@@ -10,4 +10,4 @@ A forwarding node reports a refusal as `UNKNOWN` if an earlier send of the commi
 
 Staging had a related gap: its refusal was definite even after an unanswered send. It now becomes `UNAVAILABLE`, which says that the step may be staged.
 
-A duplicate of the *request* is different: one copy can be refused and the other applied later, and the sender cannot know of it. TCP delivers no such duplicate, and the ID still applies at most once.
+A duplicate of the *request* is different: one copy can be refused and the other applied later, and the sender cannot know of it. TCP delivers no such duplicate, and the ID still applies at most once. A notice of supersession takes both connections to a node, so it has a frame of its own (`BatchingTest#sendsNoCallOnBothConnections`).

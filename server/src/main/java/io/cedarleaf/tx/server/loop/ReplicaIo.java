@@ -52,10 +52,11 @@ final class ReplicaIo implements RaftEffects {
   @Override
   public void sendMessage(RaftMessage message) {
     DirectBuffer bytes = message.getBuffer();
-    reserveMessage(message.getTargetId(), BodyType.CONTROL, bytes.capacity())
-        .putBytes(0, bytes, 0, bytes.capacity());
     if (message.getControl().hasSupersededNotice()) {
-      host.getOutbox().markToEachProcess(message.getTargetId());
+      host.getOutbox().sendToEachProcess(message.getTargetId(), group, bytes);
+    } else {
+      reserveMessage(message.getTargetId(), BodyType.CONTROL, bytes.capacity())
+          .putBytes(0, bytes, 0, bytes.capacity());
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.transport.FrameCopy;
 import io.cedarleaf.tx.server.transport.FrameReader;
+import io.cedarleaf.tx.server.transport.FrameRecord;
 import io.cedarleaf.tx.server.transport.FrameWriter;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.server.transport.RecordRoute;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Checks when frames leave and rounds start, on a clock that the test advances. */
@@ -26,10 +28,10 @@ final class BatchingTest {
   private static final int PEER_COUNT = 50;
 
   private final List<FrameCopy> frames = new ArrayList<>();
+  private final List<FrameRecord> recordsToEachProcess = new ArrayList<>();
   private final TreeSet<Long> timerNanos = new TreeSet<>();
   private long nowNanos;
   private long roundTripNanos = MILLISECONDS.toNanos(2);
-  private boolean lastFrameToEachProcess;
   private final LoopEnvironment environment = new FakeEnvironment();
   private final LoopContext context =
       new LoopContext(
@@ -129,7 +131,22 @@ final class BatchingTest {
 
     assertThat(frames.getFirst().records().getFirst().route())
         .isEqualTo(new RecordRoute(2, PEER_ID, 0));
-    assertThat(lastFrameToEachProcess).isTrue();
+    assertThat(recordsToEachProcess).hasSize(1);
+  }
+
+  @Test
+  void sendsNoCallOnBothConnections() {
+    sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
+    forwardRecord(PEER_ID);
+    sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
+    outbox.sendToEachProcess(PEER_ID, /* group= */ 0, new UnsafeBuffer(new byte[1]));
+    sendRecord(PEER_ID, Outbox.Urgency.IMMEDIATE);
+    outbox.flush();
+
+    assertThat(recordsToEachProcess)
+        .extracting(FrameRecord::kind)
+        .containsExactly(RecordKind.RAFT, RecordKind.RAFT);
+    assertThat(frames).flatExtracting(FrameCopy::records).hasSize(5);
   }
 
   @Test
@@ -247,8 +264,10 @@ final class BatchingTest {
     public void sendToNode(int nodeId, ByteBuf frame) {
       var reader = new FrameReader();
       reader.wrapFrame(frame);
-      lastFrameToEachProcess = reader.isToEachProcess();
       frames.add(FrameCopy.decodeFrame(frame));
+      if (reader.isToEachProcess()) {
+        recordsToEachProcess.addAll(frames.getLast().records());
+      }
       frame.release();
     }
 

@@ -8,12 +8,12 @@ import static io.cedarleaf.tx.api.Versions.ANY;
 import static io.cedarleaf.tx.api.Versions.ofTimestamp;
 import static io.cedarleaf.tx.api.proto.RefusalCode.INVALID_ARGUMENT;
 import static io.cedarleaf.tx.api.proto.RefusalCode.OVERLOADED;
-import static io.cedarleaf.tx.api.proto.RefusalCode.UNAVAILABLE;
 import static io.cedarleaf.tx.api.proto.TransactionStatus.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
@@ -130,15 +130,43 @@ class SchedulingTest extends Scenario {
   }
 
   @Test
-  void stalledShardLeavesAQuarterOfTheCapacityToOthers() {
+  void sustainedOverloadAppliesExactlyTheCommitsThatItDoesNotRefuse() {
+    TestNode gateway = addLimitedGateway(2_000, 100_000_000);
+    List<PendingResponse> commits = new ArrayList<>();
+    // The shard commits only every 150 ms, and each time gets more than its credits admit.
+    for (int round = 0; round < 8; round++) {
+      home.holdCommits();
+      for (int count = 0; count < 1_000; count++) {
+        commits.add(submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1))));
+      }
+      cluster.advanceMillis(150);
+      home.commitOnce();
+    }
+    home.releaseCommits();
+
+    long refusedCount =
+        commits.stream()
+            .filter(commit -> commit.awaitResponse().getRefusal().getCode() == OVERLOADED)
+            .count();
+    assertThat(refusedCount).isPositive();
+    assertThat(read(HOME_KEY).getCounter()).isPositive().isEqualTo(commits.size() - refusedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, UNAVAILABLE", "false, OVERLOADED"})
+  void stalledShardLeavesAQuarterOfTheCapacityToOthers(boolean isSilent, RefusalCode expected) {
     TestNode gateway = addLimitedGateway(4, 1_000_000);
-    network.hold(TestNetwork.isTo(home.getLeader()));
+    if (isSilent) {
+      network.hold(TestNetwork.isTo(home.getLeader()));
+    } else {
+      home.holdCommits();
+    }
     for (int count = 0; count < 3; count++) {
       submit(gateway, createCommit(createId(HOME), add(HOME_KEY, 1)));
     }
     cluster.advanceMillis(1_000);
 
-    submit(gateway, createCommit(id, add(HOME_KEY, 1))).awaitRefusal(UNAVAILABLE);
+    submit(gateway, createCommit(id, add(HOME_KEY, 1))).awaitRefusal(expected);
     submit(gateway, createCommit(createId(OTHER), add(KEY, 1))).awaitCommit();
   }
 

@@ -28,10 +28,12 @@ class ValueCacheTest {
   @Test
   void returnsOnlyTheNewestBytesAndStaysWithinItsLimit() {
     var valuesByKey = new HashMap<Integer, ByteString>();
+    var previousValuesByKey = new HashMap<Integer, ByteString>();
     var versionsByKey = new HashMap<Integer, Integer>();
     for (int version = 1; version <= 5_000; version++) {
       int key = random.nextInt(1_000);
       versionsByKey.put(key, version);
+      previousValuesByKey.put(key, valuesByKey.get(key));
       valuesByKey.put(key, putValue(key, version, 300 + random.nextInt(1 << random.nextInt(18))));
     }
 
@@ -39,8 +41,13 @@ class ValueCacheTest {
     for (var entry : valuesByKey.entrySet()) {
       ByteString value = findValue(entry.getKey());
       assertThat(value).isIn(entry.getValue(), null);
-      ByteString previous = findValue(entry.getKey(), versionsByKey.get(entry.getKey()) - 1);
-      cachedBytes += (value == null ? 0 : value.size()) + (previous == null ? 0 : previous.size());
+      cachedBytes += value == null ? 0 : value.size();
+      ByteString expectedPrevious = previousValuesByKey.get(entry.getKey());
+      if (expectedPrevious != null) {
+        ByteString previous = findValue(entry.getKey(), versionsByKey.get(entry.getKey()) - 1);
+        assertThat(previous).isIn(expectedPrevious, null);
+        cachedBytes += previous == null ? 0 : previous.size();
+      }
     }
     assertThat(cachedBytes).isBetween(CACHE_BYTES * 3L / 4, (long) CACHE_BYTES);
   }
@@ -116,7 +123,11 @@ class ValueCacheTest {
 
   private ByteString findValue(int key, long snapshot) {
     CachedRow row = index.findNewestRow(EncodedKey.encodeKey(createKey(key)), snapshot);
-    return row == null || row.getKind() == RecordKind.ABSENT ? null : row.getValue().toByteString();
+    if (row == null) {
+      return null;
+    }
+    assertThat(row.getKind()).isEqualTo(RecordKind.VALUE);
+    return row.getValue().toByteString();
   }
 
   private static ReadResult createResult(long version, ByteString value) {

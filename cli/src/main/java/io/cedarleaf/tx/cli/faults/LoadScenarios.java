@@ -116,12 +116,16 @@ final class LoadScenarios {
         Quantiles.median()
             .compute(series.stream().limit(PHASE_SECONDS).map(Second::commitP99Ms).toList());
     List<Second> after = series.subList(3 * PHASE_SECONDS + RECOVERY_SECONDS, series.size());
+    double p99After =
+        Math.max(
+            after.getFirst().commitP99Ms(),
+            Quantiles.median().compute(after.stream().map(Second::commitP99Ms).toList()));
     long failedCount = after.stream().mapToLong(Second::failed).sum();
     run.addFinding(
-        after.getFirst().commitP99Ms() <= Math.max(25, 2 * p99Before) && failedCount == 0,
-        "p99 %.1f ms before, %.1f ms %d s after (limit: twice that, or 25), and then %d failures",
+        p99After <= Math.max(25, 2 * p99Before) && failedCount == 0,
+        "p99 %.1f ms before, %.1f ms from %d s after (limit: twice that, or 25), and then %d failures",
         p99Before,
-        after.getFirst().commitP99Ms(),
+        p99After,
         RECOVERY_SECONDS,
         failedCount);
   }

@@ -158,3 +158,66 @@ the gap. The replica held entries that a leader had replaced. A gap now discards
 | A repair in place frees the old table files at 128 MiB/s, and a faster copy needs space for the difference | Not measured |
 | A segment from before a restart has two independent owners, so only its link count protects it from truncation | That fails only if a name is deleted, or the file system misreports the count |
 | The oracle's gain rounds to zero while it reads its clock more often than every 100 µs | Ticks then lag the wall clock for longer, which only lengthens outcome retention |
+
+# Review of the changes after release 0.3.0
+
+## Weaker, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `ValueCacheTest` | A wrong answer of `ABSENT` counted as a miss, and the bytes of previous versions were counted but not compared | Both fail the test |
+| `storage-value-cache-version` | It now removes another rule, so no patch covered the version of a loaded value | `storage-value-cache-load` |
+| `SchedulingTest#sustainedOverload...` | Deleted. It checked under overload that exactly the commits that were not refused applied | The same load and assertions, on a gateway with a limit of 2,000 requests. `OverloadTest` checks early refusals |
+| `SchedulingTest#stalledShard...` | The fault changed from a leader that cannot commit to one that is silent | Both faults |
+| Scenario `overload`: recovery | One second's p99 replaced that of four seconds | The median of the later seconds has the same limit. This change was compiled, but not run |
+
+## Weaker, because the promise changed
+
+| Test | Change |
+|---|---|
+| `SchedulingTest#stalledShard...` | A stalled shard may fill three quarters of a loop's requests, and not half |
+| `DispatcherTest`, `OverloadWindowTest` | A client sheds load after 16 excess refusals, and not after one |
+| `CallBacklogTest` | Deleted with its class. A new leader gets all pending calls at once, and only credits bound them. `#lateCallsAreNotAllResent` covers resends |
+| Scenario `overload` | The warm-up takes 40 s instead of 15, which passes the 30 s in which a new leader queues instead of refusing. No test offers three times the capacity within those 30 s. The goodput limit rose from 0.9 to 0.95 |
+| Simulation: cut links | Relays bridge half of the partial partitions, so the protocols see half as many without them |
+
+## As strict
+
+| Test | Why |
+|---|---|
+| `MemoryStore`: 20 KiB of write buffer instead of 32 | Simulations drain at least as often. At 32 KiB `BlobCollectorTest#copiesGraduallyMore...` fails: its last step adds 0.30 copies per written byte, and the limit is 0.25. That is the test's noise. Release 0.3.0 ends at 1.13, 1.16 and 1.26 copies with 20, 32 and 48 KiB, and has the same step of 0.30 at 48. The new collector ends at 1.19, 1.11, 1.21 and 1.21 with 16, 20, 24 and 32 KiB. An unrelated change can therefore fail the test |
+| Simulation: final reads | Three requests at once instead of four, under a limit of four. Every key and status is still read |
+| `MembershipFaults` | Stricter: in most seeds, moves must end under load |
+| `SimulationTest`: `tick_aggregated` is exempt | The event is new, and needs the cluster size of `AggregationTest` |
+| `DataCommandTest#continuesFromCursor` | It checks the given cursor, and now the next one too |
+| `ConcurrencyLimitTest` | Deleted with its class. Credits do not depend on latency, which `OverloadTest#failsNoSaveWhenAllRoundTripsRise` checks |
+| `SchedulingTest#queuedRerun...` | A queued rerun has aborted already, so it has no attempt to end. The test requires those 25 aborts |
+| `TimestampTest` | More gateways for the same commits. It still requires the overflow |
+| `ScaleSimulationTest`, the other patches | Larger sizes with the same limits, and the same rules in moved code |
+| `OverloadTest#clearsTheBacklogOfAPowerCutOnColdNodes` | New. It checks 12.1 s after the restart, within the goal of 15 s. Its first limit of 8 s is not met: p99 is 2.1 s then, and below 500 ms from 11.1 s on |
+
+## Defects
+
+A notice of supersession is sent on both connections to a node, and so was every other record of its frame. A relay passed that mark on to
+its own frame. One process could thus get a commit twice without the gateway's knowledge. With the transient refusals of this release
+(`DISK_FULL`, a contended key), one copy could be refused and the other applied. The notice now has a frame of its own.
+`BatchingTest#sendsNoCallOnBothConnections` failed before; the wrong outcome itself was not reproduced.
+
+## Suspected, and sound
+
+- The deletion filter could revive a row. A start, a repair and a range deletion each mark all existing files as uncovered, and file numbers never decrease.
+- `DISK_FULL` or a contended key could hide a commit. The home deduplicates first and confirms its leadership, and the gateway and both clients turn a refusal after an unanswered send into an unknown outcome.
+- A cursor of the write buffer could miss a write when a stack moves to its list. Each seek moves the whole stack first, and later writes are above the cursor's limit.
+- A free slot of the value cache could be reused after its eviction. Each address on a free list is checked against the ring's start.
+- An evicted key state could lose a read's timestamp. Only the detection of hot counters uses it, and counters stay until a tick.
+- A vacant slot could leave too few named voters. The election needs fewer lost voters than could have committed, so the named ones are a majority.
+- A three-node cluster of 0.3.0 with 24,215 records was killed with SIGKILL. This release started on its data and exported the same records.
+
+## Left as it is
+
+| Case | Why |
+|---|---|
+| A membership with `requires_all_voters` may now have a vacant slot, under the same log version | Entries of 0.3.0 have none, and keep their meaning. After a downgrade during such an election, 0.3.0 would wait for the vacant slot. Not tested |
+| A scan's cursor can contain the item name of a deleted key | Only until its tombstone is collected, and a conflict reports that name too |
+| A member can name any origin in a relayed record | Members already trust each other's Raft messages |
+| The collection of old versions pauses on a nearly exhausted disk, which delays erasure | Its deletion markers could not be compacted |

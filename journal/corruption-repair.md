@@ -93,3 +93,41 @@ now count as torn.
 
 The log did not know the term of its last released entry, so a replica that lost its store, or crashed
 during an install, also dropped its log and voted as empty. Release records now carry that term.
+
+## Unreadable sectors
+
+A sector that returned `EIO` stopped the node at every start, while the same sector zeroed was repaired. Errors were also
+recognized by their English text, so a German locale broke the repair of a missing file.
+
+| Option | Result |
+|---|---|
+| Compare the message with `strerror(EIO)` | Still text, and misses the other codes with which file systems report bad data. Not built |
+| Force the C locale in the launcher | Leaves other launchers broken. Not built |
+| Classify by the failed call | Chosen. Neither the JDK nor RocksJava exposes errno, but a failed read of an open file is damage whatever its code |
+
+RocksDB reports a compaction's failed read and a flush's failed write with one status code, and only the first may be
+survived. So the node reads the file that the error names, and repairs only if that read fails too.
+
+Reading a bad log block as zeros is not enough: in the last frame it would pass as a torn write, and drop an acknowledged
+entry without a mark. It is a gap instead.
+
+## A value that is damaged everywhere
+
+Accepting the loss only removed the replica's mark. The next read, scrub or snapshot found the value and set it again, so
+the shard never served for long, and nothing named the key.
+
+| Option | Result |
+|---|---|
+| Delete the row | An older version, or "absent", would be a wrong answer, and the replicas' digests would differ. Not built |
+| A list of accepted keys beside the store | Snapshots and moves would need a second channel for it. Not built |
+| Keep the row, as a reference to file 0 with the old length and checksum | Chosen. The digest is unchanged, snapshots carry it, and the checksum verifies a peer's copy |
+
+My first version let an intact replica refuse a snapshot that had lost values. An existing test showed what that misses: with
+another key damaged on each replica, the first one to be trusted would erase the others, and with them the intact copies of its
+own lost value. So a replica now fetches its lost values from each peer, and does so before it sends that peer a snapshot.
+With each of 40 values damaged on two of three replicas, all 40 return (`RepairTest`).
+
+I also expected one trusted replica to suffice. It is elected only if it has the newest log, so the runbook trusts all.
+
+The step still needs an operator. Fetching single values without first marking the replica as damaged would remove it, and
+would spare a snapshot for one bad blob. That is not built.

@@ -34,6 +34,7 @@ final class Responses {
     throw switch (refusal.getCode()) {
       case OVERLOADED -> new OverloadedException(refusal.getMessage());
       case DISK_FULL -> new DiskFullException(refusal.getMessage());
+      case VALUE_LOST -> new ValueLostException(refusal.getMessage());
       case UNAVAILABLE -> new UnavailableException(refusal.getMessage());
       case SNAPSHOT_EXPIRED -> new SnapshotExpiredException(refusal.getMessage());
       case UNAUTHENTICATED, PERMISSION_DENIED -> new AccessDeniedException(refusal.getMessage());

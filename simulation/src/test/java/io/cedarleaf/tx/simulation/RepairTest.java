@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
+import static java.util.Comparator.comparingLong;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +26,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to chosen values in the blob files and the logs. Node n leads shard n. */
 class RepairTest extends ScriptedTest {
@@ -106,6 +109,61 @@ class RepairTest extends ScriptedTest {
                       ByteString.copyFromUtf8("new" + note),
                       Versions.ANY))));
     }
+  }
+
+  @ParameterizedTest(name = "trustedNodeCount={0}")
+  @ValueSource(ints = {1, 3})
+  void salvagesEachValueThatAnyDamagedReplicaStillHolds(int trustedNodeCount) throws IOException {
+    cluster.runFor(FLUSH_TIME);
+    for (int note = 0; note < NOTE_COUNT; note++) {
+      damageValue(getBlobFiles(note % 3), 0, note);
+      damageValue(getBlobFiles((note + 1) % 3), 0, note);
+    }
+    findAllDamage();
+    trustNewestReplicas(trustedNodeCount);
+    cluster.runFor(Duration.ofSeconds(25));
+    waitForRepair();
+  }
+
+  @Test
+  void refusesOnlyAValueThatNoReplicaHoldsAlsoAfterASnapshot() throws IOException {
+    cluster.runFor(FLUSH_TIME);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      damageValue(getBlobFiles(nodeId), 0, 0);
+    }
+    findAllDamage();
+    trustNewestReplicas(1);
+    cluster.waitUntilReady();
+    assertThat(cluster.getEventCounts()).containsEntry("snapshot_installed", 2L);
+    restartAllNodes();
+    // Includes a pass of the scrubber, and a comparison of the replicas.
+    cluster.runFor(Duration.ofSeconds(70));
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.moveLeader(0, nodeId);
+      assertThat(execute(createNoteRead(0)).getRefusal().getCode())
+          .isEqualTo(RefusalCode.VALUE_LOST);
+      assertThat(readRecord(0, "n1").getValue().toStringUtf8()).isEqualTo(createValue(0, 1));
+      assertThat(cluster.getNode(nodeId).getDisk().marks().listFiles()).isEmpty();
+    }
+    ByteString value = ByteString.copyFromUtf8(createValue(0, 0));
+    assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "n0"), value, Versions.ANY))));
+    waitForRepair();
+  }
+
+  /** Only a replica with the newest log can be elected. */
+  private void trustNewestReplicas(int count) {
+    List<ReplicaStatus> statuses = cluster.getReplicaStatuses(0);
+    cluster.getNodes().stream()
+        .sorted(comparingLong(node -> -statuses.get(node.getId()).getLastIndex()))
+        .limit(count)
+        .forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+  }
+
+  private void findAllDamage() {
+    var _ = cluster.sendRequest(0, createNoteRead(0));
+    cluster.waitUntil(
+        "all damage is found",
+        () -> countReplicas(0, status -> !status.getDamage().isEmpty()) == 3);
   }
 
   @Test

@@ -11,7 +11,9 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.LostValueException;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -64,6 +66,10 @@ final class GroupExport implements ReplicaStore.Export {
     closed = true;
   }
 
+  static RowChunk.Builder createChunk() {
+    return RowChunk.newBuilder().setFormatVersion(KeyValueStore.FORMAT_VERSION);
+  }
+
   /** Returns the rows of a chunk from {@link #readChunk}. */
   static List<RowChunk.Row> parseChunk(int group, ByteString chunk) {
     RowChunk rows;
@@ -99,8 +105,19 @@ final class GroupExport implements ReplicaStore.Export {
     }
   }
 
+  private static RowChunk.Row.Builder readValue(Cursor cursor) {
+    try {
+      return RowChunk.Row.newBuilder().setValue(unsafeWrap(cursor.getValue()));
+    } catch (LostValueException lost) {
+      ValueChecksum value = cursor.getValueChecksum();
+      return RowChunk.Row.newBuilder()
+          .setLostLength(value.length())
+          .setLostChecksum(value.checksum());
+    }
+  }
+
   private ByteString readRows(int maxBytes) {
-    var chunk = RowChunk.newBuilder().setFormatVersion(KeyValueStore.FORMAT_VERSION);
+    var chunk = createChunk();
     byte[] checkpointKey = keys.createCheckpointKey();
     long sizeBytes = 0;
     while (sizeBytes <= maxBytes && !remainingTables.isEmpty()) {
@@ -111,10 +128,9 @@ final class GroupExport implements ReplicaStore.Export {
       if (key == null) {
         remainingTables.remove();
       } else if (table != Table.METADATA || !Arrays.equals(key, checkpointKey)) {
-        byte[] value = cursor.getValue();
-        var row = RowChunk.Row.newBuilder().setTable(table.getId());
-        chunk.addRows(row.setKey(unsafeWrap(key)).setValue(unsafeWrap(value)));
-        sizeBytes += key.length + value.length + ROW_OVERHEAD_BYTES;
+        RowChunk.Row.Builder row = readValue(cursor);
+        chunk.addRows(row.setTable(table.getId()).setKey(unsafeWrap(key)));
+        sizeBytes += key.length + row.getValue().size() + ROW_OVERHEAD_BYTES;
       }
     }
     return chunk.getRowsCount() == 0 ? ByteString.EMPTY : chunk.build().toByteString();

@@ -20,6 +20,7 @@ record GroupKeys(int group) {
   private static final int FINAL_RECORD_FILTER = 5 << 24;
   private static final int TOMBSTONE_LIST = 6 << 24;
   private static final int ABORT_INDEX = 7 << 24;
+  private static final int LOST_VALUE = 8 << 24;
   private static final int ID_BYTES = 2 * Long.BYTES;
 
   /** Returns the lower bound of the group's rows in every table. */
@@ -106,6 +107,14 @@ record GroupKeys(int group) {
     return IndexedAbort.newBuilder()
         .setTimestamp(buffer.getLong())
         .setId(TransactionIds.createId(buffer.getLong(), buffer.getLong()));
+  }
+
+  byte[] createLostValueKey(byte[] dataKey) {
+    return allocateKey(LOST_VALUE, dataKey.length).put(dataKey).array();
+  }
+
+  static byte[] decodeLostValueKey(byte[] key) {
+    return Arrays.copyOfRange(key, Table.PREFIX_BYTES, key.length);
   }
 
   byte[] createFinalKey(TransactionId id) {

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.LostValueException;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import java.io.IOException;
@@ -47,17 +48,26 @@ final class PageReader {
         row = cursor.seek(recordKey.createBound(snapshot));
       } else if (type == RecordKey.TOMBSTONE) {
         row = cursor.seek(recordKey.createEnd());
-      } else {
-        KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);
-        remainingBytes -= record.getValue().size();
+      } else if (type == RecordKey.LOG_ENTRY) {
         row =
-            type == RecordKey.LOG_ENTRY
-                ? readLog(record, cursor, recordKey, row)
-                : reader.skipKey(recordKey, row);
-        page.addRecords(record);
+            readLog(
+                reader.readContent(recordKey.decodeKey(), recordKey, row), cursor, recordKey, row);
+      } else {
+        addRecord(reader, recordKey, row);
+        row = reader.skipKey(recordKey, row);
       }
     }
     return finishPage(row == null ? null : createResumeKey(row, snapshot));
+  }
+
+  private void addRecord(RecordReader reader, RecordKey recordKey, byte[] row) {
+    try {
+      KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);
+      remainingBytes -= record.getValue().size();
+      page.addRecords(record);
+    } catch (LostValueException lost) {
+      page.addLostKeys(recordKey.decodeKey());
+    }
   }
 
   /**
@@ -98,9 +108,13 @@ final class PageReader {
     byte[] row = newestRow;
     boolean hasOlderEntry;
     do {
-      LogEntry entry = RecordReader.createLogEntry(recordKey, row, cursor.getValue());
-      entries.add(entry);
-      remainingBytes -= ROW_OVERHEAD_BYTES + entry.getValue().size();
+      try {
+        entries.add(RecordReader.createLogEntry(recordKey, row, cursor.getValue()));
+        remainingBytes -= ROW_OVERHEAD_BYTES + entries.getLast().getValue().size();
+      } catch (LostValueException lost) {
+        page.addLostKeys(record.getKey());
+        remainingBytes -= ROW_OVERHEAD_BYTES + row.length;
+      }
       row = cursor.next();
       hasOlderEntry =
           row != null
@@ -110,9 +124,13 @@ final class PageReader {
     record.addAllEntries(entries.reversed());
     if (row != null && hasOlderEntry) {
       record.setCursor(encodeCursor(row));
-      return row;
     }
-    return row != null && recordKey.containsRow(row) ? cursor.seek(recordKey.createEnd()) : row;
+    if (!entries.isEmpty()) {
+      page.addRecords(record);
+    }
+    return !hasOlderEntry && row != null && recordKey.containsRow(row)
+        ? cursor.seek(recordKey.createEnd())
+        : row;
   }
 
   private BackupPage finishPage(byte @Nullable [] nextRow) {

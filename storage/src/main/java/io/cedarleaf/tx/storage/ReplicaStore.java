@@ -42,6 +42,8 @@ public interface ReplicaStore extends ShardStore {
    */
   void deleteAllRows();
 
+  LostValueTable getLostValues();
+
   /** Writes a chunk of an export of the same group. Watch {@link LoopStore#getBacklogBytes}. */
   void installChunk(ByteString chunk);
 

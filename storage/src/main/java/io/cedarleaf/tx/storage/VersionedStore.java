@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -34,6 +35,7 @@ import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.index.RecordIndex;
 import io.cedarleaf.tx.storage.index.ValueCache;
 import io.cedarleaf.tx.storage.kv.DamageException;
+import io.cedarleaf.tx.storage.kv.LostValueException;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
@@ -66,6 +68,7 @@ final class VersionedStore implements ReplicaStore {
   private final StorageEnvironment environment;
   private final RecordIndex index;
   private final HeadLoader headLoader;
+  private final LostValueTable lostValues;
   private final RowKeyEncoder rowKey;
   private final CRC32C valueChecksum = new CRC32C();
   private final byte[] checksumScratch = new byte[CHECKSUM_SCRATCH_BYTES];
@@ -77,6 +80,7 @@ final class VersionedStore implements ReplicaStore {
   /** Stored with each checkpoint. Replay adds the IDs of later final records again. */
   private FinalRecordFilter filter = new FinalRecordFilter();
 
+  private boolean hasInstalledLostValue;
   private boolean filterLoaded;
   private boolean filterChanged;
 
@@ -93,6 +97,7 @@ final class VersionedStore implements ReplicaStore {
     this.environment = environment;
     this.index = new RecordIndex(indexBudget, valueCache);
     this.headLoader = new HeadLoader(index, this::readHead);
+    this.lostValues = new LostValueTable(keys, store, this::loadRange);
     this.rowKey = new RowKeyEncoder(group);
     this.collector = new GarbageCollector(keys, store, environment);
   }
@@ -115,6 +120,7 @@ final class VersionedStore implements ReplicaStore {
     } else if (previousKind != RecordKind.ABSENT) {
       collector.addCoveringRow(rowKey, timestamp);
     }
+    lostValues.reportOverwrite(key);
   }
 
   @Override
@@ -122,6 +128,7 @@ final class VersionedStore implements ReplicaStore {
     collector.addCoveringRow(rowKey.encodeRow(key, timestamp, RecordKey.TOMBSTONE), timestamp);
     putDataRow(key, rowValue, 0, 0);
     index.putTombstone(key, timestamp);
+    lostValues.reportOverwrite(key);
   }
 
   @Override
@@ -324,15 +331,22 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void loadCheckpoint(Consumer<Optional<SnapshotMetadata>> callback) {
-    record Stored(Optional<SnapshotMetadata> checkpoint, Optional<byte[]> filterSlots) {}
+    record Stored(
+        Optional<SnapshotMetadata> checkpoint,
+        Optional<byte[]> filterSlots,
+        LostValueIndex lostValues) {}
     loadPoint(
         view -> {
           var reader = new MetadataReader(keys, view);
-          return new Stored(reader.readCheckpoint(), reader.readFilterSlots());
+          return new Stored(
+              reader.readCheckpoint(),
+              reader.readFilterSlots(),
+              LostValueIndex.readIndex(keys, view));
         },
         stored -> {
           stored.filterSlots().ifPresent(slots -> filter.mergeSlots(unsafeWrap(slots)));
           filterLoaded = true;
+          lostValues.applyIndex(stored.lostValues());
           if (stored.checkpoint().isEmpty()) {
             deleteAllRows();
           }
@@ -371,6 +385,8 @@ final class VersionedStore implements ReplicaStore {
     collector = new GarbageCollector(keys, store, environment);
     filter = new FinalRecordFilter();
     filterLoaded = true;
+    lostValues.applyIndex(LostValueIndex.EMPTY);
+    hasInstalledLostValue = false;
     headLoader.cancelLoads();
     index.clear(/* storeIsEmpty= */ true);
     store.submitBarrier(rows -> rows.deleteRows(keys.createStart(), keys.createEnd()));
@@ -387,7 +403,12 @@ final class VersionedStore implements ReplicaStore {
     for (RowChunk.Row row : GroupExport.parseChunk(group, chunk)) {
       byte[] key = row.getKey().toByteArray();
       checkArgument(Ints.fromByteArray(key) == group, "chunk has a row outside group=%s", group);
-      putRow(tables[row.getTable()], key, row.getValue());
+      if (row.hasLostLength()) {
+        hasInstalledLostValue = true;
+        BlobStore.addLostValue(store.openWrites(), key, row.getLostLength(), row.getLostChecksum());
+      } else {
+        putRow(tables[row.getTable()], key, row.getValue());
+      }
       if (row.getTable() == Table.METADATA.getId() && Arrays.equals(key, filterKey)) {
         filter.mergeSlots(row.getValue());
       }
@@ -397,7 +418,12 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void finishInstall(SnapshotMetadata checkpoint, Runnable callback) {
     writeCheckpoint(checkpoint);
-    store.flush(callback);
+    store.flush(hasInstalledLostValue ? () -> lostValues.loadKeys(callback) : callback);
+  }
+
+  @Override
+  public LostValueTable getLostValues() {
+    return lostValues;
   }
 
   /** Tells the index where a blob is. */
@@ -517,6 +543,10 @@ final class VersionedStore implements ReplicaStore {
           } catch (InvalidRequestException shortage) {
             charge.release();
             return Response.newBuilder().setRefusal(shortage.toRefusal()).build();
+          } catch (LostValueException lost) {
+            charge.release();
+            Key key = RecordKey.extractFromRow(lost.getRowKey()).decodeKey();
+            return Response.newBuilder().setRefusal(LostValues.createRefusal(key)).build();
           } catch (DamageException damage) {
             charge.release();
             throw damage;

@@ -39,6 +39,6 @@ class RocksStoreTest extends StoreContractTest {
       store.flush();
     }
     assertThatThrownBy(() -> RocksStore.open(otherDirectory, RESOURCES))
-        .hasMessageContaining("format version is 99; expected 4");
+        .hasMessageContaining("format version is 99; expected 5");
   }
 }

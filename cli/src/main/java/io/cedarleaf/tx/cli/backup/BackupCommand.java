@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.backup;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.cli.CommandException;
@@ -34,6 +35,11 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--verify",
       description = "Check the existing backup in DIRECTORY instead. Needs no cluster.")
   private boolean verifies;
+
+  @Option(
+      names = "--skip-lost-values",
+      description = "Omit and list the values that were damaged beyond repair, instead of failing.")
+  private boolean skipsLostValues;
 
   private record ShardResult(PageFile.Summary file, MaintenanceState state) {}
 
@@ -90,7 +96,14 @@ public final class BackupCommand implements Callable<Integer> {
             writer.writePage(page);
             progress.addPage(page);
           };
-      snapshot.readRecords(shard, consumer);
+      if (skipsLostValues) {
+        snapshot.readRemainingRecords(
+            shard,
+            consumer,
+            key -> output.getErr().println("Skipped a lost value of " + LostValues.formatKey(key)));
+      } else {
+        snapshot.readRecords(shard, consumer);
+      }
       snapshot.readOutcomes(shard, consumer);
       snapshot.releaseShard(shard).join();
       // Read last, so that the horizon covers every outcome that was purged during the copy.

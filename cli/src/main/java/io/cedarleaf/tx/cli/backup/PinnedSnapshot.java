@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.PageRequest;
 import io.cedarleaf.tx.api.proto.PinRequest;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 
 /** One snapshot of all shards, pinned until it is closed or this process dies. Thread-safe. */
 final class PinnedSnapshot implements AutoCloseable {
@@ -73,6 +75,20 @@ final class PinnedSnapshot implements AutoCloseable {
 
   void readRecords(int shard, PageConsumer consumer) throws IOException, InterruptedException {
     readPages(shard, PageRequest.newBuilder(), consumer);
+  }
+
+  /**
+   * Like readRecords, but passes the key of each lost value to lostKeyListener instead of failing.
+   */
+  void readRemainingRecords(int shard, PageConsumer consumer, Consumer<Key> lostKeyListener)
+      throws IOException, InterruptedException {
+    readPages(
+        shard,
+        PageRequest.newBuilder().setSkipsLostValues(true),
+        page -> {
+          page.getLostKeysList().forEach(lostKeyListener);
+          consumer.acceptPage(page.toBuilder().clearLostKeys().build());
+        });
   }
 
   void readOutcomes(int shard, PageConsumer consumer) throws IOException, InterruptedException {

@@ -105,7 +105,7 @@ final class HttpResponses {
       case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
       case DISK_FULL -> HttpStatus.INSUFFICIENT_STORAGE;
-      case SNAPSHOT_EXPIRED, EXPIRED -> HttpStatus.GONE;
+      case SNAPSHOT_EXPIRED, EXPIRED, VALUE_LOST -> HttpStatus.GONE;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
       case WRONG_CLUSTER -> HttpStatus.PRECONDITION_FAILED;

@@ -46,6 +46,7 @@ final class ReplicaDriver implements ReplicatedLog {
   private final ComparisonState comparison;
   private final ReplicaIo io;
   private final ReplicaHealth health;
+  private final ValueSalvager salvager;
 
   private long leadingTerm = NOT_LEADING;
 
@@ -93,6 +94,7 @@ final class ReplicaDriver implements ReplicatedLog {
     checkpointIndex = checkpoint.getIndex();
     io = new ReplicaIo(this, context, disk, host);
     health = new ReplicaHealth(this, context, disk);
+    salvager = new ValueSalvager(group, context, host.getOutbox(), store.getLostValues());
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
   }
@@ -120,6 +122,10 @@ final class ReplicaDriver implements ReplicatedLog {
 
   ReplicaHealth getHealth() {
     return health;
+  }
+
+  ValueSalvager getSalvager() {
+    return salvager;
   }
 
   PeerReports getPeerReports() {

@@ -94,6 +94,7 @@ final class ReplicaSet {
     disk.getStore().pollDamage().forEach(this::handleDamage);
     disk.getMarks().removeEndedMarks(replicasByGroup);
     deleter.deleteObsoleteStores();
+    replicasByGroup.values().forEach(replica -> replica.getSalvager().tick(replica));
   }
 
   /** Ignores a replica that a move is adding or removing, so that a move leaves its nodes ready. */
@@ -111,25 +112,36 @@ final class ReplicaSet {
 
   /**
    * Declares the disk of every recovering replica current. Lost and damaged replicas are included
-   * only with acceptDataLoss; a damaged one then restarts from whatever its store still holds.
+   * only with acceptDataLoss; a damaged one then restarts without its damaged values.
    */
   void trustDisk(boolean acceptDataLoss) {
     for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
-      int group = replica.getGroup();
       if (acceptDataLoss && replica.getHealth().isInconsistent()) {
         replica.getComparison().trustRows();
         replica.markRaftChanged();
       }
       if (!replica.isDamaged()) {
         trustReplica(replica, acceptDataLoss);
-      } else if (acceptDataLoss
-          && replica.getLeaderId() == RaftReplica.NO_NODE
-          && !snapshotReceiver.isInstalling(group)) {
-        closeReplica(replica);
-        disk.getMarks().removeMark(group, Kind.DAMAGED);
-        trustedGroups.add(group);
-        followPlacement(group);
+      } else if (acceptDataLoss && lacksRepairSource(replica)) {
+        replica
+            .getStore()
+            .getLostValues()
+            .discardDamagedValues(() -> restartDamagedReplica(replica));
       }
+    }
+  }
+
+  private boolean lacksRepairSource(ReplicaDriver replica) {
+    return replica.getLeaderId() == RaftReplica.NO_NODE
+        && !snapshotReceiver.isInstalling(replica.getGroup());
+  }
+
+  private void restartDamagedReplica(ReplicaDriver replica) {
+    if (!replica.isClosed() && replica.isDamaged() && lacksRepairSource(replica)) {
+      closeReplica(replica);
+      disk.getMarks().removeMark(replica.getGroup(), Kind.DAMAGED);
+      trustedGroups.add(replica.getGroup());
+      followPlacement(replica.getGroup());
     }
   }
 

@@ -32,9 +32,10 @@ final class SnapshotReceiver {
     this.outbox = outbox;
   }
 
-  /** Processes an offer or a chunk. */
+  /** Processes any message but a status. */
   void receive(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
-    if (!replica.acceptsRecord(message.getSerializedSize())) {
+    if (!replica.acceptsRecord(message.getSerializedSize())
+        || replica.getSalvager().tryReceive(sourceId, message)) {
       return;
     }
     int group = replica.getGroup();

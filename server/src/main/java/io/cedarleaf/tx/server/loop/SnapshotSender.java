@@ -63,6 +63,7 @@ final class SnapshotSender {
 
   /** Queues a transfer, which starts at a later tick. */
   void addRequest(ReplicaDriver replica, int targetId, long term) {
+    replica.getSalvager().restartPass(targetId);
     queuedRequests.add(new Request(replica, targetId, term));
   }
 
@@ -86,7 +87,9 @@ final class SnapshotSender {
       if (!request.isCurrent()) {
         iterator.remove();
         request.reportResult(false);
-      } else if (transfers.size() < MAX_TRANSFER_COUNT && request.replica().isRunning()) {
+      } else if (transfers.size() < MAX_TRANSFER_COUNT
+          && request.replica().isRunning()
+          && request.replica().getSalvager().mayReplaceRows(request.targetId())) {
         iterator.remove();
         transfers.add(new Transfer(request));
       }

@@ -16,6 +16,9 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
   private static final byte MARKER = (byte) 0xFB;
   static final int ENCODED_BYTES = 1 + 4 * Integer.BYTES;
 
+  /** That of a lost value, whose reference keeps its length and checksum. No file has number 0. */
+  static final long LOST_LOCATION = 0;
+
   static boolean isAmbiguous(byte[] bytes, int valueOffset, int valueLength) {
     return valueLength == ENCODED_BYTES && bytes[valueOffset] == MARKER;
   }
@@ -55,6 +58,10 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
     target.putLong(1, location, BIG_ENDIAN);
     target.putInt(1 + Long.BYTES, length, BIG_ENDIAN);
     target.putInt(1 + Long.BYTES + Integer.BYTES, checksum, BIG_ENDIAN);
+  }
+
+  boolean isLost() {
+    return getLocation() == LOST_LOCATION;
   }
 
   long getLocation() {

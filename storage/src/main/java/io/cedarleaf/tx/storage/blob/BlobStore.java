@@ -10,6 +10,7 @@ import io.cedarleaf.tx.storage.kv.BufferedStore;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.LostValueException;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -186,6 +188,29 @@ public final class BlobStore implements KeyValueStore {
     damageByGroup.putIfAbsent(damage.getGroup(), String.valueOf(damage.getMessage()));
   }
 
+  /** Adds a data row whose reads throw {@link LostValueException}. */
+  public static void addLostValue(WriteBatch batch, byte[] key, int length, int checksum) {
+    batch.addReference(key, key.length, BlobReference.LOST_LOCATION, length, checksum);
+  }
+
+  /** Blocks. See {@link BlobDiscarder}. Forgets the damage that was reported for group. */
+  public void discardDamagedBlobs(int group, UnaryOperator<byte[]> indexKeyFunction) {
+    RetiredFiles.FilePin pin = retiredFiles.openPin();
+    try (View snapshot = rows.openSnapshot(Ints.toByteArray(group + 1))) {
+      new BlobDiscarder(this, indexKeyFunction).discardBlobs(snapshot, group);
+    } finally {
+      pin.close();
+    }
+    damageByGroup.remove(group);
+  }
+
+  /** Blocks. Stores value if the row of key is lost, and has its length and checksum. */
+  public void restoreBlob(byte[] key, ByteString value) {
+    int checksum = BlobReference.computeChecksum(value.asReadOnlyByteBuffer());
+    var lost = new BlobReference(/* fileNumber= */ 0, /* offset= */ 0, value.size(), checksum);
+    writeIfUnchanged(key, lost, new WriteBatch().addPut(Table.DATA, key, value));
+  }
+
   /** Returns the cause for each group that is missing, or was reported since the previous call. */
   public Map<Integer, String> pollDamage() {
     var causes = new TreeMap<Integer, String>();
@@ -292,6 +317,18 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
+  /** Applies batch, unless the row of key no longer holds reference. */
+  void writeIfUnchanged(byte[] key, BlobReference reference, WriteBatch batch) {
+    synchronized (writeLock) {
+      try (View view = rows.openPrefixView()) {
+        if (!reference.equals(BlobReference.decodeRowValue(view.getValue(Table.DATA, key)))) {
+          return;
+        }
+      }
+      write(batch);
+    }
+  }
+
   /** Precedes the lookups of blobs, which are in file. */
   void beginRelocation(BlobFile file, List<IndexedBlob> blobs) {
     synchronized (writeLock) {
@@ -387,7 +424,11 @@ public final class BlobStore implements KeyValueStore {
       unchangedBlobs.remove(unsafeWrap(batch.copyKey(position)));
     }
     if (operation == Operation.PUT_REFERENCE) {
-      writtenReferenceCount++;
+      if (batch.getBlobLocation(position) == BlobReference.LOST_LOCATION) {
+        deletionFilter.addKey(computeKeyChecksum(batch, position));
+      } else {
+        writtenReferenceCount++;
+      }
       addReferenceRow(
           batch,
           position,
@@ -464,6 +505,9 @@ public final class BlobStore implements KeyValueStore {
   }
 
   byte[] readBlob(byte[] key, BlobReference reference) {
+    if (reference.isLost()) {
+      throw new LostValueException(key);
+    }
     try {
       return files.readBlob(reference);
     } catch (CorruptBlobException error) {

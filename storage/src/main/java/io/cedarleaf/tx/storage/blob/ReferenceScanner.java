@@ -37,7 +37,7 @@ record ReferenceScanner(BiConsumer<byte[], BlobReference> visitor) {
         damageListener.accept(new DamageException(key, new IOException(damage)));
         continue;
       }
-      if (reference != null) {
+      if (reference != null && !reference.isLost()) {
         visitor.accept(key, reference);
       }
     }

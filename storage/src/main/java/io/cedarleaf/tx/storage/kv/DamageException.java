@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** A read of one group's rows has found them damaged or missing. Other groups are unaffected. */
-public final class DamageException extends UncheckedIOException {
+public sealed class DamageException extends UncheckedIOException permits LostValueException {
   private static final long serialVersionUID = 1;
 
   private final int group;

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.maintenance;
 
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -184,6 +185,11 @@ public final class Maintainer {
             page -> {
               if (snapshot < leadership.state.getHorizon()) {
                 refuseExpired(responder);
+              } else if (page.getLostKeysCount() > 0 && !request.getSkipsLostValues()) {
+                responder.sendResponse(
+                    Response.newBuilder()
+                        .setRefusal(LostValues.createRefusal(page.getLostKeys(0)))
+                        .build());
               } else {
                 BackupPage.Builder result = dropLaterCommits(page, snapshot);
                 if (!page.getCursor().isEmpty()) {

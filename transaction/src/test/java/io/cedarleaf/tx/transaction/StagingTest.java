@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.transaction;
 
 import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.check;
+import static io.cedarleaf.tx.api.Steps.delete;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ABSENT;
 import static io.cedarleaf.tx.api.Versions.ANY;
@@ -28,6 +30,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions whose steps arrive one by one. */
 class StagingTest extends Scenario {
@@ -45,6 +49,26 @@ class StagingTest extends Scenario {
     startCommit(id, first, second, add(OTHER_KEY, 1)).awaitCommit();
     assertThat(read(KEY).getValue()).isEqualTo(NEW);
     assertThat(read(HOME_KEY).getCounter()).isEqualTo(1);
+    assertDrained();
+  }
+
+  /** The recipe of docs/deletion.md, with HOME_KEY as the account's record. */
+  @ParameterizedTest(name = "checksAccount={0}")
+  @ValueSource(booleans = {false, true})
+  void stagedSaveOutlivesAnErasedAccountOnlyWithoutItsCheck(boolean checksAccount) {
+    commit(HOME, put(HOME_KEY, OLD, ABSENT));
+    Step note = stage(0, put(KEY, NEW, ABSENT));
+    Step guard =
+        stage(1, checksAccount ? check(HOME_KEY, read(HOME_KEY).getVersion()) : add(OTHER_KEY, 1));
+    commit(HOME, delete(HOME_KEY, ANY));
+
+    PendingResponse save = startCommit(id, note, guard);
+    if (checksAccount) {
+      save.awaitConflict();
+    } else {
+      save.awaitCommit();
+    }
+    assertThat(read(KEY).getValue()).isEqualTo(checksAccount ? ByteString.EMPTY : NEW);
     assertDrained();
   }
 

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
-import static java.util.Comparator.comparingLong;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

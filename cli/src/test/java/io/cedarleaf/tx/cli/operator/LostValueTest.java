@@ -41,7 +41,9 @@ class LostValueTest {
     assertThat(runCommand("status").text()).contains("trust-disk --accept-data-loss");
 
     for (String endpoint : cluster.processes.getEndpoints()) {
-      Reply reply = TestCluster.runCommand("node", "trust-disk", "--endpoints", endpoint, "--accept-data-loss", "--yes");
+      Reply reply =
+          TestCluster.runCommand(
+              "node", "trust-disk", "--endpoints", endpoint, "--accept-data-loss", "--yes");
       assertThat(reply.status()).as(reply.text()).isZero();
     }
     checkLoss();

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,6 +126,37 @@ class RepairTest extends ScriptedTest {
     waitForRepair();
   }
 
+  /** The salvage takes one round trip per large value, and so lasts longer than a snapshot. */
+  @Test
+  void salvagesAllLostValuesBeforeItReplacesTheirLastCopy() throws IOException {
+    int[] notes = IntStream.range(NOTE_COUNT, NOTE_COUNT + 30).toArray();
+    IntFunction<ByteString> largeValues =
+        note -> ByteString.copyFromUtf8(createValue(0, note).repeat(60));
+    for (int note : notes) {
+      Step put = Steps.put(getKey(0, "n" + note), largeValues.apply(note), Versions.ANY);
+      assertCommitted(execute(createCommit(0, put)));
+    }
+    cluster.runFor(FLUSH_TIME);
+    damageValue(getBlobFiles(0), 0, 0);
+    for (int note : notes) {
+      damageValue(getBlobFiles(1), 0, note);
+      damageValue(getBlobFiles(2), 0, note);
+    }
+    findAllDamage();
+    cluster.getNode(0).kill();
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(execute(createNoteRead(notes[0])).getRefusal().getCode())
+        .isEqualTo(RefusalCode.VALUE_LOST);
+    cluster.getNode(0).start();
+    cluster.runFor(Duration.ofSeconds(25));
+    for (int note : notes) {
+      assertThat(execute(createNoteRead(note)).hasRefusal()).isFalse();
+      assertThat(readRecord(0, "n" + note).getValue()).isEqualTo(largeValues.apply(note));
+    }
+  }
+
   @Test
   void refusesOnlyAValueThatNoReplicaHoldsAlsoAfterASnapshot() throws IOException {
     cluster.runFor(FLUSH_TIME);
@@ -163,7 +195,10 @@ class RepairTest extends ScriptedTest {
     var _ = cluster.sendRequest(0, createNoteRead(0));
     cluster.waitUntil(
         "all damage is found",
-        () -> countReplicas(0, status -> !status.getDamage().isEmpty()) == 3);
+        () ->
+            countReplicas(
+                    0, status -> !status.getDamage().isEmpty() && status.getBlockedByDataLoss())
+                == 3);
   }
 
   @Test

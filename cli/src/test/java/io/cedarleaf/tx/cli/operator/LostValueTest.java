@@ -38,6 +38,7 @@ class LostValueTest {
         < NODE_COUNT) {
       assertThat(readNote(0).status()).isEqualTo(503);
     }
+    assertThat(readNote(0).text()).contains("no trustworthy replica");
     assertThat(runCommand("status").text()).contains("trust-disk --accept-data-loss");
 
     for (String endpoint : cluster.processes.getEndpoints()) {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +54,14 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   private volatile @Nullable PeerServer peerServer;
   private volatile long readyTimeMillis;
   private volatile boolean stopping;
+  private volatile Supplier<String> foundingAdvice = () -> "";
 
   AdminService(int nodeId) {
     this.nodeId = nodeId;
+  }
+
+  void setFoundingAdvice(Supplier<String> foundingAdvice) {
+    this.foundingAdvice = foundingAdvice;
   }
 
   void attachLoops(LoopGroup startedLoops, PeerServer startedPeerServer) {
@@ -184,7 +190,8 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
             .setUptimeNanos(System.nanoTime() - startNanos);
     LoopGroup current = loops;
     if (current == null) {
-      return CompletableFuture.completedFuture(status.build());
+      return CompletableFuture.completedFuture(
+          status.setFoundingAdvice(foundingAdvice.get()).build());
     }
     requireNonNull(peerServer).fillStatus(status);
     Optional.ofNullable(findSlowness()).ifPresent(status::setSlowness);

@@ -145,6 +145,7 @@ public final class Node implements Closeable {
     }
     var loader = new MetadataLoader(config, directory);
     int loopCount = loader.getLoopCount();
+    admin.setFoundingAdvice(loader::describeFounding);
 
     var peerServer = new PeerServer(loader.createDescription(), peerSecurity);
     resources.register(peerServer::close);

@@ -170,11 +170,24 @@ public final class AdminClient {
                   .execute(request);
           if (!response.hasClusterMap()) {
             throw Status.UNAVAILABLE
-                .withDescription(response.getRefusal().getMessage())
+                .withDescription(response.getRefusal().getMessage() + fetchFoundingAdvice(channel))
                 .asRuntimeException();
           }
           return response.getClusterMap();
         });
+  }
+
+  /** Returns a suffix for the refusal of a node without a map, or the empty string. */
+  private static String fetchFoundingAdvice(Channel channel) {
+    try {
+      String advice =
+          createStub(channel)
+              .getNodeStatus(NodeStatusRequest.getDefaultInstance())
+              .getFoundingAdvice();
+      return advice.isEmpty() ? "" : ": " + advice;
+    } catch (StatusRuntimeException e) {
+      return "";
+    }
   }
 
   /** Tries endpoints in order, until one of them answers or refuses. */

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.operator;
 
+import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
@@ -8,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Describes the problems of a cluster, each with its remedy. */
@@ -66,6 +69,8 @@ final class ClusterProblems {
           "%d more nodes are down, starting, recovering, slow or full; 'cedartx status --nodes' lists them."
               .formatted(omittedCount));
     }
+    findVersionMismatch(statuses).ifPresent(problems::addFirst);
+    problems.addAll(listLostValues(statuses));
     List<String> cutLinks = listCutLinks(statuses);
     if (!cutLinks.isEmpty()) {
       problems.add(
@@ -117,6 +122,46 @@ final class ClusterProblems {
               .formatted(formatGroups(restoringGroups, groups.size() - 1)));
     }
     return problems;
+  }
+
+  /** A node without replicas is starting, and reports no version yet. */
+  private static Optional<String> findVersionMismatch(Map<Integer, NodeStatus> statuses) {
+    Map<Integer, Set<Integer>> nodeIdsByVersion = new TreeMap<>();
+    statuses.forEach(
+        (nodeId, status) -> {
+          if (status.getReplicasCount() > 0) {
+            nodeIdsByVersion
+                .computeIfAbsent(status.getWireVersion(), _ -> new TreeSet<>())
+                .add(nodeId);
+          }
+        });
+    if (nodeIdsByVersion.size() < 2) {
+      return Optional.empty();
+    }
+    Set<Integer> olderIds = nodeIdsByVersion.values().iterator().next();
+    return Optional.of(
+        ("Version mismatch: %d nodes, such as %s, run an older release than the others, so the two"
+                + " sets refuse each other's connections. Upgrade them; see 'Upgrading' in"
+                + " docs/deployment.md. Trust no disk until then.")
+            .formatted(olderIds.size(), olderIds.stream().limit(MAX_NODE_PROBLEM_COUNT).toList()));
+  }
+
+  private static List<String> listLostValues(Map<Integer, NodeStatus> statuses) {
+    Map<String, Set<Integer>> nodeIdsByKey = new TreeMap<>();
+    statuses.forEach(
+        (nodeId, status) ->
+            status.getReplicasList().stream()
+                .flatMap(replica -> replica.getLostKeysList().stream())
+                .map(LostValues::formatKey)
+                .forEach(
+                    key -> nodeIdsByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(nodeId)));
+    return nodeIdsByKey.entrySet().stream()
+        .map(
+            entry ->
+                ("Lost value: %s on nodes %s, which refuse its reads. If no other replica has a"
+                        + " copy, overwrite or delete that key.")
+                    .formatted(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /** Names each link once, whichever of its ends reports it. */

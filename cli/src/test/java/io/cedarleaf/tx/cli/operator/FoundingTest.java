@@ -64,6 +64,18 @@ class FoundingTest {
       cluster.processes.startNode(nodeId);
     }
     assertRefusesService(cluster, "If disks are missing, mount them");
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      String text = "";
+      while (!text.contains("the node is starting")) {
+        text = TestCluster.runCommand("status", "--endpoints", cluster.getEndpoint(nodeId)).text();
+      }
+      assertThat(text)
+          .contains("holds no cluster")
+          .contains(
+              nodeId == 0
+                  ? "'cedartx node init --data-directory " + nodes.getFirst().getDataDirectory()
+                  : "'cedartx node init' on the first of --peers");
+    }
     assertThatThrownBy(cluster::start).hasMessageContaining("has held a cluster");
   }
 

@@ -67,6 +67,27 @@ public final class MetadataLoader {
     return description.build();
   }
 
+  /** Returns what {@link Bootstrap} waits for, or the empty string if it does not. Thread-safe. */
+  public String describeFounding() {
+    if (!config.joinAddresses().isEmpty() || DataDirectory.holdsNode(config.dataDirectory())) {
+      return "";
+    }
+    String problem =
+        "--data-directory %s holds no cluster. If its disk is missing, mount it. "
+            .formatted(config.dataDirectory());
+    if (config.getNodeId() != 0) {
+      return problem
+          + ("To create a new cluster, run 'cedartx node init' on the first of --peers, %s, with"
+                  + " that node's --data-directory; it has no effect on any other node")
+              .formatted(config.peers().getFirst());
+    }
+    return directory.isFoundingRequested()
+        ? "it creates the cluster once all of --peers have answered; its log names the others"
+        : problem
+            + "To create a new cluster, run 'cedartx node init --data-directory %s' on its machine"
+                .formatted(config.dataDirectory());
+  }
+
   /** Blocks until the metadata is durable. The functions are those of {@link Joiner}. */
   public NodeMetadata obtainMetadata(
       Function<String, CompletableFuture<PeerDescription>> describePeer,

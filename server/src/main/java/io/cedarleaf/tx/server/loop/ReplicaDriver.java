@@ -197,7 +197,8 @@ final class ReplicaDriver implements ReplicatedLog {
   }
 
   ReplicaStatus getStatus() {
-    ReplicaStatus.Builder status = health.createStatus();
+    ReplicaStatus.Builder status =
+        health.createStatus().addAllLostKeys(store.getLostValues().getKeys());
     if (isRunning()) {
       stateMachine.fillStatus(status);
     }

@@ -115,7 +115,7 @@ public final class PeerServer implements AutoCloseable {
   }
 
   public void fillStatus(NodeStatus.Builder status) {
-    status.setInboundConnectionCount(channels.size());
+    status.setInboundConnectionCount(channels.size()).setWireVersion(MessageChannel.WIRE_VERSION);
   }
 
   /** Answers requestReport of other nodes with the results of collector. */

@@ -31,6 +31,8 @@ import picocli.CommandLine.Option;
             + " serve.")
 public final class StatusCommand implements Callable<Integer> {
   private static final int MAX_LISTED_NODE_COUNT = 50;
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration REFETCH_INTERVAL = Duration.ofMillis(200);
 
   record StatusWithLoad(ClusterStatus status, LoadReport load) {}
 
@@ -56,7 +58,7 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     var admin = new AdminClient(endpoints);
     ClusterMap map = admin.fetchClusterMap(endpoints.getEndpoints());
-    ClusterStatus status = ClusterStatus.create(map, admin.fetchNodeStatuses(map));
+    ClusterStatus status = fetchStatus(admin, map);
     LoadReport load = null;
     if (loadDuration != null) {
       // The requests above have loaded the code that answers them, which would count as load.
@@ -73,6 +75,18 @@ public final class StatusCommand implements Callable<Integer> {
       }
     }
     return status.serving() ? 0 : 1;
+  }
+
+  /** A shard has no leader during each transfer, so a status that lacks one is fetched again. */
+  private static ClusterStatus fetchStatus(AdminClient admin, ClusterMap map)
+      throws InterruptedException {
+    ClusterStatus status = ClusterStatus.create(map, admin.fetchNodeStatuses(map));
+    long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
+    while (!status.serving() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(REFETCH_INTERVAL);
+      status = ClusterStatus.create(map, admin.fetchNodeStatuses(map));
+    }
+    return status;
   }
 
   private void printStatus(ClusterStatus status, PrintWriter out) {

@@ -331,8 +331,8 @@ tests:
   - name: one link is cut for five minutes, and another for one scrape
     interval: 1m
     input_series:
-      - { series: 'cedartx_cut_link{peer="1",job="cedartx",instance="a"}', values: 1x5 stale }
-      - { series: 'cedartx_cut_link{peer="2",job="cedartx",instance="b"}', values: _ _ 1 stale }
+      - { series: 'cedartx_cut_links{job="cedartx",instance="a"}', values: 1x5 0 }
+      - { series: 'cedartx_cut_links{job="cedartx",instance="b"}', values: 0 0 1 0 0 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 4m

@@ -75,10 +75,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
       - alert: CedartxLinkCut
-        expr: cedartx_cut_link > 0
+        expr: cedartx_cut_links > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} reaches node {{ $labels.peer }} only through a third node"}
+        annotations: {summary: "{{ $labels.instance }} reaches a node only through a third one"}
       - alert: CedartxNodeSlow
         expr: |
           max_over_time(cedartx_node_slow[10m]) > 0 and avg_over_time(cedartx_node_slow[30m]) > 0.05

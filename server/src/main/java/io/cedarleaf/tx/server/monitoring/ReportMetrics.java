@@ -87,11 +87,9 @@ final class ReportMetrics {
         metrics.createGauge("peer_connections", "Open connections that carry frames", "direction");
     connections.labelValues("inbound").set(report.getStatus().getInboundConnectionCount());
     connections.labelValues("outbound").set(report.getStatus().getOutboundConnectionCount());
-    Gauge cutLinks =
-        metrics.createGauge("cut_link", "1 if only a third node connects to the peer", "peer");
-    for (int nodeId : report.getStatus().getCutLinkNodeIdsList()) {
-      cutLinks.labelValues(Integer.toString(nodeId)).set(1);
-    }
+    metrics
+        .createGauge("cut_links", "Peers that only a third node connects to")
+        .set(report.getStatus().getCutLinkNodeIdsCount());
     metrics.createGauge("shards", "Shards in the cluster").set(map.getShardsCount());
     if (certificateExpiry != null) {
       metrics

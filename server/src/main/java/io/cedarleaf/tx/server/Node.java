@@ -141,7 +141,7 @@ public final class Node implements Closeable {
     DataDirectory directory = resources.register(new DataDirectory(config.dataDirectory()));
     Optional<Path> supersededMark = directory.findSupersededMark();
     if (supersededMark.isPresent()) {
-      throw new SupersededException(supersededMark.get());
+      throw new SupersededException(supersededMark.get().toString());
     }
     var loader = new MetadataLoader(config, directory);
     int loopCount = loader.getLoopCount();

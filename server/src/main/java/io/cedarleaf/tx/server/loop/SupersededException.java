@@ -1,7 +1,5 @@
 package io.cedarleaf.tx.server.loop;
 
-import java.nio.file.Path;
-
 /**
  * The cause of {@link LoopEnvironment#reportFatalError} when another process has taken over this
  * node ID. A restart of this process would supersede the other one in turn.
@@ -17,7 +15,7 @@ public final class SupersededException extends RuntimeException {
   }
 
   /** Refuses a start from the data directory that holds markFile. */
-  public SupersededException(Path markFile) {
+  public SupersededException(String markFile) {
     super(
         ("Another process has taken over this node's ID, and a start would end it. Only if no other"
                 + " process runs as this node, delete %s and start again.")

@@ -27,7 +27,11 @@ final class HealthMonitor {
   private final Collection<ReplicaDriver> replicas;
   private final SlownessDetector detector = new SlownessDetector();
   private long intervalStartNanos;
+  private long intervalLagNanos;
   private double utilization;
+
+  /** The share of the time for which the timer is overdue. */
+  private double lagShare;
 
   HealthMonitor(
       LoopContext context,
@@ -56,20 +60,21 @@ final class HealthMonitor {
     return detector.isInBackoff(context.getTaskStartNanos());
   }
 
+  /** A saturated loop that shares its core has little CPU time, but its timer is late. */
   double getUtilization() {
-    return utilization;
+    return Math.max(utilization, lagShare);
   }
 
   /** lagNanos is the time by which this tick is late. */
   void tick(long tickNumber, long lagNanos) {
     detector.addLocalSamples(Math.max(1, lagNanos), disk.pollDelayNanos());
+    intervalLagNanos += Math.max(0, lagNanos);
     // Probes share the frames of heartbeats. Without them, a warm-up does not count as slowness.
     if (context.isWarm() && tickNumber % context.getOptions().raft().heartbeatTicks() == 0) {
       sendProbes();
     }
     long nowNanos = context.getTaskStartNanos();
     if (nowNanos - intervalStartNanos >= SlownessDetector.INTERVAL_NANOS) {
-      intervalStartNanos = nowNanos;
       finishInterval(nowNanos);
     }
   }
@@ -109,6 +114,10 @@ final class HealthMonitor {
   private void finishInterval(long nowNanos) {
     double sample = environment.pollCpuUtilization();
     utilization += SMOOTHING_FACTOR * (sample - utilization);
+    double lagSample = Math.min(1, (double) intervalLagNanos / (nowNanos - intervalStartNanos));
+    lagShare += SMOOTHING_FACTOR * (lagSample - lagShare);
+    intervalLagNanos = 0;
+    intervalStartNanos = nowNanos;
     boolean wasSlow = detector.isSlow();
     detector.finishInterval(Math.max(sample, utilization), nowNanos);
     int loopIndex = context.getIdentity().loopIndex();

@@ -123,7 +123,9 @@ final class FullDiskScenario implements AutoCloseable {
     runClients(
         WRITER_COUNT,
         _ -> {
-          while (!hasFreedSpace() && stopwatch.elapsed().compareTo(RECLAIM_TIMEOUT) < 0) {
+          // A restart alone can free enough space, so all partitions must be deleted as well.
+          while (!(partitions.isEmpty() && hasFreedSpace())
+              && stopwatch.elapsed().compareTo(RECLAIM_TIMEOUT) < 0) {
             if (!deletePartition(clients, partitions, valueBytes, answers)) {
               Thread.sleep(Duration.ofSeconds(1));
             }
@@ -131,7 +133,7 @@ final class FullDiskScenario implements AutoCloseable {
           return OK;
         });
     run.addFinding(
-        answers.contains(OK)
+        partitions.isEmpty()
             && hasFreedSpace()
             && writeItems(clients, "resumed", valueBytes).equals(OK),
         "the answers to deletes were %s; after %d s %s%% are left, and writes resume",

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Leaders follow the measured CPU utilization, and a hot shard stays where it is. */
@@ -33,6 +34,19 @@ class LoadPlacementTest {
   }
 
   @Test
+  void movesOtherLeadersAwayFromASaturatedNodeThatSharesItsCore() {
+    setCostFactors(COST_FACTOR / 2);
+    cluster.getNode(viralNodeId).setCpuCostFactor(COST_FACTOR);
+    shareCore(cluster.getNode(viralNodeId));
+    long initialCount = load.getLeaderCount(viralNodeId);
+    load.runLoad(15);
+
+    assertThat(load.getEventCount("slowness_detected")).isZero();
+    assertThat(load.getLeaderCount(viralNodeId)).isLessThan(initialCount - 1);
+    assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(viralNodeId);
+  }
+
+  @Test
   void returnsAllButTheHotShardToARestartedNode() {
     setCostFactors(COST_FACTOR);
     load.runLoad(2);
@@ -52,6 +66,13 @@ class LoadPlacementTest {
     load.runLoad(8);
 
     assertThat(load.getEventCount("slowness_detected")).isZero();
+  }
+
+  /** Lets node run for under half of the time. */
+  private void shareCore(SimulatedNode node) {
+    node.setPaused(true);
+    cluster.getEvents().schedule(Duration.ofMillis(50), () -> node.setPaused(false));
+    cluster.getEvents().schedule(Duration.ofMillis(90), () -> shareCore(node));
   }
 
   private void setCostFactors(double factor) {

@@ -9,8 +9,17 @@
 
 static const char MARKER[] = "BADBLOCK";
 
+// Only the first two reads of this marker fail, and later ones return it.
+static const char INTERMITTENT_MARKER[] = "FLAKYBLK";
+static int remaining_failure_count = 2;
+
+static int contains_marker(ssize_t byte_count, const void *buffer, const char *marker) {
+  return byte_count > 0 && memmem(buffer, byte_count, marker, strlen(marker)) != NULL;
+}
+
 static ssize_t check_result(ssize_t byte_count, const void *buffer) {
-  if (byte_count > 0 && memmem(buffer, byte_count, MARKER, strlen(MARKER)) != NULL) {
+  if (contains_marker(byte_count, buffer, MARKER) ||
+      (contains_marker(byte_count, buffer, INTERMITTENT_MARKER) && remaining_failure_count-- > 0)) {
     errno = EIO;
     return -1;
   }

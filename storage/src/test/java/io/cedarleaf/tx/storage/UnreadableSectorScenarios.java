@@ -44,11 +44,14 @@ final class UnreadableSectorScenarios {
     LOG_ENTRY_READ,
     LOG_MIDDLE,
     LOG_END,
-    LOG_LAST_HEADER
+    LOG_LAST_HEADER,
+    LOG_LAST_HEADER_INTERMITTENT
   }
 
   /** In lower case here, since this class would otherwise be unreadable too. */
   private static final String MARKER = "badblock".toUpperCase(Locale.ROOT);
+
+  private static final String INTERMITTENT_MARKER = "flakyblk".toUpperCase(Locale.ROOT);
 
   private static final List<Integer> GROUPS = List.of(0, 1, 2);
   private static final int ROW_COUNT = 300;
@@ -60,6 +63,7 @@ final class UnreadableSectorScenarios {
   private final Path directory;
   private final TestEnvironment environment = new TestEnvironment(new Random(1));
   private final RocksResources resources = new RocksResources(16 << 20);
+  private String marker = MARKER;
 
   private UnreadableSectorScenarios(Path directory) {
     this.directory = directory;
@@ -78,6 +82,10 @@ final class UnreadableSectorScenarios {
       case LOG_MIDDLE -> scenarios.checkRecovery(ENTRY_COUNT / 2, /* valueOffset= */ 0);
       case LOG_END -> scenarios.checkRecovery(ENTRY_COUNT, /* valueOffset= */ 9_000);
       case LOG_LAST_HEADER -> scenarios.checkRecovery(ENTRY_COUNT, LAST_HEADER_OFFSET);
+      case LOG_LAST_HEADER_INTERMITTENT -> {
+        scenarios.marker = INTERMITTENT_MARKER;
+        scenarios.checkRecovery(ENTRY_COUNT, LAST_HEADER_OFFSET);
+      }
     }
     System.exit(0);
   }
@@ -218,9 +226,9 @@ final class UnreadableSectorScenarios {
     }
   }
 
-  private static void writeMarker(Path file, long offset) throws IOException {
+  private void writeMarker(Path file, long offset) throws IOException {
     try (var channel = FileChannel.open(file, WRITE)) {
-      channel.write(ByteBuffer.wrap(MARKER.getBytes(ISO_8859_1)), offset);
+      channel.write(ByteBuffer.wrap(marker.getBytes(ISO_8859_1)), offset);
     }
   }
 

@@ -137,9 +137,9 @@ final class LogRecovery {
   private void replayFrames(Segment segment, long expectedBytes) throws IOException {
     long end = Math.min(expectedBytes, segment.getFile().getSize());
     while (segment.sizeBytes + FRAME_HEADER_BYTES <= end) {
+      long previousUnreadableCount = unreadableBlockCount;
       if (!replayFrame(segment, end, expectedBytes == UNKNOWN_SIZE)) {
-        boolean isUnreadable =
-            !tryRead(segment.getFile(), segment.sizeBytes, ByteBuffer.allocate(FRAME_HEADER_BYTES));
+        boolean isUnreadable = unreadableBlockCount > previousUnreadableCount;
         long nextPosition = findNextFrame(segment, end);
         if (nextPosition < 0 && isUnreadable && !isAtFirstFrame(segment)) {
           // Unlike a torn frame, this one may have been acknowledged. The next segment records the

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -155,6 +156,31 @@ class RepairTest extends ScriptedTest {
       assertThat(execute(createNoteRead(note)).hasRefusal()).isFalse();
       assertThat(readRecord(0, "n" + note).getValue()).isEqualTo(largeValues.apply(note));
     }
+  }
+
+  @Test
+  void keepsASalvagedValueIfItsHoldersCrashWhileItsSourceIsReplaced() throws IOException {
+    cluster.runFor(FLUSH_TIME);
+    damageValue(getBlobFiles(0), 0, 0);
+    damageValue(getBlobFiles(1), 0, 1);
+    damageValue(getBlobFiles(2), 0, 1);
+    findAllDamage();
+    cluster.getNode(0).kill();
+    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNode(0).start();
+    BooleanSupplier isErased =
+        () -> cluster.getNode(0).getDisk().marks().listFiles().contains("0.erased");
+    assertThat(cluster.runUntil(isErased, Duration.ofSeconds(20))).isTrue();
+    cluster.getNode(1).kill();
+    cluster.getNode(2).kill();
+    cluster.runFor(FLUSH_TIME);
+    cluster.getNode(1).start();
+    cluster.getNode(2).start();
+    cluster.runFor(Duration.ofSeconds(25));
+    assertThat(execute(createNoteRead(1)).getRefusal().getMessage()).isEmpty();
+    assertNotesAreIntact(0);
   }
 
   @Test

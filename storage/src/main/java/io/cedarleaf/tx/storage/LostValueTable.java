@@ -37,6 +37,7 @@ public final class LostValueTable {
   private final Loader loader;
   private List<Key> keys = List.of();
   private long loadCount;
+  private boolean hasRestoredValues;
 
   LostValueTable(GroupKeys groupKeys, AsyncStore store, Loader loader) {
     this.groupKeys = groupKeys;
@@ -72,11 +73,21 @@ public final class LostValueTable {
   /** Stores each value of a peer's chunk whose row is lost here, and has the same checksum. */
   public void restoreValues(ByteString chunk, Runnable callback) {
     List<RowChunk.Row> rows = GroupExport.parseChunk(groupKeys.group(), chunk);
+    hasRestoredValues |= !rows.isEmpty();
     changeRows(
         () ->
             rows.forEach(
                 row -> store.getBlobs().restoreBlob(checkRowKey(row.getKey()), row.getValue())),
         callback);
+  }
+
+  /** Runs callback once the values restored so far are durable. No log entry could replay them. */
+  public void flushRestoredValues(Runnable callback) {
+    if (hasRestoredValues) {
+      store.flush(callback);
+    } else {
+      callback.run();
+    }
   }
 
   /** Follows the write of a value or a tombstone. */

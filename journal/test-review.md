@@ -221,3 +221,45 @@ its own frame. One process could thus get a commit twice without the gateway's k
 | A scan's cursor can contain the item name of a deleted key | Only until its tombstone is collected, and a conflict reports that name too |
 | A member can name any origin in a relayed record | Members already trust each other's Raft messages |
 | The collection of old versions pauses on a nearly exhausted disk, which delays erasure | Its deletion markers could not be compacted |
+
+# Review of lost values, unreadable sectors and large results
+
+## Defects
+
+| Defect | Fix | Test, which failed before |
+|---|---|---|
+| A salvaged value was only in the write buffer when a snapshot erased the replica that had supplied it. A crash of the other replicas then lost its last copy | The sender flushes before it verifies its rows | `RepairTest#keepsASalvagedValue...` |
+| Log recovery read a failed frame header again to classify it. If only that read succeeded, the last frame passed as torn, and the replica got no mark | Recovery counts the failures of the reads that it used | `UnreadableSectorTest`, `LOG_LAST_HEADER_INTERMITTENT` |
+| No test opened the files of release 0.3.0, although the store format rose to 5 | None needed: its crashed data directories and its backup give the same replies | `ReleaseUpgradeTest` has its archive, and passed at once |
+
+## Changed fault tests
+
+| Test | Easier? |
+|---|---|
+| `GrowthRecordTest#growCluster` | The promise is narrower: a joiner is recorded once it has a move, and not at the join. The assertions are the same. The record is written before any map is used, so it still precedes a second voter |
+| `TwinProcessTest` | No. It also requires that the superseded directory refuses a restart |
+| `TrustDiskCommandTest` | No. Its stub sets the field that the command now reads |
+| `tools/promise-check/faults.py` | No. It deletes `superseded` after both processes were killed, as the message tells an operator to. The faults and checks are the same |
+| `ResourceScenario.JVM_OPTIONS` | Yes: pauses no longer include heap growth and its page faults. The heap limit is the same, and `bin/cedartx` also touches the initial heap. Its scan of 1,000 notes now returns 3 MiB per request, because of the page limit |
+| `RequestLimitsTest` | Slightly: its scan returns one full value, since pages end at 3 MiB. The read of nearly the largest result remains. It does not scan a log that exceeds a page by itself |
+| `StoreContractTest` | No. It covers three limits instead of one, and the exact items. The page above 4 MiB no longer exists |
+
+## Suspected, and sound
+
+These are from reading the code.
+
+- A lost value could read as absent. Its row stays, a read throws, and a backup page is refused unless `skips_lost_values` is set.
+- A marker could replace an intact value. Only a failed read of that same reference writes one, and a snapshot waits for a pass over its target.
+- `EMFILE` could count as damage. It fails an open, and only a failed read of an open file counts. The probe of a file that RocksDB names returns false if it cannot open the file.
+- A caller could stop at a 3 MiB page. Backup and export use backup pages, both clients' transactions follow the cursor, and `cedartx scan` prints it.
+- A paced result could be stale. Its snapshot is fixed, and leadership and horizon are checked when it is sent.
+
+## Left as it is
+
+| Case | Why |
+|---|---|
+| A failed read with `ENOMEM` or `EINVAL` counts as damage. A cause that is common to all nodes can mark all replicas, and `--accept-data-loss` would give up values that are only unreadable for now | The JDK exposes no errno. Without that option, no replica erases its rows until another one has read all of its own |
+| `cluster trust-disks` does not count the empty replicas in its warning, as `node trust-disk` does | Both warn of wiped disks, and need a confirmation |
+| A backup with `--skip-lost-values` lists the keys only on standard error, and not in its manifest. Its record count omits a log whose last page has only lost entries | The operator asked for the omission. A restore does not use a record's cursor |
+| A lost value that was overwritten is not salvaged, so a snapshot can replace its intact copy | Only reads at older snapshots reach it, and they are refused |
+| A move can remove the replica with the last intact copy before the next salvage pass | A pass starts every 10 s. Not reproduced |

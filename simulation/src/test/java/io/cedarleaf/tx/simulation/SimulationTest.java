@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 300);
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 450);
   private static final int REPEATED_SEED_COUNT = 12;
 
   /**

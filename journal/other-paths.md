@@ -1,7 +1,7 @@
 # The paths beside the timed save
 
 **Problem.** The save benchmarks use generated IDs, gRPC and small values. `tools/benchmark/paths` measures the rest;
-[docs/performance.md](../docs/performance.md#other-paths) has its figures. The profiles below are of one node on an
+[docs/performance.md](earlier-results.md#other-paths) has its figures. The profiles below are of one node on an
 overloaded machine, so they show shares and not times.
 
 ## Round trips

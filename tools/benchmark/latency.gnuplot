@@ -1,6 +1,6 @@
-# Draws docs/latency.svg from docs/latency.csv. Run from the repository root.
+# Draws journal/latency.svg from journal/latency.csv. Run from the repository root.
 set terminal svg size 640,360 font "sans-serif,13" background "white"
-set output "docs/latency.svg"
+set output "journal/latency.svg"
 set datafile separator ","
 set xlabel "Offered saves per second"
 set ylabel "Commit latency, ms"
@@ -9,6 +9,6 @@ set xrange [0:32000]
 set yrange [2:400]
 set grid
 set key top left
-plot "docs/latency.csv" skip 1 using 1:3 with linespoints pointtype 7 title "p99", \
+plot "journal/latency.csv" skip 1 using 1:3 with linespoints pointtype 7 title "p99", \
   "" skip 1 using 1:2 with linespoints pointtype 5 title "p50", \
   25 dashtype 2 linecolor "gray40" title "Target for p99"

@@ -45,4 +45,5 @@ worse than at 4b2d922 and unexplained: disk use (1.5 times), a gap of 5.4 s in o
 
 The cliff of the blob collector, the bursts of drains, the fixed delays and the pauses each have an entry: [blob collector](blob-collector.md),
 [background I/O](background-io.md), [log writer](log-writer.md), [value cache](value-cache.md), [reused memory](reused-memory.md), and
-[where a save waits](save-latency.md), which lists what remains.
+[where a save waits](save-latency.md). Then came [a core for each loop](core-reservation.md), [the loops' cost](loop-cost.md) and [the store's](storage-cpu.md).
+[The roofline](roofline.md) lists what remains.

@@ -233,3 +233,8 @@ of a restored cluster's source, and the items of the previous section.
 
 At 3fd5ac4, which has the last change to the server, `run.py --nodes 3 --shards 10 --clients 4 --seed 3` found no violation in 379,513 commits under 24 faults,
 and detected its own corruptions. Both releases' Java clients pass there, and so do their TypeScript clients, 17 of 17 and 25 of 25.
+
+## Release 0.4.0
+
+`run.py --nodes 3 --shards 10 --clients 4` at 4679c1e7 found no violation, and detected every corruption. Four later fixes were not in it: two of leader placement, and two of repair.
+A first start of that run ended after a minute, because one node received a SIGTERM that the check had not sent. Other programs ran on the machine, and the sender was not identified.

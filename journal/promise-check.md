@@ -236,5 +236,5 @@ and detected its own corruptions. Both releases' Java clients pass there, and so
 
 ## Release 0.4.0
 
-`run.py --nodes 3 --shards 10 --clients 4` at 4679c1e7 found no violation, and detected every corruption. Four later fixes were not in it: two of leader placement, and two of repair.
+`run.py --nodes 3 --shards 10 --clients 4` at 4679c1e7 found no violation, and detected every corruption. Three later fixes were not in it: one of leader placement, and two of repair.
 A first start of that run ended after a minute, because one node received a SIGTERM that the check had not sent. Other programs ran on the machine, and the sender was not identified.

@@ -8,6 +8,7 @@
   <name>cedartx</name>
 
   <modules>
+    <module>test-support</module>
     <module>api</module>
     <module>raft</module>
     <module>storage</module>

@@ -15,5 +15,6 @@
   <dependencies>
     <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-api</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty-shaded</artifactId></dependency>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-test-support</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -19,6 +19,7 @@
     <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-exposition-textformats</artifactId></dependency>
     <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-instrumentation-jvm</artifactId></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-test-support</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 
   <build>

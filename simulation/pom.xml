@@ -11,5 +11,6 @@
   <dependencies>
     <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-workload</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-test-support</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

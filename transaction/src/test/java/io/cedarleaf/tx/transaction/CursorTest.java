@@ -6,19 +6,28 @@ import static io.cedarleaf.tx.api.Steps.delete;
 import static io.cedarleaf.tx.api.Versions.ANY;
 import static io.cedarleaf.tx.api.proto.RefusalCode.INVALID_ARGUMENT;
 import static io.cedarleaf.tx.api.proto.RefusalCode.SNAPSHOT_EXPIRED;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.PageRequest;
 import io.cedarleaf.tx.api.proto.PinRequest;
 import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,5 +177,80 @@ class CursorTest extends Scenario {
     var merged = BackupPage.newBuilder();
     pages.forEach(merged::mergeFrom);
     return merged.clearCursor().build();
+  }
+
+  @Test
+  void scanRefusesCursorWithAnotherSnapshot() {
+    ReadResult first = startScan(RANGE, ByteString.EMPTY).awaitRead();
+    commit(HOME, add(COUNTER, 1));
+    var scan =
+        ScanRequest.newBuilder()
+            .setPartition(RANGE.getPartition())
+            .setPrefix(RANGE.getItem())
+            .setCursor(first.getCursor());
+
+    for (long snapshot : List.of(takeSnapshot(), first.getSnapshot() - 1)) {
+      submit(Request.newBuilder().setScan(scan.setSnapshot(snapshot)))
+          .awaitRefusal(INVALID_ARGUMENT);
+    }
+    KeyRecord counter =
+        submit(Request.newBuilder().setScan(scan.setSnapshot(first.getSnapshot()))).awaitRecord();
+    assertThat(counter.getCounter()).isEqualTo(COMMIT_COUNT);
+  }
+
+  @Test
+  void logReadRefusesSnapshotBelowItsCursor() {
+    long oldSnapshot = takeSnapshot();
+    commit(HOME, append(FIRST_LOG, NEW), append(FIRST_LOG, NEW));
+    var read = ReadRequest.newBuilder().addKeys(FIRST_LOG).setCursor(readLogCursor());
+
+    submit(Request.newBuilder().setRead(read.setSnapshot(oldSnapshot)))
+        .awaitRefusal(INVALID_ARGUMENT);
+  }
+
+  @Test
+  void staleLogPageSkipsNoEntryAboveInheritedIntent() {
+    holdValidatedReplies(PARTICIPANT);
+    startCommit(id, append(KEY, OLD));
+    commit(PARTICIPANT, append(KEY, NEW), append(KEY, NEW), append(KEY, NEW));
+    ByteString cursor = startLogRead(KEY, ByteString.EMPTY).awaitRecord().getCursor();
+    network.hold(isCall(SETTLE, HOME));
+    participant.replaceLeader();
+
+    KeyRecord page = submit(createStaleLogRead(cursor)).awaitRecord();
+
+    assertThat(page.getEntriesList()).extracting(LogEntry::getValue).containsExactly(NEW, NEW);
+  }
+
+  @Test
+  void deposedLeaderServesNoStaleLogPageWithoutItsCommittedIntent() {
+    Filter resolutions = holdResolutions(PARTICIPANT);
+    startCommit(id, append(KEY, OLD), append(KEY, OLD)).awaitCommit();
+    long snapshot = takeSnapshot();
+    long ceiling = snapshot + ReadCeiling.INTERVAL;
+    participant
+        .getLeader()
+        .uncommittedEntries
+        .add(encodePreviousEntry(Command.newBuilder().setRaiseReadCeiling(ceiling)));
+    cluster.runUntilIdle();
+    TestNode gateway = cluster.addStaleGateway();
+    TestReplica deposed = participant.deposeLeader();
+    resolutions.remove();
+    network.hold(isCall(SETTLE, HOME).and(isFrom(deposed)));
+    var first = ReadRequest.newBuilder().addKeys(KEY).setEntryLimit(1).setSnapshot(snapshot);
+    ByteString cursor = submit(Request.newBuilder().setRead(first)).awaitRecord().getCursor();
+    // Keeps the gateway's route on the deposed leader.
+    Filter probes = network.hold(isCall(Call.BodyCase.PROBE, PARTICIPANT));
+
+    PendingResponse page = submit(gateway, createStaleLogRead(cursor));
+    cluster.advanceMillis(500);
+    probes.remove();
+
+    assertThat(page.awaitRecord().getEntriesList()).hasSize(1);
+  }
+
+  private static Request.Builder createStaleLogRead(ByteString cursor) {
+    return Request.newBuilder()
+        .setRead(ReadRequest.newBuilder().addKeys(KEY).setCursor(cursor).setAllowStale(true));
   }
 }

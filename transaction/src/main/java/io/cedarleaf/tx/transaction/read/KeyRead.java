@@ -48,6 +48,11 @@ final class KeyRead extends SnapshotRead {
   }
 
   @Override
+  long getMinSnapshot() {
+    return getCursorSnapshot(read.cursor);
+  }
+
+  @Override
   void findBlockers() {
     for (KeyListReader keys = listKeys(); keys.next(); ) {
       KeyState state = reader.validator.keys.findKey(keys.getKey());

@@ -17,16 +17,19 @@ final class RangeRead extends SnapshotRead {
   }
 
   private static long getRequestedSnapshot(ScanRequest scan) {
-    return scan.getSnapshot() == 0 && scan.getCursor().size() >= Long.BYTES
-        ? scan.getCursor().asReadOnlyByteBuffer().getLong()
-        : scan.getSnapshot();
+    return scan.getSnapshot() == 0 ? getCursorSnapshot(scan.getCursor()) : scan.getSnapshot();
   }
 
   @Override
   @Nullable String findCursorError() {
-    return CursorScope.ofScan(scan).acceptsCursor(scan.getCursor())
+    if (!CursorScope.ofScan(scan).acceptsCursor(scan.getCursor())) {
+      return "cursor must come from a scan with the same partition and prefix";
+    }
+    long cursorSnapshot = getCursorSnapshot(scan.getCursor());
+    return scan.getCursor().isEmpty() || getSnapshot() == cursorSnapshot
         ? null
-        : "cursor must come from a scan with the same partition and prefix";
+        : "snapshot is %d, but cursor continues a scan at snapshot %d; omit snapshot or pass that one"
+            .formatted(getSnapshot(), cursorSnapshot);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.read;
 
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
@@ -45,6 +46,18 @@ abstract class SnapshotRead implements TickWaiter {
   abstract @Nullable String findCursorError();
 
   abstract boolean allowsStale();
+
+  /**
+   * Returns the lowest snapshot that has every record which the request's cursor has yet to pass.
+   */
+  long getMinSnapshot() {
+    return 0;
+  }
+
+  /** Returns the snapshot of the page that cursor came with, or 0 for an empty cursor. */
+  static long getCursorSnapshot(ByteString cursor) {
+    return cursor.size() < Long.BYTES ? 0 : cursor.asReadOnlyByteBuffer().getLong();
+  }
 
   /** Calls {@link #waitIfBlocked} for each requested key that is in use. */
   abstract void findBlockers();
@@ -92,6 +105,21 @@ abstract class SnapshotRead implements TickWaiter {
 
   private void startAt(long timestamp) {
     snapshot = timestamp;
+    if (snapshot < getMinSnapshot()) {
+      leadership.sendRefusal(
+          responder,
+          RefusalCode.INVALID_ARGUMENT,
+          "snapshot is %d, but cursor comes from a read at the later snapshot %d"
+              .formatted(snapshot, getMinSnapshot()));
+      return;
+    }
+    if (allowsStale() && snapshot == getMinSnapshot()) {
+      // The previous page has settled the key's intents up to this snapshot. One that seems to
+      // block it was pushed under an earlier leader, unless this leader is deposed.
+      blockerCount++;
+      leadership.confirmLeadership(this::removeBlocker);
+      return;
+    }
     // From here on, new intents commit above the snapshot, so the set of blockers only shrinks.
     leadership.raiseFloor(snapshot);
     findBlockers();
@@ -122,11 +150,12 @@ abstract class SnapshotRead implements TickWaiter {
     }
   }
 
-  /** Ends the read, which may start over below blockedTimestamp. */
+  /** Ends the read, which may start over below blockedTimestamp, or at its minimum snapshot. */
   final void offerStaleSnapshot(long blockedTimestamp) {
     finished = true;
     leadership.context.countEvent(Event.READ_STALE);
-    responder.sendReply(Reply.newBuilder().setBlockedTimestamp(blockedTimestamp));
+    responder.sendReply(
+        Reply.newBuilder().setBlockedTimestamp(Math.max(blockedTimestamp, getMinSnapshot() + 1)));
   }
 
   /**

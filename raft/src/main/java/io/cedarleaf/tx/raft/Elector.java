@@ -201,6 +201,7 @@ final class Elector {
     } else if (state.recordVote(candidateId, message.getNonce())) {
       election = null;
       resetDeadline();
+      state.mayBeNamed |= !state.voter.isLost() || logOrder > 0 || request.getNamesLostVoters();
     } else {
       return;
     }
@@ -208,6 +209,7 @@ final class Elector {
         VoteGrant.newBuilder()
             .setPreVote(request.getPreVote())
             .setRequestNonce(message.getNonce())
+            .setMayBeNamed(state.mayBeNamed)
             .setHasNewerLog(logOrder > 0);
     state.queueMessage(candidateId, ControlMessage.newBuilder().setVoteGrant(grant));
   }
@@ -236,6 +238,7 @@ final class Elector {
     leaderId = RaftReplica.NO_NODE;
     state.setTerm(state.getTerm() + 1);
     state.recordVote(state.nodeId, state.nonce);
+    state.mayBeNamed = true;
     election = vote;
     election.requestVotes();
     scheduleRetry();

@@ -70,6 +70,7 @@ final class Follower {
         .snapshotIndex(needsSnapshot ? log.getCommitIndex() : RaftMessage.NO_INDEX)
         .snapshotTerm(needsSnapshot ? log.getTermAt(log.getCommitIndex()) : 0);
     acknowledgedIndex = durableMatchIndex;
+    state.mayBeNamed |= durableMatchIndex > 0;
     rejectionHint = null;
     responseDue = false;
   }

@@ -31,13 +31,24 @@ final class ModelCheckTest {
     assertThat(countStates(new Scope(3, 3, faults, false, 9))).isGreaterThan(100);
   }
 
+  @Test
+  void losesNoCommitThroughASecondProcessBesideAnEmptyDisk() {
+    List<Step> prefix =
+        List.of(
+            new Step(Fault.SWITCH_ADMISSION_LOSS, 2, 0),
+            new Step(Fault.WIPE, 2, 0),
+            new Step(Fault.CLONE_BESIDE_EMPTY_DISK, 1, 0));
+    var faults = EnumSet.of(Fault.RESTART, Fault.SWITCH_SIDE, Fault.SWITCH_ADMISSION_LOSS);
+    assertThat(countStates(new Scope(3, 3, faults, false, 5), prefix)).isGreaterThan(100);
+  }
+
   /** The properties raft.model.* widen the scope. */
   @Test
   void losesNoCommitThroughAnyFaults() {
     String faultNames = System.getProperty("raft.model.faults");
     Set<Fault> faults =
         faultNames == null
-            ? EnumSet.allOf(Fault.class)
+            ? EnumSet.range(Fault.STOP, Fault.MOVE)
             : EnumSet.copyOf(Arrays.stream(faultNames.split(",")).map(Fault::valueOf).toList());
     var scope =
         new Scope(
@@ -49,10 +60,14 @@ final class ModelCheckTest {
     assertThat(countStates(scope)).isGreaterThan(100);
   }
 
-  /** Throws with a shortest sequence that violates a property. */
   private static int countStates(Scope scope) {
+    return countStates(scope, List.of());
+  }
+
+  /** Throws with a shortest sequence after prefix that violates a property. */
+  private static int countStates(Scope scope, List<Step> prefix) {
     Set<String> fingerprints = new HashSet<>();
-    List<List<Step>> frontier = List.of(List.of());
+    List<List<Step>> frontier = List.of(prefix);
     for (int stepCount = 1; stepCount <= scope.maxStepCount() && !frontier.isEmpty(); stepCount++) {
       List<Result> results =
           frontier.parallelStream()

@@ -39,6 +39,7 @@ final class ModelFingerprint {
     boolean firstSide = world.cluster.partitionedNodes.contains(nodes.get(nodeIds.getFirst()));
     for (int nodeId : nodeIds) {
       text.append("\n").append(world.wipedIds.contains(nodeId)).append(world.outdatedId == nodeId);
+      text.append(world.uninformedIds.contains(nodeId));
       for (TestNode node : world.cluster.findNodes(nodeId)) {
         text.append(world.cluster.partitionedNodes.contains(node) == firstSide);
         if (node.isRunning()) {

@@ -30,7 +30,12 @@ final class ModelWorld {
     /** Lets the demotion delay pass on it. */
     WAIT_FOR_DEMOTION,
     /** Moves its node a step along the cycle of non-member, learner and voter. */
-    MOVE
+    MOVE,
+    RESTART,
+    /** Starts or stops losing the appends that would tell it of its admission. */
+    SWITCH_ADMISSION_LOSS,
+    /** Like CLONE, while another node has an empty disk. */
+    CLONE_BESIDE_EMPTY_DISK
   }
 
   /**
@@ -55,6 +60,9 @@ final class ModelWorld {
 
   /** The nodes with an empty disk that have not recovered. Their number has no limit. */
   final Set<Integer> wipedIds = new TreeSet<>();
+
+  /** The nodes that receive no membership that names their process. */
+  final Set<Integer> uninformedIds = new TreeSet<>();
 
   /** The node with an old copy or a second process that has not recovered, or NO_NODE. */
   int outdatedId = RaftReplica.NO_NODE;
@@ -88,13 +96,20 @@ final class ModelWorld {
     boolean mayBeOutdated =
         isOnlyLoss && !hasOpenTrust && Set.of(node.id).containsAll(wipedIds) && !hasClone(node);
     return switch (fault) {
-      case STOP -> node.isRunning();
+      case STOP, RESTART -> node.isRunning();
       case START -> !node.isRunning();
       case SWITCH_SIDE -> true;
       case WIPE -> isOnlyLoss && !hasClone(node);
       case COPY_DISK -> diskCopy == null;
       case ROLL_BACK -> mayBeOutdated && diskCopyId == node.id;
       case CLONE -> mayBeOutdated && node.isRunning();
+      case SWITCH_ADMISSION_LOSS -> uninformedIds.contains(node.id) || wipedIds.contains(node.id);
+      case CLONE_BESIDE_EMPTY_DISK ->
+          outdatedId == RaftReplica.NO_NODE
+              && !hasOpenTrust
+              && node.isRunning()
+              && wipedIds.size() == 1
+              && !wipedIds.contains(node.id);
       case TRUST ->
           outdatedId == RaftReplica.NO_NODE
               && node.isRunning()
@@ -112,7 +127,8 @@ final class ModelWorld {
     cluster.nodes.stream()
         .filter(TestNode::isRunning)
         .forEach(node -> seenMemberships.add(node.replica.getMembership()));
-    cluster.blockedMessages = message -> isLostInCrash(message, step.crashEntryNumber());
+    cluster.blockedMessages =
+        message -> isLostInCrash(message, step.crashEntryNumber()) || isLostAdmission(message);
     injectFault(step.fault(), cluster.nodes.get(step.processIndex()));
     for (int i = 0; i < SETTLE_TICKS; i++) {
       runTick();
@@ -138,6 +154,12 @@ final class ModelWorld {
     switch (fault) {
       case STOP -> stopProcess(node);
       case START -> node.start();
+      case RESTART -> node.restartWith(node.disk);
+      case SWITCH_ADMISSION_LOSS -> {
+        if (!uninformedIds.remove(node.id)) {
+          uninformedIds.add(node.id);
+        }
+      }
       case SWITCH_SIDE -> {
         if (!cluster.partitionedNodes.remove(node)) {
           cluster.partitionedNodes.add(node);
@@ -155,7 +177,7 @@ final class ModelWorld {
         outdatedId = node.id;
         node.restartWith(diskCopy.createCopy());
       }
-      case CLONE -> {
+      case CLONE, CLONE_BESIDE_EMPTY_DISK -> {
         outdatedId = node.id;
         TestNode clone = cluster.startTwin(node, node.disk.createCopy());
         if (!cluster.partitionedNodes.contains(node)) {
@@ -180,6 +202,11 @@ final class ModelWorld {
       crashingNode = source;
     }
     return source.equals(crashingNode);
+  }
+
+  private boolean isLostAdmission(RaftMessage message) {
+    return uninformedIds.contains(message.getTargetId())
+        && TestCluster.carriesAdmission(message, cluster.getNode(message.getTargetId()));
   }
 
   private void runTick() {
@@ -225,6 +252,7 @@ final class ModelWorld {
 
   private boolean isHealthy() {
     return wipedIds.size() <= 1
+        && uninformedIds.isEmpty()
         && cluster.partitionedNodes.isEmpty()
         && cluster.nodes.stream().allMatch(node -> node.isRunning() && !hasClone(node));
   }

@@ -23,7 +23,9 @@ final class Simulation {
     /** Trusts any current disk, also while another one is old. Has no twins or demotions. */
     TRUST,
     /** Demotes voters, and trusts disks under the conditions that trust-disk states. */
-    TRUST_AND_DEMOTION
+    TRUST_AND_DEMOTION,
+    /** Starts a twin from a current clone while another of three voters has an empty disk. */
+    TWIN_BESIDE_EMPTY_DISK
   }
 
   private record Event(long dueTick, long order, Runnable action) {}
@@ -64,14 +66,17 @@ final class Simulation {
     boolean forcesTrust = variant == Variant.TRUST;
     boolean forcesDemotion = variant == Variant.TRUST_AND_DEMOTION;
     random = new SplittableRandom(seed);
-    changesMembership = random.nextInt(forcesDemotion ? 2 : 4) == 0;
-    int voterCount =
+    boolean clonesLeaders = variant == Variant.TWIN_BESIDE_EMPTY_DISK;
+    boolean hasThreeNodes = clonesLeaders;
+    changesMembership = random.nextInt(forcesDemotion ? 2 : 4) == 0 && !hasThreeNodes;
+    int drawnVoterCount =
         changesMembership
             ? chooseFrom(List.of(1, 3, 3, 3))
             : chooseFrom(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
+    int voterCount = hasThreeNodes ? 3 : drawnVoterCount;
     int nodeCount = changesMembership ? 5 : voterCount;
-    demotesVoters = (random.nextBoolean() && !forcesTrust) || forcesDemotion;
-    marksLostDisks = random.nextInt(forcesDemotion ? 2 : 6) == 0 && !forcesTrust;
+    demotesVoters = (random.nextBoolean() && !forcesTrust && !clonesLeaders) || forcesDemotion;
+    marksLostDisks = (random.nextInt(forcesDemotion ? 2 : 6) == 0 && !forcesTrust) || clonesLeaders;
     startsTwins = !marksLostDisks && random.nextBoolean() && !forcesTrust;
     maxLostDiskCount = Math.min(voterCount / 2, demotesVoters ? 1 : 2);
     lossRate = chooseFrom(List.of(0.0, 0.02, 0.2));
@@ -104,6 +109,9 @@ final class Simulation {
       }
       if (variant == Variant.TRUST_AND_DEMOTION && random.nextInt(10) == 0) {
         partitionByMembershipOf(chooseFrom(cluster.nodes));
+      }
+      if (variant == Variant.TWIN_BESIDE_EMPTY_DISK) {
+        separateTwinsOfALeader();
       }
       runTick();
     }
@@ -337,7 +345,10 @@ final class Simulation {
         }
       }
       case 9 -> {
-        if (!lostDisks.containsKey(node.id) && !startsTwins && !demotesVoters) {
+        if (!lostDisks.containsKey(node.id)
+            && !startsTwins
+            && !demotesVoters
+            && variant != Variant.TWIN_BESIDE_EMPTY_DISK) {
           node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
         }
       }
@@ -387,6 +398,34 @@ final class Simulation {
     }
   }
 
+  /**
+   * Clones a leader that names a lost voter, and restarts the third voter. Later, leaves one of the
+   * twins with one other node.
+   */
+  private void separateTwinsOfALeader() {
+    TestNode leader = cluster.getLeader();
+    if (cluster.nodes.size() > 3) {
+      if (random.nextInt(40) == 0) {
+        repairAll();
+        partitionNodes(List.of(chooseFrom(cluster.nodes), chooseFrom(cluster.nodes)));
+      }
+    } else if (leader != null && lostDisks.size() == 1 && !lostDisks.containsKey(leader.id)) {
+      TestNode lostNode = cluster.getNode(lostDisks.keySet().iterator().next());
+      if (lostNode.isRunning()
+          && lostNode.replica.isLost()
+          && leader.getNamedNonce(lostNode.id) == lostNode.replica.getNonce()
+          && leader.replica.getDurableIndex() == leader.replica.getLastIndex()) {
+        cluster.checker.countEvent("twin beside an empty disk");
+        twinnedIds.add(leader.id);
+        lostDisks.put(leader.id, 0L);
+        cluster.startTwin(leader, leader.disk.createCopy());
+        cluster.getNode(3 - leader.id - lostNode.id).stop();
+        repairAll();
+        partitionNodes(List.of(leader));
+      }
+    }
+  }
+
   private void partitionNodes(List<TestNode> side) {
     for (TestNode source : cluster.nodes) {
       for (TestNode target : cluster.nodes) {
@@ -403,6 +442,9 @@ final class Simulation {
   }
 
   private void loseDisk(TestNode node) {
+    if (variant == Variant.TWIN_BESIDE_EMPTY_DISK && !lostDisks.isEmpty()) {
+      return;
+    }
     if (!canLoseDisk(node) && !(marksLostDisks && random.nextInt(4) == 0)) {
       return;
     }

@@ -96,6 +96,14 @@ final class TestCluster {
     return false;
   }
 
+  /** Returns whether message carries, to node, a membership that names its running process. */
+  static boolean carriesAdmission(RaftMessage message, TestNode node) {
+    return node.isRunning()
+        && message.getTargetId() == node.id
+        && carriesMembership(
+            message, next -> Memberships.getNonce(next, node.id) == node.replica.getNonce());
+  }
+
   TestNode getNode(int id) {
     return nodes.get(id);
   }

@@ -110,6 +110,29 @@ final class TwinTest {
     cluster.commitValue();
   }
 
+  /** Nodes B and C are a majority of a membership that node C, which is lost, has not received. */
+  @Test
+  void keepsTheSlotOfALostVoterThatAnEarlierMembershipNames() {
+    cluster.blockedMessages = message -> TestCluster.carriesAdmission(message, nodeC);
+    nodeC.restartWith(nodeC.disk.createLost());
+    cluster.runTicks(20);
+    assertThat(nodeB.getNamedNonce(nodeC.id)).isEqualTo(nodeC.replica.getNonce());
+    assertThat(nodeC.replica.isLost()).isTrue();
+
+    cluster.partitionedNodes = Set.of(nodeB);
+    cluster.startTwin(nodeB, nodeB.disk.createCopy());
+    nodeA.restartWith(nodeA.disk);
+    cluster.runUntil(nodeA::isLeader);
+    long index = nodeA.propose();
+    cluster.runTicks(5);
+    assertThat(nodeA.replica.getCommitIndex()).isLessThan(index);
+
+    cluster.healNetwork();
+    cluster.partitionedNodes = Set.of(nodeB, nodeC);
+    cluster.runUntil(nodeB::isLeader);
+    cluster.commitValue();
+  }
+
   @Test
   void winsAnAllVoterElectionOnlyWithTheProcessesOfItsPreVote() {
     cluster.blockedMessages =

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * socket's buffer, unless it spans several reads.
  */
 abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int WIRE_VERSION = 4;
+  static final int WIRE_VERSION = 5;
 
   /** Leaves room for the envelope of a message of the largest size. */
   static final int MAX_FRAME_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);

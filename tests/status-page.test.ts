@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium, type Page } from "playwright-core";
+import { chromium, type Browser, type Page } from "playwright-core";
 import { AbortedError, generateId } from "../clients/typescript/src/index.js";
 import {
   createClient,
   createKey,
+  fetchText,
   getAddress,
   readToken,
   restartNodes,
@@ -43,6 +44,12 @@ async function generateLoad(signal: AbortSignal): Promise<void> {
   }
 }
 
+async function launchBrowser(): Promise<Browser> {
+  const executablePath =
+    process.env.CHROMIUM ?? (await runCommand("sh", "-c", "command -v chromium")).trim();
+  return chromium.launch({ executablePath, args: BROWSER_ARGUMENTS });
+}
+
 async function waitForText(page: Page, selector: string, hasText: RegExp | string): Promise<void> {
   await page.locator(selector, { hasText }).first().waitFor();
 }
@@ -53,9 +60,7 @@ async function submitToken(page: Page, token: string): Promise<void> {
 }
 
 test("the status page follows a cluster under load through a node's failure", async (context) => {
-  const executablePath =
-    process.env.CHROMIUM ?? (await runCommand("sh", "-c", "command -v chromium")).trim();
-  const browser = await chromium.launch({ executablePath, args: BROWSER_ARGUMENTS });
+  const browser = await launchBrowser();
   const loadController = new AbortController();
   const load = Promise.all(Array.from({ length: 4 }, () => generateLoad(loadController.signal)));
   context.after(async () => {
@@ -114,4 +119,43 @@ test("the status page follows a cluster under load through a node's failure", as
 
   assert.deepEqual(problems, []);
   assert.deepEqual([...requestedHosts], [getAddress(1)]);
+});
+
+interface NodeReport {
+  refusalCounts: Record<string, number>;
+  status: { diskSpace: string; replicas: { silentIds: number[]; damage: string }[] };
+}
+
+test("the status page is green only while the cluster serves", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  let editReport: (node: NodeReport) => void = () => undefined;
+  await page.route("**/status.json", async (route) => {
+    const report = JSON.parse(await fetchText(1, "/status.json")) as { nodes: NodeReport[] };
+    report.nodes.slice(0, 1).forEach(editReport);
+    await route.fulfill({ json: report });
+  });
+  await page.goto(`https://${getAddress(1)}/`);
+  await waitForText(page, "#health.healthy", "All nodes are up.");
+
+  let refusalCount = 0;
+  editReport = (node) => (node.refusalCounts.overloaded = refusalCount += 1000);
+  await waitForText(page, "#health.failed", "100% of the requests are refused.");
+  editReport = (node) => (node.status.diskSpace = "DISK_SPACE_LOW");
+  await waitForText(page, "#health.degraded", "Node 0 is nearly full.");
+  editReport = (node) => {
+    for (const replica of node.status.replicas) replica.silentIds = [1, 2];
+  };
+  await waitForText(page, "#health.degraded", "Node 0 is partitioned.");
+  editReport = (node) => {
+    for (const replica of node.status.replicas) replica.damage = "wrong checksum";
+  };
+  await waitForText(page, "#health.degraded", "Node 0 is damaged.");
+
+  await page.unrouteAll({ behavior: "wait" });
+  await page.route("**/status.json", (route) => route.abort());
+  await waitForText(page, "#health.failed", "No data from this node");
+  const filter = await page.locator("main").evaluate((main) => getComputedStyle(main).filter);
+  assert.equal(filter, "grayscale(1)");
 });

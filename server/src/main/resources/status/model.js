@@ -2,6 +2,9 @@
 
 const ABORT_PREFIX = "aborted_";
 
+/** The refusals that the cluster causes, and not the request. */
+const CLUSTER_REFUSAL_CODES = ["overloaded", "unavailable", "disk_full", "value_lost"];
+
 const sumValues = (values) => values.reduce((sum, value) => sum + Number(value), 0);
 const findMaximum = (values) => values.reduce((max, value) => Math.max(max, Number(value)), 0);
 
@@ -46,12 +49,11 @@ function summarizeGroup(placement, index, reports) {
     if (!replica.status) {
       replica.role = reports.has(replica.nodeId) ? "starting" : "down";
     } else {
-      replica.role =
-        replica === leader ? "leader" : replica.status.recovering ? "recovering" : "follower";
+      replica.role = findRole(replica, leader);
       replica.lag = commitIndex - replica.status.appliedIndex;
     }
   }
-  const complete = replicas.every((replica) => replica.status && !replica.status.recovering);
+  const complete = replicas.every((replica) => ["leader", "follower"].includes(replica.role));
   return {
     index,
     replicas,
@@ -60,12 +62,26 @@ function summarizeGroup(placement, index, reports) {
   };
 }
 
+function findRole(replica, leader) {
+  const { status } = replica;
+  if (status.recovering && replica !== leader) return "recovering";
+  if (status.lost || status.damage || status.inconsistent) return "damaged";
+  if (replica === leader) return "leader";
+  const silent =
+    leader?.status.silentIds.includes(replica.nodeId) || status.silentIds.includes(leader?.nodeId);
+  return silent ? "partitioned" : "follower";
+}
+
 function summarizeNode(descriptor, report, replicas) {
   const countRole = (role) => replicas.filter((replica) => replica.role === role).length;
   let state = "up";
   if (!report) state = "down";
   else if (replicas.length > 0 && report.status.replicas.length === 0) state = "starting";
   else if (countRole("recovering") > 0) state = "recovering";
+  else if (countRole("damaged") > 0) state = "damaged";
+  else if (countRole("partitioned") > 0) state = "partitioned";
+  else if (report.status.diskSpace === "DISK_SPACE_EXHAUSTED") state = "full";
+  else if (report.status.diskSpace === "DISK_SPACE_LOW") state = "nearly full";
   else if (descriptor.state === "DECOMMISSIONING") state = "decommissioning";
   else if (report.status.draining) state = "draining";
   else if (report.status.slowness) state = "slow";
@@ -101,7 +117,10 @@ export function computeRates(previous, current) {
     .filter(([name]) => name.startsWith(ABORT_PREFIX))
     .map(([name, rate]) => [name.slice(ABORT_PREFIX.length), rate]);
   const bounds = current.latencyBoundsSeconds;
+  const refusedRate = sumValues(CLUSTER_REFUSAL_CODES.map((code) => refusals[code] ?? 0));
+  const servedRate = sumValues(commitBuckets) + sumValues(readBuckets);
   return {
+    refusedFraction: refusedRate > 0 ? refusedRate / (refusedRate + servedRate) : 0,
     commits: events.committed ?? 0,
     reads: sumValues(readBuckets),
     aborts: Object.fromEntries(aborts),

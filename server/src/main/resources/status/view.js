@@ -5,6 +5,8 @@ import { computeRates, mergeHotKeys, summarizeCluster } from "./model.js";
 const MAX_HOT_KEY_COUNT = 10;
 const LATENCY_TITLE = "Latency in ms";
 const MAX_NAMED_NODE_COUNT = 5;
+const DEGRADED_REFUSED_FRACTION = 0.01;
+const FAILED_REFUSED_FRACTION = 0.5;
 
 const findElement = (id) => document.getElementById(id);
 const createNumberColumn = (title, getValue, format = formatNumber) => ({
@@ -95,7 +97,7 @@ export function showReport(report) {
   const time = new Date(Number(report.timeMillis));
   findElement("cluster").textContent =
     `Cluster ${report.map.clusterId} at ${time.toLocaleTimeString("en-GB")}`;
-  renderHealth(cluster);
+  renderHealth(cluster, rates?.refusedFraction ?? 0);
   renderTotals(cluster, rates);
   charts ??= Object.entries(CHART_SERIES).map(([title, getSeries]) => ({
     chart: new Chart(findElement("charts"), title, title === LATENCY_TITLE),
@@ -117,11 +119,12 @@ function showHealth(className, textContent) {
   if (element.textContent !== textContent) Object.assign(element, { className, textContent });
 }
 
-function renderHealth(cluster) {
+function renderHealth(cluster, refusedFraction) {
   const shardCount = groups.length - 1;
   const servingCount = groups.slice(0, -1).filter((group) => group.leader).length;
   const affectedNodes = cluster.nodes.filter((node) => node.state !== "up");
   const restoring = groups.some((group) => group.leader?.status.restoring);
+  const refusing = refusedFraction >= DEGRADED_REFUSED_FRACTION;
   const sentences = [
     `${servingCount} of ${shardCount} shards have a leader.`,
     ...(groups.at(-1).leader ? [] : ["The timestamp oracle has no leader."]),
@@ -129,10 +132,11 @@ function renderHealth(cluster) {
     ...(affectedNodes.length > MAX_NAMED_NODE_COUNT
       ? [`${affectedNodes.length} nodes are not up.`]
       : affectedNodes.map((node) => `Node ${node.nodeId} is ${node.state}.`)),
+    ...(refusing ? [`${Math.round(100 * refusedFraction)}% of the requests are refused.`] : []),
   ];
-  const failed = restoring || groups.some((group) => !group.leader);
+  const failed = restoring || refusedFraction >= FAILED_REFUSED_FRACTION || groups.some((group) => !group.leader);
   if (failed) showHealth("failed", sentences.join(" "));
-  else if (affectedNodes.length > 0) showHealth("degraded", sentences.join(" "));
+  else if (affectedNodes.length > 0 || refusing) showHealth("degraded", sentences.join(" "));
   else showHealth("healthy", `${sentences[0]} All nodes are up.`);
 }
 

@@ -45,6 +45,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
       Map<String, Long> eventCounts,
       boolean draining,
       List<Integer> cutNodeIds,
+      boolean metadataLeaderSilent,
       FileScrubber.Progress scrub) {}
 
   private final int nodeId;
@@ -197,6 +198,7 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
     Optional.ofNullable(findSlowness()).ifPresent(status::setSlowness);
     status
         .setNodeId(current.getNodeId())
+        .setMapVersion(peerServer.getPublishedMap().getVersion())
         .setOutboundConnectionCount(
             current.getThreads().stream().mapToInt(LoopThread::getConnectionCount).sum())
         .putEventCounts(
@@ -222,11 +224,13 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
         counts,
         loop.isDraining(),
         loop.listCutNodeIds(),
+        loop.isMetadataLeaderSilent(),
         loop.getScrubProgress());
   }
 
   private static NodeStatus mergeStatus(NodeStatus.Builder status, List<LoopStatus> loops) {
     status.setDraining(loops.stream().anyMatch(LoopStatus::draining));
+    status.setMetadataLeaderSilent(loops.stream().anyMatch(LoopStatus::metadataLeaderSilent));
     status.setScrubProgress(1);
     for (LoopStatus loop : loops) {
       status.setScrubProgress(Math.min(status.getScrubProgress(), loop.scrub().fraction()));

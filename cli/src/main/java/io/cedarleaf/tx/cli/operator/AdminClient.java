@@ -72,32 +72,74 @@ public final class AdminClient {
 
   /** Gets the map from the first of endpoints that answers, then asks all nodes. */
   public ClusterStatus fetchClusterStatus(List<String> endpoints) {
-    ClusterMap map = fetchClusterMap(endpoints);
-    return ClusterStatus.create(map, fetchNodeStatuses(map));
+    return ClusterStatus.create(fetchNodeReplies(fetchClusterMap(endpoints)));
+  }
+
+  /** Asks the nodes of the newest map that any of them has, starting with those of firstMap. */
+  NodeReplies fetchNodeReplies(ClusterMap firstMap) {
+    NodeReplies replies = queryNodes(firstMap);
+    while (true) {
+      ClusterMap newerMap = fetchNewerMap(replies);
+      if (newerMap.getVersion() <= replies.map().getVersion()) {
+        return replies;
+      }
+      if (newerMap.getNodesList().equals(replies.map().getNodesList())) {
+        return new NodeReplies(newerMap, replies.statuses(), replies.addressUsers());
+      }
+      replies = queryNodes(newerMap);
+    }
+  }
+
+  /**
+   * Returns the map of replies if no node has a newer one, or all such nodes have stopped since.
+   */
+  private ClusterMap fetchNewerMap(NodeReplies replies) {
+    List<String> addresses = replies.listAddressesWithNewerMap();
+    try {
+      return addresses.isEmpty() ? replies.map() : fetchFirstMap(addresses);
+    } catch (CommandException e) {
+      return replies.map();
+    }
   }
 
   /** Returns the status of each node of map that answers, by ID. */
   Map<Integer, NodeStatus> fetchNodeStatuses(ClusterMap map) {
+    return queryNodes(map).statuses();
+  }
+
+  private NodeReplies queryNodes(ClusterMap map) {
     int timeoutMillis =
         Math.max(
             TIMEOUT_SECONDS * 1_000,
             LinkTimeouts.computeForCluster(map.getNodesCount()).responseMillis());
-    Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
+    var replies = new NodeReplies(map, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     try (var executor =
         Executors.newFixedThreadPool(MAX_CONCURRENT_REQUEST_COUNT, Thread.ofVirtual().factory())) {
       for (NodeDescriptor node : map.getNodesList()) {
         if (node.getState() == MemberState.DECOMMISSIONED) {
           continue;
         }
-        // A node whose request fails stays absent from statuses, and is reported as down.
-        var _ =
-            executor.submit(
-                () ->
-                    statuses.put(
-                        node.getNodeId(), fetchNodeStatus(node.getClientAddress(), timeoutMillis)));
+        var _ = executor.submit(() -> queryNode(node, timeoutMillis, replies));
       }
     }
-    return statuses;
+    return replies;
+  }
+
+  /** A node whose request fails stays absent from the statuses, and is reported as down. */
+  private void queryNode(NodeDescriptor node, int timeoutMillis, NodeReplies replies) {
+    try {
+      NodeStatus status = fetchNodeStatus(node.getClientAddress(), timeoutMillis);
+      // A node that is starting has no map, and may not know its ID.
+      if (status.getNodeId() == node.getNodeId() || status.getMapVersion() == 0) {
+        replies.statuses().put(node.getNodeId(), status);
+      } else {
+        replies.addressUsers().put(node.getNodeId(), "node " + status.getNodeId());
+      }
+    } catch (CommandException e) {
+      if (ClusterIdHeader.isFromOtherCluster(e, clusterId)) {
+        replies.addressUsers().put(node.getNodeId(), "a node of another cluster");
+      }
+    }
   }
 
   public NodeStatus fetchNodeStatus(String endpoint) {

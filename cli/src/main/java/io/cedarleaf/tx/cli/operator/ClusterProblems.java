@@ -21,10 +21,15 @@ final class ClusterProblems {
   private static final String DATA_LOSS_REMEDY =
       "restore a backup, or run 'cedartx node trust-disk --accept-data-loss'.";
 
+  private static final String PARTITION_DESCRIPTION =
+      "answers on its client port, but exchanges no messages with leaders on other nodes. Check"
+          + " the network and the firewalls of its peer address. Stop no other node meanwhile.";
+
   private ClusterProblems() {}
 
   static List<String> findProblems(
-      List<NodeSummary> nodes, List<GroupSummary> groups, Map<Integer, NodeStatus> statuses) {
+      List<NodeSummary> nodes, List<GroupSummary> groups, NodeReplies replies) {
+    Map<Integer, NodeStatus> statuses = replies.statuses();
     List<String> problems = new ArrayList<>();
     for (NodeSummary node : nodes) {
       String subject = "Node %d (%s) ".formatted(node.nodeId(), node.address());
@@ -32,11 +37,22 @@ final class ClusterProblems {
         case DOWN ->
             problems.add(
                 subject
-                    + "does not answer. Restart it, or check the network. If it is gone for good,"
-                    + " run 'cedartx node decommission --node %d'.".formatted(node.nodeId()));
+                    + Optional.ofNullable(replies.addressUsers().get(node.nodeId()))
+                        .map(
+                            "is down, and %s answers at its address. Stop that one, and start this node from its own data directory."
+                                ::formatted)
+                        .orElse("does not answer. Restart it, or check the network.")
+                    + " If it is gone for good, run 'cedartx node decommission --node %d'."
+                        .formatted(node.nodeId()));
         case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
         case RECOVERING ->
-            problems.add(subject + "is recovering, and does not vote until it has caught up.");
+            problems.add(
+                subject
+                    + "is recovering, and does not vote until it has caught up."
+                    + (groups.stream().anyMatch(g -> g.partitionedNodeIds().contains(node.nodeId()))
+                        ? " It " + PARTITION_DESCRIPTION
+                        : ""));
+        case PARTITIONED -> problems.add(subject + PARTITION_DESCRIPTION);
         case SLOW ->
             problems.add(
                 subject
@@ -66,7 +82,7 @@ final class ClusterProblems {
       int omittedCount = omitted.size();
       omitted.clear();
       problems.add(
-          "%d more nodes are down, starting, recovering, slow or full; 'cedartx status --nodes' lists them."
+          "%d more nodes are down, partitioned, starting, recovering, slow or full; 'cedartx status --nodes' lists them."
               .formatted(omittedCount));
     }
     findVersionMismatch(statuses).ifPresent(problems::addFirst);
@@ -74,7 +90,8 @@ final class ClusterProblems {
     List<String> cutLinks = listCutLinks(statuses);
     if (!cutLinks.isEmpty()) {
       problems.add(
-          ("Cut links between nodes: %s%s. Their traffic goes through a third node. Check the"
+          ("Cut links between nodes: %s%s. Their traffic goes through a third node, so stop none"
+                  + " without 'cedartx node safe-to-stop'. Check the"
                   + " network and the firewalls between their peer addresses.")
               .formatted(
                   cutLinks.stream().limit(MAX_NODE_PROBLEM_COUNT).collect(Collectors.joining(", ")),

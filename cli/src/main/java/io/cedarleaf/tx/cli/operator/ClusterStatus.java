@@ -1,8 +1,11 @@
 package io.cedarleaf.tx.cli.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -47,6 +50,7 @@ public record ClusterStatus(
     RECOVERING,
     STARTING,
     DOWN,
+    PARTITIONED,
     SLOW,
     DRAINING,
     DECOMMISSIONING,
@@ -75,8 +79,11 @@ public record ClusterStatus(
    *
    * @param nodeIds the voters according to the leader, or else to the map
    * @param targetNodeIds the voters after the running move; empty if none runs
-   * @param healthyNodeIds the replicas that have recovered, keep up, and are neither slow nor about
-   *     to stop
+   * @param healthyNodeIds the replicas that have recovered, follow the leader, keep up, have disk
+   *     space, and are neither slow nor about to stop
+   * @param partitionedNodeIds the voters whose nodes answer, but exchange no messages with the
+   *     leader
+   * @param cutLinks the pairs of healthy replicas that have no direct connection
    * @param damagedNodeIds the replicas that have lost data or are damaged, and await their repair
    * @param restoring a restore from a backup has begun on this shard and has not finished
    * @param inconsistent the replicas have different data, and no majority agrees
@@ -90,6 +97,8 @@ public record ClusterStatus(
       List<Integer> downNodeIds,
       List<Integer> recoveringNodeIds,
       List<Integer> damagedNodeIds,
+      List<Integer> partitionedNodeIds,
+      List<List<Integer>> cutLinks,
       long commitIndex,
       long validatedIntentCount,
       long stagedIntentCount,
@@ -128,31 +137,20 @@ public record ClusterStatus(
     }
   }
 
-  /** Returns why the cluster would stop serving without nodeId, or nothing if it would not. */
+  /** Returns why the cluster could stop serving without nodeId, or nothing if it would not. */
   public Optional<String> findUnsafeStopReason(int nodeId) {
     checkNodeId(nodeId);
-    List<GroupSummary> groups =
-        listGroups().stream()
-            .filter(
-                group ->
-                    needsNode(group, group.nodeIds(), nodeId)
-                        || needsNode(group, group.targetNodeIds(), nodeId))
-            .toList();
-    return groups.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "without node %d, no majority of healthy replicas remains for %s"
-                .formatted(nodeId, ClusterProblems.formatGroups(groups, shards.size())));
-  }
-
-  private static boolean needsNode(GroupSummary group, List<Integer> voterIds, int nodeId) {
-    long healthyCount =
-        voterIds.stream().filter(id -> id != nodeId && group.healthyNodeIds().contains(id)).count();
-    return voterIds.contains(nodeId) && healthyCount <= voterIds.size() / 2;
+    return StopSafety.findUnsafeReason(this, nodeId);
   }
 
   /** statuses holds the nodes that answered, by ID. */
   static ClusterStatus create(ClusterMap map, Map<Integer, NodeStatus> statuses) {
+    return create(new NodeReplies(map, statuses, Map.of()));
+  }
+
+  static ClusterStatus create(NodeReplies replies) {
+    ClusterMap map = replies.map();
+    Map<Integer, NodeStatus> statuses = replies.statuses();
     List<Map<Integer, ReplicaStatus>> replicasByGroup = new ArrayList<>();
     for (int group = 0; group <= map.getShardsCount(); group++) {
       replicasByGroup.add(new TreeMap<>());
@@ -162,11 +160,9 @@ public record ClusterStatus(
             status
                 .getReplicasList()
                 .forEach(r -> replicasByGroup.get(r.getGroup()).put(nodeId, r)));
-    Set<Integer> excludedIds =
-        Maps.filterValues(statuses, s -> s.getDraining() || s.hasSlowness()).keySet();
     List<GroupSummary> groups =
         IntStream.range(0, replicasByGroup.size())
-            .mapToObj(group -> summarizeGroup(map, group, replicasByGroup.get(group), excludedIds))
+            .mapToObj(group -> summarizeGroup(map, group, replicasByGroup.get(group), statuses))
             .toList();
     List<NodeSummary> nodes =
         map.getNodesList().stream()
@@ -179,7 +175,7 @@ public record ClusterStatus(
         nodes,
         groups.subList(0, map.getShardsCount()),
         groups.getLast(),
-        ClusterProblems.findProblems(nodes, groups, statuses));
+        ClusterProblems.findProblems(nodes, groups, replies));
   }
 
   private static boolean isLostOrDamaged(ReplicaStatus replica) {
@@ -187,7 +183,10 @@ public record ClusterStatus(
   }
 
   private static GroupSummary summarizeGroup(
-      ClusterMap map, int group, Map<Integer, ReplicaStatus> replicas, Set<Integer> excludedIds) {
+      ClusterMap map,
+      int group,
+      Map<Integer, ReplicaStatus> replicas,
+      Map<Integer, NodeStatus> statuses) {
     GroupPlacement placement = Sharding.getPlacement(map, group);
     // A leader that was cut off may not have noticed yet that a later term has begun.
     Optional<Map.Entry<Integer, ReplicaStatus>> leader =
@@ -196,28 +195,40 @@ public record ClusterStatus(
             .max(Comparator.comparingLong(entry -> entry.getValue().getTerm()));
     ReplicaStatus status =
         leader.map(Map.Entry::getValue).orElse(ReplicaStatus.getDefaultInstance());
+    List<Integer> reportedIds =
+        Stream.concat(status.getVoterIdsList().stream(), status.getDemotedIdsList().stream())
+            .toList();
+    // The map has the order of preference, but may be older than the leader's membership.
     List<Integer> nodeIds =
-        placement.hasMove() && leader.isPresent()
-            ? Stream.concat(status.getVoterIdsList().stream(), status.getDemotedIdsList().stream())
-                .toList()
-            : placement.getNodeIdsList();
+        reportedIds.isEmpty()
+                || Set.copyOf(reportedIds).equals(Set.copyOf(placement.getNodeIdsList()))
+            ? placement.getNodeIdsList()
+            : reportedIds;
+    int leaderId = leader.map(Map.Entry::getKey).orElse(-1);
+    Predicate<Integer> partitioned =
+        id ->
+            status.getSilentIdsList().contains(id)
+                || requireNonNull(replicas.get(id)).getSilentIdsList().contains(leaderId);
     Predicate<ReplicaStatus> healthy =
         replica ->
             !replica.getRecovering()
                 && !isLostOrDamaged(replica)
-                && replica.getLeaderId() >= 0
+                && leader.isPresent()
+                && replica.getLeaderId() == leaderId
+                && replica.getTerm() == status.getTerm()
+                && replica.getDiskSpace() != DiskSpace.DISK_SPACE_EXHAUSTED
                 && status.getCommitIndex() - replica.getAppliedIndex() <= MAX_HEALTHY_LAG;
+    List<Integer> healthyIds =
+        Maps.filterValues(replicas, healthy::test).keySet().stream()
+            .filter(id -> !isSlowOrDraining(requireNonNull(statuses.get(id))))
+            .filter(id -> !status.getDemotedIdsList().contains(id) && !partitioned.test(id))
+            .toList();
     return new GroupSummary(
         group,
         leader.map(Map.Entry::getKey).orElse(null),
         nodeIds,
         placement.getMove().getTargetNodeIdsList(),
-        replicas.entrySet().stream()
-            .filter(
-                entry -> healthy.test(entry.getValue()) && !excludedIds.contains(entry.getKey()))
-            .map(Map.Entry::getKey)
-            .filter(id -> !status.getDemotedIdsList().contains(id))
-            .toList(),
+        healthyIds,
         nodeIds.stream().filter(id -> !replicas.containsKey(id)).sorted().toList(),
         replicas.entrySet().stream()
             .filter(entry -> entry.getValue().getRecovering() && nodeIds.contains(entry.getKey()))
@@ -227,12 +238,35 @@ public record ClusterStatus(
             .filter(id -> replicas.containsKey(id) && isLostOrDamaged(replicas.get(id)))
             .sorted()
             .toList(),
+        nodeIds.stream().filter(replicas::containsKey).filter(partitioned).sorted().toList(),
+        listCutLinks(healthyIds, replicas, statuses),
         status.getCommitIndex(),
         status.getValidatedIntentCount(),
         status.getStagedIntentCount(),
         status.getOpenTransactionCount(),
         status.getRestoring(),
         replicas.values().stream().anyMatch(ReplicaStatus::getInconsistent));
+  }
+
+  private static boolean isSlowOrDraining(NodeStatus status) {
+    return status.hasSlowness() || status.getDraining();
+  }
+
+  /** Returns each pair of nodeIds once, whichever of its ends reports a relay or silence. */
+  private static List<List<Integer>> listCutLinks(
+      List<Integer> nodeIds,
+      Map<Integer, ReplicaStatus> replicas,
+      Map<Integer, NodeStatus> statuses) {
+    return nodeIds.stream()
+        .flatMap(
+            nodeId ->
+                Stream.concat(
+                        requireNonNull(statuses.get(nodeId)).getCutLinkNodeIdsList().stream(),
+                        requireNonNull(replicas.get(nodeId)).getSilentIdsList().stream())
+                    .filter(nodeIds::contains)
+                    .map(peerId -> List.of(Math.min(nodeId, peerId), Math.max(nodeId, peerId))))
+        .distinct()
+        .toList();
   }
 
   private static NodeSummary summarizeNode(
@@ -259,6 +293,9 @@ public record ClusterStatus(
       state = NodeState.STARTING;
     } else if (replicas.stream().anyMatch(ReplicaStatus::getRecovering)) {
       state = NodeState.RECOVERING;
+    } else if ((status.getMetadataLeaderSilent() && groups.getLast().leaderId() != null)
+        || groups.stream().anyMatch(group -> group.partitionedNodeIds().contains(nodeId))) {
+      state = NodeState.PARTITIONED;
     } else if (node.getState() == MemberState.DECOMMISSIONING) {
       state = NodeState.DECOMMISSIONING;
     } else if (status.getDraining()) {

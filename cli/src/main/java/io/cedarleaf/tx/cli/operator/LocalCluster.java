@@ -33,9 +33,6 @@ public final class LocalCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String SETTINGS_FILE = "cluster.json";
 
-  /** Exists from before the first SETTINGS_FILE until a node is known to hold the cluster. */
-  private static final String FOUNDING_FILE = "cluster.founding";
-
   private static final int MAX_NODE_COUNT = 1_000;
   private static final String CERTIFICATE_NAME = "local";
   private static final int MIN_PEER_PORT_OFFSET = 64;
@@ -171,6 +168,7 @@ public final class LocalCluster {
     // Concurrent starts would otherwise overwrite each other's process ID files.
     try (var lockFile = FileChannel.open(directory.resolve("cluster.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
+      checkStoredSettings();
       downNodeIds = listNodeIds().filter(id -> !getNode(id).isRunning()).boxed().toList();
       for (int nodeId : downNodeIds) {
         Ports.checkFree(settings.basePort() + nodeId);
@@ -192,7 +190,6 @@ public final class LocalCluster {
       }
     }
     ClusterStatus status = waitUntil(ClusterStatus::hasRecovered, timeout);
-    Files.deleteIfExists(directory.resolve(FOUNDING_FILE));
     return downNodeIds.stream().filter(nodeId -> !isDecommissioned(status, nodeId)).toList();
   }
 
@@ -284,13 +281,29 @@ public final class LocalCluster {
     }
   }
 
+  /** Refuses settings that were derived before a concurrent start stored other ones. */
+  private void checkStoredSettings() {
+    Settings stored = readSettings(directory).orElse(settings);
+    if (stored.nodeCount() > settings.nodeCount()
+        || stored.founderCount() != settings.founderCount()
+        || stored.shardCount() != settings.shardCount()
+        || stored.basePort() != settings.basePort()) {
+      throw new CommandException(
+          ("another 'cluster start' has just stored --nodes %d, --shards %d and --base-port %d in"
+                  + " %s; run this command again")
+              .formatted(stored.nodeCount(), stored.shardCount(), stored.basePort(), directory));
+    }
+  }
+
+  /** The request precedes the first SETTINGS_FILE, and node 0 deletes it when it has founded. */
   private void requestFoundingIfNew() throws IOException {
-    Path foundingFile = directory.resolve(FOUNDING_FILE);
-    if (listNodeIds().anyMatch(this::hasData)) {
-      Files.deleteIfExists(foundingFile);
-    } else if (Files.exists(foundingFile) || !Files.exists(directory.resolve(SETTINGS_FILE))) {
-      Files.write(foundingFile, new byte[0]);
-      DataDirectory.requestFounding(getNode(0).getDataDirectory());
+    Path founderDirectory = getNode(0).getDataDirectory();
+    if (DataDirectory.hasFoundingRequest(founderDirectory)
+        || listNodeIds().anyMatch(this::hasData)) {
+      return;
+    }
+    if (!Files.exists(directory.resolve(SETTINGS_FILE))) {
+      DataDirectory.requestFounding(founderDirectory);
     } else {
       throw new CommandException(
           ("%s has held a cluster, but the data directories of all its nodes are missing or empty;"

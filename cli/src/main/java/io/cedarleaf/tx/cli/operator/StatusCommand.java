@@ -57,8 +57,9 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     var admin = new AdminClient(endpoints);
-    ClusterMap map = admin.fetchClusterMap(endpoints.getEndpoints());
-    ClusterStatus status = fetchStatus(admin, map);
+    NodeReplies replies = fetchReplies(admin, admin.fetchClusterMap(endpoints.getEndpoints()));
+    ClusterMap map = replies.map();
+    ClusterStatus status = ClusterStatus.create(replies);
     LoadReport load = null;
     if (loadDuration != null) {
       // The requests above have loaded the code that answers them, which would count as load.
@@ -77,16 +78,22 @@ public final class StatusCommand implements Callable<Integer> {
     return status.serving() ? 0 : 1;
   }
 
-  /** A shard has no leader during each transfer, so a status that lacks one is fetched again. */
-  private static ClusterStatus fetchStatus(AdminClient admin, ClusterMap map)
+  private static NodeReplies fetchReplies(AdminClient admin, ClusterMap map)
       throws InterruptedException {
-    ClusterStatus status = ClusterStatus.create(map, admin.fetchNodeStatuses(map));
+    NodeReplies replies = admin.fetchNodeReplies(map);
     long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
-    while (!status.serving() && System.nanoTime() - deadlineNanos < 0) {
+    while (mayBeTransient(ClusterStatus.create(replies)) && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(REFETCH_INTERVAL);
-      status = ClusterStatus.create(map, admin.fetchNodeStatuses(map));
+      replies = admin.fetchNodeReplies(replies.map());
     }
-    return status;
+    return replies;
+  }
+
+  /** A shard has no leader during each transfer, and a new replica has yet to get a report. */
+  private static boolean mayBeTransient(ClusterStatus status) {
+    return !status.serving()
+        || status.nodes().stream()
+            .anyMatch(node -> node.state() == ClusterStatus.NodeState.PARTITIONED);
   }
 
   private void printStatus(ClusterStatus status, PrintWriter out) {

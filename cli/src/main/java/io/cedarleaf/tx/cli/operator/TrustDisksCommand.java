@@ -36,8 +36,9 @@ final class TrustDisksCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     var admin = new AdminClient(endpoints);
-    ClusterMap map = admin.fetchClusterMap(endpoints.getEndpoints());
-    Map<Integer, NodeStatus> statuses = admin.fetchNodeStatuses(map);
+    NodeReplies replies = admin.fetchNodeReplies(admin.fetchClusterMap(endpoints.getEndpoints()));
+    ClusterMap map = replies.map();
+    Map<Integer, NodeStatus> statuses = replies.statuses();
     List<Integer> missingIds =
         map.getNodesList().stream()
             .filter(node -> node.getState() != MemberState.DECOMMISSIONED)

@@ -77,6 +77,10 @@ public final class DataDirectory implements Closeable {
     syncPath(directory);
   }
 
+  public static boolean hasFoundingRequest(Path directory) {
+    return Files.exists(directory.resolve(FOUNDING_REQUEST_FILE));
+  }
+
   /** Returns whether directory has any trace of a member of a cluster. */
   public static boolean holdsNode(Path directory) {
     return Stream.of(METADATA_FILE, METADATA_COPY_FILE, LOOP_PREFIX + 0)
@@ -95,7 +99,7 @@ public final class DataDirectory implements Closeable {
   }
 
   boolean isFoundingRequested() {
-    return Files.exists(path.resolve(FOUNDING_REQUEST_FILE));
+    return hasFoundingRequest(path);
   }
 
   /** Returns a positive random number that stays the same until {@link #finishFounding}. */

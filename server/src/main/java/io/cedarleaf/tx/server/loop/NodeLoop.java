@@ -239,6 +239,10 @@ public final class NodeLoop implements AutoCloseable {
     return replicasByGroup.values().stream().map(ReplicaDriver::getStatus).toList();
   }
 
+  public boolean isMetadataLeaderSilent() {
+    return runsMapAgent() && mapAgent.isLeaderSilent();
+  }
+
   /** Hashes the whole replicated state of a running replica at its current applied index. */
   public void computeDigest(int group, Consumer<ByteString> callback) {
     ReplicaDriver replica = requireNonNull(replicasByGroup.get(group));

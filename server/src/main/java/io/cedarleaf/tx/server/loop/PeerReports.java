@@ -62,7 +62,7 @@ final class PeerReports {
         : -1;
   }
 
-  private boolean hasCurrentReport(int nodeId, long nowNanos) {
+  boolean hasCurrentReport(int nodeId, long nowNanos) {
     Received received = reportsByNodeId.get(nodeId);
     return received != null && nowNanos - received.receivedNanos() <= MAX_AGE_NANOS;
   }

@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.server.loop;
 
+import com.google.common.collect.Streams;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.raft.StoreState;
 import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +84,15 @@ final class ReplicaHealth {
         .setCommitIndex(raft.getCommitIndex())
         .setAppliedIndex(raft.getAppliedIndex())
         .addAllVoterIds(replica.getVoterIds())
-        .addAllDemotedIds(raft.getMembership().getDemotedIdsList());
+        .addAllDemotedIds(raft.getMembership().getDemotedIdsList())
+        .addAllSilentIds(listSilentIds());
+  }
+
+  private List<Integer> listSilentIds() {
+    return Streams.stream(replica.getMemberIds())
+        .filter(id -> id != context.getNodeId())
+        .filter(id -> !replica.getPeerReports().hasCurrentReport(id, context.getNowNanos()))
+        .toList();
   }
 
   private void endHandover() {

@@ -31,6 +31,9 @@ public final class MapAgent {
   private static final int COMMAND_TIMEOUT_TICKS = 500;
   private static final int MAX_COMMAND_COUNT = 64;
 
+  /** Exceeds the heartbeats that a node sends before it finds a new leader. */
+  private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 6;
+
   private record PendingCommand(
       CommandRequest request, long deadlineTick, Consumer<CommandOutcome> callback) {}
 
@@ -65,6 +68,12 @@ public final class MapAgent {
   /** Returns whether the stored map has been current at some time since the start. */
   public boolean hasCurrentMap() {
     return storedVersion >= requiredVersion;
+  }
+
+  public boolean isLeaderSilent() {
+    return controller == null
+        && nowTick - leaderContactTick
+            > (long) MAX_UNANSWERED_HEARTBEAT_COUNT * getHeartbeatIntervalTicks();
   }
 
   public void reportMapStored(ClusterMap storedMap) {

@@ -1,0 +1,150 @@
+package io.cedarleaf.tx.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.DiskSpace;
+import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Of six nodes, the map gives 0 to 2 the only shard, and 3 to 5 the metadata group. */
+class StopSafetyTest {
+  private static final int NODE_COUNT = 6;
+  private static final int SHARD = 0;
+  private static final int METADATA_GROUP = 1;
+
+  private final ClusterMap.Builder map = ClusterMap.newBuilder();
+  private final Map<Integer, NodeStatus.Builder> nodes = new HashMap<>();
+
+  StopSafetyTest() {
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      map.addNodesBuilder().setNodeId(nodeId);
+      nodes.put(nodeId, NodeStatus.newBuilder().setNodeId(nodeId));
+    }
+    map.addShardsBuilder().addAllNodeIds(List.of(0, 1, 2));
+    map.getMetadataBuilder().addAllNodeIds(List.of(3, 4, 5));
+    addReplicas(SHARD, List.of(0, 1, 2));
+    addReplicas(METADATA_GROUP, List.of(3, 4, 5));
+  }
+
+  @Test
+  void permitsEachStopInHealthyCluster() {
+    assertThat(listUnsafeNodeIds()).isEmpty();
+    assertThat(createStatus().problems()).isEmpty();
+  }
+
+  @Test
+  void refusesReplicaThatConnectsTheOtherTwo() {
+    nodes.get(2).addCutLinkNodeIds(1);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(0);
+    assertThat(createStatus().findUnsafeStopReason(0).orElseThrow())
+        .contains("cut links", "shards [0]");
+  }
+
+  @Test
+  void refusesReplicaWhoseFollowersDoNotReachEachOther() {
+    getReplica(1).addSilentIds(2);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(0);
+  }
+
+  @Test
+  void refusesEachPossibleRelayOfTheLastMajority() {
+    nodes.get(0).addCutLinkNodeIds(1);
+    nodes.remove(2);
+
+    assertThat(listUnsafeNodeIds()).contains(0, 1, 3, 4, 5);
+  }
+
+  @Test
+  void judgesByTheLeadersVotersIfTheMapIsStale() {
+    IntStream.range(0, 3).forEach(nodeId -> nodes.get(nodeId).clearReplicas());
+    addReplicas(SHARD, List.of(1, 2, 3));
+    nodes.remove(2);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(1, 3);
+  }
+
+  @Test
+  void doesNotCountReplicaWithFullDisk() {
+    getReplica(2).setDiskSpace(DiskSpace.DISK_SPACE_EXHAUSTED);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(0, 1);
+  }
+
+  @Test
+  void doesNotCountReplicaThatIsSilentToTheLeader() {
+    getReplica(0).addSilentIds(2);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(0, 1);
+    assertThat(createStatus().getNode(2).state()).isEqualTo(NodeState.PARTITIONED);
+    assertThat(createStatus().problems()).singleElement().asString().contains("Node 2", "firewall");
+  }
+
+  @Test
+  void doesNotCountReplicaThatHearsNoLeader() {
+    getReplica(2).addSilentIds(0);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(0, 1);
+    assertThat(createStatus().getNode(2).state()).isEqualTo(NodeState.PARTITIONED);
+  }
+
+  @Test
+  void doesNotCountFollowersOfLeaderThatDoesNotAnswer() {
+    nodes.remove(0);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void refusesEachStopWithoutMetadataLeader() {
+    getReplica(3).setServing(false);
+
+    assertThat(listUnsafeNodeIds()).hasSize(NODE_COUNT);
+  }
+
+  @Test
+  void namesNodeThatDoesNotReachTheMetadataLeader() {
+    nodes.get(1).setMetadataLeaderSilent(true);
+
+    assertThat(createStatus().getNode(1).state()).isEqualTo(NodeState.PARTITIONED);
+  }
+
+  /** The first of voterIds leads. */
+  private void addReplicas(int group, List<Integer> voterIds) {
+    for (int nodeId : voterIds) {
+      nodes
+          .get(nodeId)
+          .addReplicasBuilder()
+          .setGroup(group)
+          .setLeaderId(voterIds.getFirst())
+          .setServing(nodeId == voterIds.getFirst())
+          .addAllVoterIds(voterIds);
+    }
+  }
+
+  private ReplicaStatus.Builder getReplica(int nodeId) {
+    return nodes.get(nodeId).getReplicasBuilder(0);
+  }
+
+  private ClusterStatus createStatus() {
+    return ClusterStatus.create(
+        map.build(), Maps.transformValues(nodes, NodeStatus.Builder::build));
+  }
+
+  private List<Integer> listUnsafeNodeIds() {
+    ClusterStatus status = createStatus();
+    return IntStream.range(0, NODE_COUNT)
+        .filter(nodeId -> status.findUnsafeStopReason(nodeId).isPresent())
+        .boxed()
+        .toList();
+  }
+}

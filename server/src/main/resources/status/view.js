@@ -134,7 +134,10 @@ function renderHealth(cluster, refusedFraction) {
       : affectedNodes.map((node) => `Node ${node.nodeId} is ${node.state}.`)),
     ...(refusing ? [`${Math.round(100 * refusedFraction)}% of the requests are refused.`] : []),
   ];
-  const failed = restoring || refusedFraction >= FAILED_REFUSED_FRACTION || groups.some((group) => !group.leader);
+  const failed =
+    restoring ||
+    refusedFraction >= FAILED_REFUSED_FRACTION ||
+    groups.some((group) => !group.leader);
   if (failed) showHealth("failed", sentences.join(" "));
   else if (affectedNodes.length > 0 || refusing) showHealth("degraded", sentences.join(" "));
   else showHealth("healthy", `${sentences[0]} All nodes are up.`);

@@ -10,7 +10,14 @@ import {
   UnknownOutcomeError,
 } from "../clients/typescript/src/index.js";
 import { hashIdPrefix } from "../clients/typescript/src/ids.js";
-import { createClient, createKey, restartNodes, signalNode, waitUntil } from "./cluster.js";
+import {
+  createClient,
+  createKey,
+  fetchText,
+  restartNodes,
+  signalNode,
+  waitUntil,
+} from "./cluster.js";
 
 type Fault = (send: () => Promise<Response>, signal: AbortSignal) => Promise<Response>;
 
@@ -33,10 +40,15 @@ const replaceReply: Fault = async (send) => {
   await (await send()).text();
   return new Response("<h1>Too Many Requests</h1>", { status: 429 });
 };
-const createRefusal =
-  (status: number, error: string): Fault =>
+const { cluster_id: clusterId } = JSON.parse(await fetchText(0, "/v1/cluster")) as {
+  cluster_id: string;
+};
+const createNodeReply =
+  (status: number, body: object): Fault =>
   () =>
-    Promise.resolve(Response.json({ error, message: "injected" }, { status }));
+    Promise.resolve(Response.json(body, { status, headers: { "cedartx-cluster-id": clusterId } }));
+const createRefusal = (status: number, error: string) =>
+  createNodeReply(status, { error, message: "injected" });
 
 /** Applies one fault to each send of a commit, and the last one to all further sends. */
 function createFaultyClient(faults: Fault[], options: Partial<ClientOptions> = {}) {
@@ -69,6 +81,35 @@ for (const [name, fault] of Object.entries({ loseReply, withholdReply, replaceRe
     assert.equal(await readCounter(key), 1);
   });
 }
+
+test("a proxy's reply leaves a commit in doubt, whatever its form", async () => {
+  const replies: [number, object][] = [
+    [408, { error: "Request Timeout", message: "upstream timed out" }],
+    [429, { error: "OVERLOADED", message: "retry budget exhausted" }],
+    [503, { error: "UNAVAILABLE", message: "upstream connection reset" }],
+    [200, { status: "maintenance" }],
+    [409, { status: "ABORTED", reason: "CONFLICT" }],
+  ];
+  await Promise.all(
+    replies.map(async ([status, body]) => {
+      let sendCount = 0;
+      const { faultyClient } = createFaultyClient(
+        [
+          () => {
+            sendCount++;
+            return Promise.resolve(Response.json(body, { status }));
+          },
+        ],
+        { timeoutMillis: 5000 },
+      );
+      await assert.rejects(
+        faultyClient.commit(generateId(), createSteps(createKey())),
+        UnknownOutcomeError,
+      );
+      assert.ok(sendCount > 1);
+    }),
+  );
+});
 
 test("after a commit names a hot counter, an add to it determines the home", async () => {
   const [first, hot] = [{ partition: "first" }, { partition: "hot" }];
@@ -136,8 +177,7 @@ test("OVERLOADED is retried twice, or without limit while the outcome is unknown
 });
 
 test("at the deadline, only a commit with an unanswered send has an unknown outcome", async () => {
-  const unknown: Fault = () =>
-    Promise.resolve(Response.json({ status: "UNKNOWN" }, { status: 503 }));
+  const unknown = createNodeReply(503, { status: "UNKNOWN" });
   const commitWith = (fault: Fault) =>
     createFaultyClient([fault], { timeoutMillis: 1500 }).faultyClient.commit(
       generateId(),

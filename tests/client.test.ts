@@ -276,6 +276,36 @@ test("invalid input and credentials are refused with their cause", async () => {
   assert.equal(await readValue(key), undefined);
 });
 
+test("text with an unpaired surrogate is refused, and so is an ID that a path cannot hold", async () => {
+  const { partition } = createKey();
+  const expectedError = { code: "INVALID_ARGUMENT", message: /not valid Unicode/ };
+  await assert.rejects(client.scan(partition, { prefix: "\ud83d" }), expectedError);
+  await assert.rejects(client.scan(`${partition}\ud83d`), expectedError);
+  await assert.rejects(client.getStatus("save-\ud83d"), expectedError);
+  const value = `${"\0".repeat(1 << 20)}\ud83d`;
+  await assert.rejects(
+    createClient().commit(generateId(), [{ op: "append", partition, value }]),
+    expectedError,
+  );
+  for (const id of ["a\nb", "a\x7f", "a/../b", "a/.."])
+    await assert.rejects(client.getStatus(id), { code: "INVALID_ARGUMENT" });
+  await assert.rejects(client.getStatus("x".repeat(10_000)), { code: "LIMIT_EXCEEDED" });
+  for (const suffix of ["..b", "a/./b", "a//b", "\u0085", "\\"])
+    assert.equal((await client.getStatus(partition + suffix)).status, "ABORTED");
+});
+
+test("a value of 8 MiB of zero bytes commits, and a body above the limit is refused", async () => {
+  const [key, largeClient] = [createKey(), createClient({ timeoutMillis: 60_000 })];
+  await largeClient.run((transaction) => {
+    transaction.put(key, new Uint8Array(8 << 20), "absent");
+  });
+  const step: Step = { op: "append", ...key, value: "x".repeat(8 << 20) };
+  await assert.rejects(largeClient.commit(generateId(), Array<Step>(7).fill(step)), {
+    code: "LIMIT_EXCEEDED",
+  });
+  await largeClient.commit(generateId(), [{ op: "delete", ...key, expected_version: "any" }]);
+});
+
 test("docs/openapi.yaml is valid and describes the exchanges of the tests above", async () => {
   assert.deepEqual(await new Validator().validate("docs/openapi.yaml"), { valid: true });
   exchanges.push([

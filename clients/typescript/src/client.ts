@@ -27,6 +27,7 @@ import type {
 } from "./types.js";
 
 const INITIAL_RERUN_BACKOFF_MILLIS = 2;
+const MAX_ID_BYTES = 128;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 export interface ClientOptions {
@@ -256,9 +257,22 @@ function parseOrigin(endpoint: string, hasToken: boolean): string {
   return url.origin;
 }
 
+/** A node refuses a malformed path without naming its cluster, which would leave a commit in doubt. */
 function formatPath(id: string): string {
+  const sizeBytes = Buffer.byteLength(id);
+  if (sizeBytes > MAX_ID_BYTES) {
+    throw new RefusalError(
+      "LIMIT_EXCEEDED",
+      `transaction ID size in bytes is ${sizeBytes}; the limit is ${MAX_ID_BYTES}`,
+    );
+  }
+  if (/\p{Surrogate}/u.test(id))
+    throw new RefusalError("INVALID_ARGUMENT", `id=${JSON.stringify(id)} is not valid Unicode`);
   // URL parsing removes a dot segment, which would select another route.
-  if (/^\.{0,2}$/.test(id))
-    throw new RefusalError("INVALID_ARGUMENT", `id="${id}" is not a valid path segment`);
+  if (/^\.?$|(^|\/)\.\.(\/|$)|[^ -~\u{80}-\u{10ffff}]/u.test(id))
+    throw new RefusalError(
+      "INVALID_ARGUMENT",
+      `id=${JSON.stringify(id)} is not a valid path segment`,
+    );
   return `/v1/transactions/${encodeURIComponent(id)}`;
 }

@@ -1,8 +1,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { drawDelayMillis } from "./backoff.js";
 import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
-import type { Endpoint } from "./endpoint.js";
+import type { Endpoint, HttpReply } from "./endpoint.js";
 import { convertToUnknownOutcome, RefusalError } from "./errors.js";
+import { formatBody } from "./request-body.js";
 
 const INITIAL_BACKOFF_MILLIS = 25;
 const AVAILABILITY_POLL_MILLIS = 10;
@@ -12,10 +13,13 @@ const MAX_SERVER_TIMEOUT_MILLIS = 60_000;
 const MAX_OVERLOAD_RETRY_COUNT = 2;
 const MAX_RESEND_BUDGET = 100;
 const RESEND_BUDGET_PER_COMPLETION = 0.1;
-const TRANSFER_BYTES_PER_MILLI = 10_000;
+/** fetch reports no upload progress, so large bodies are allowed to travel at 1 MB/s together. */
+const TRANSFER_BYTES_PER_MILLI = 1000;
+const MIN_LARGE_BODY_BYTES = 64 << 10;
 const MAX_REPORTED_FAILURE_COUNT = 3;
 const MAX_QUOTED_LENGTH = 200;
 const WRONG_CLUSTER_STATUS = 412;
+const ANSWER_STATUSES: unknown[] = ["COMMITTED", "ABORTED", "OPEN", "NOT_FOUND"];
 
 export interface Request {
   method: "GET" | "POST" | "PUT";
@@ -43,6 +47,8 @@ export class Dispatcher {
   #nextEndpointIndex = 0;
   #outstandingCount = 0;
   #resendBudget = MAX_RESEND_BUDGET;
+  /** The size of the large bodies of all unanswered sends, which share the link. */
+  #uploadBytes = 0;
 
   constructor(endpoints: readonly Endpoint[], binding: ClusterBinding, options: DispatcherOptions) {
     this.#endpoints = endpoints;
@@ -77,7 +83,7 @@ export class Dispatcher {
     const deadlineMillis = performance.now() + timeoutMillis;
     const marginMillis = Math.min(MAX_REPLY_MARGIN_MILLIS, timeoutMillis / 5);
     // Serialized once: every send must carry the same steps, even if the caller changes its objects.
-    const body = request.body && JSON.stringify(request.body, formatBigInt);
+    const body = request.body && formatBody(request.body);
     const denyingEndpoints = new Set<Endpoint>();
     let inDoubtId: string | undefined;
     let overloadCount = 0;
@@ -156,34 +162,45 @@ export class Dispatcher {
       Math.min(MAX_SERVER_TIMEOUT_MILLIS, Math.floor(remainingMillis - marginMillis)),
     );
     const query = new URLSearchParams({ ...request.query, timeout_millis: String(serverMillis) });
-    // A node that answers probes may still have lost the request, or be cut off from its peers.
-    const resendDelayMillis =
-      Math.max(this.#options.timeoutMillis / 3, MIN_RESEND_DELAY_MILLIS) +
-      (body?.length ?? 0) / TRANSFER_BYTES_PER_MILLI;
-    const controller = new AbortController();
-    const deadlineTimer = setTimeout(() => {
-      controller.abort();
-    }, remainingMillis);
-    const resendTimer = setTimeout(() => {
-      const hasTime = deadlineMillis - performance.now() >= resendDelayMillis / 2;
-      if (hasTime && this.#acquireResend()) controller.abort();
-    }, resendDelayMillis);
     const headers = {
       ...this.#options.headers,
       [CLUSTER_ID_HEADER]: this.#binding.tryBind() ?? "",
     };
+    const controller = new AbortController();
+    const deadlineTimer = setTimeout(() => {
+      controller.abort();
+    }, remainingMillis);
+    const bodyBytes = Buffer.byteLength(body ?? "");
+    const largeBodyBytes = bodyBytes >= MIN_LARGE_BODY_BYTES ? bodyBytes : 0;
+    this.#uploadBytes += largeBodyBytes;
+    // A node that answers probes may still have lost the request, or be cut off from its peers.
+    const resendDelayMillis = Math.max(this.#options.timeoutMillis / 3, MIN_RESEND_DELAY_MILLIS);
+    const abortForResend = () => {
+      const hasTime = deadlineMillis - performance.now() >= resendDelayMillis / 2;
+      if (hasTime && this.#acquireResend()) controller.abort();
+    };
+    let resendTimer = setTimeout(() => {
+      const transferMillis = largeBodyBytes && this.#uploadBytes / TRANSFER_BYTES_PER_MILLI;
+      resendTimer = setTimeout(abortForResend, transferMillis);
+    }, resendDelayMillis);
     const response = await endpoint.sendRequest(
       `${request.path}?${query.toString()}`,
       { method: request.method, headers, body },
       controller,
+      () => {
+        clearTimeout(resendTimer);
+        resendTimer = setTimeout(abortForResend, resendDelayMillis);
+      },
     );
     clearTimeout(deadlineTimer);
     clearTimeout(resendTimer);
-    if (response?.code === WRONG_CLUSTER_STATUS && endpoint.clusterError)
-      return { refusal: endpoint.clusterError, inDoubt: false };
-    return response
-      ? classifyResponse(response.code, response.text)
-      : { refusal: this.#createUnavailableError(), inDoubt: true };
+    this.#uploadBytes -= largeBodyBytes;
+    if (!response) return { refusal: this.#createUnavailableError(), inDoubt: true };
+    // Only a node's reply proves anything, and a proxy's may have the same form.
+    if (response.clusterId === headers[CLUSTER_ID_HEADER]) return classifyResponse(response);
+    return response.clusterId !== null && endpoint.clusterError
+      ? { refusal: endpoint.clusterError, inDoubt: response.code !== WRONG_CLUSTER_STATUS }
+      : createUnansweredResult(response);
   }
 
   #acquireResend(): boolean {
@@ -209,25 +226,20 @@ export class Dispatcher {
   }
 }
 
-function formatBigInt(name: string, value: unknown): unknown {
-  if (typeof value === "number" && !Number.isSafeInteger(value)) {
-    throw new RefusalError(
-      "INVALID_ARGUMENT",
-      `${name}=${value} is not a safe integer; pass a bigint`,
-    );
-  }
-  return typeof value === "bigint" ? value.toString() : value;
-}
-
-/** Only a reply of a node proves anything. A proxy's error page leaves the send in doubt. */
-function classifyResponse(code: number, text: string): SendResult {
+function classifyResponse(response: HttpReply): SendResult {
+  const { code, text } = response;
   const reply = parseObject(text);
   if (typeof reply.error === "string" && typeof reply.message === "string") {
     const refusal = new RefusalError(reply.error, reply.message);
     return { refusal, inDoubt: code >= 500 && !["UNAVAILABLE", "DISK_FULL"].includes(reply.error) };
   }
-  const hasAnswer = "status" in reply || "digests" in reply || "records" in reply;
+  const hasAnswer =
+    ANSWER_STATUSES.includes(reply.status) || "digests" in reply || "records" in reply;
   if ((code === 200 || code === 409) && hasAnswer) return { answer: reply };
+  return createUnansweredResult(response);
+}
+
+function createUnansweredResult({ code, text }: HttpReply): SendResult {
   return {
     refusal: new RefusalError(
       "UNAVAILABLE",

@@ -6,6 +6,13 @@ const PROBE_INTERVAL_MILLIS = 200;
 export const PROBE_TIMEOUT_MILLIS = 600;
 const CONNECT_TIMEOUT_MILLIS = 5000;
 
+export interface HttpReply {
+  code: number;
+  text: string;
+  /** Null if the reply does not come from a node that belongs to a cluster. */
+  clusterId: string | null;
+}
+
 /**
  * One node and its failure detection. A node that has an outstanding request and sends nothing gets a probe. Only
  * if that also goes unanswered do its requests move, so a slow cluster receives no duplicates.
@@ -32,19 +39,23 @@ export class Endpoint {
     this.#binding = binding;
   }
 
-  /** Returns the status code and body, or undefined if the node fails or controller aborts. */
+  /**
+   * Returns the reply, or undefined if the connection fails or controller aborts. Calls onProgress
+   * for each part of a node's reply.
+   */
   async sendRequest(
     path: string,
     init: RequestInit,
     controller: AbortController,
-  ): Promise<{ code: number; text: string } | undefined> {
+    onProgress: () => void,
+  ): Promise<HttpReply | undefined> {
     const livenessCheck = setInterval(() => {
       if (performance.now() - this.#lastResponseMillis >= PROBE_INTERVAL_MILLIS)
         void this.sendProbe();
     }, PROBE_INTERVAL_MILLIS);
     this.#sends.add(controller);
     try {
-      return await this.#fetchText(path, { ...init, signal: controller.signal });
+      return await this.#fetchText(path, init, controller.signal, onProgress);
     } catch (error) {
       if (!controller.signal.aborted) this.#recordFailure(error);
       return undefined;
@@ -65,10 +76,13 @@ export class Endpoint {
 
   async #checkLiveness(): Promise<void> {
     const startMillis = performance.now();
+    const controller = new AbortController();
+    const timeoutMillis = this.available ? PROBE_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS;
+    const timer = setTimeout(() => {
+      controller.abort(new Error(`no response within ${timeoutMillis} ms`));
+    }, timeoutMillis).unref();
     try {
-      await this.#fetchText("/livez", {
-        signal: AbortSignal.timeout(this.available ? PROBE_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS),
-      });
+      await this.#fetchText("/livez", {}, controller.signal, () => undefined);
     } catch (error) {
       // After a pause of this process, responses may be waiting unread: silence then proves nothing.
       const paused =
@@ -80,22 +94,38 @@ export class Endpoint {
           send.abort();
         });
       }
+    } finally {
+      clearTimeout(timer);
     }
   }
 
-  async #fetchText(path: string, init: RequestInit): Promise<{ code: number; text: string }> {
-    const response = await this.#fetch(this.#origin + path, { ...init, redirect: "error" });
-    const text = await response.text();
-    this.#recordClusterId(response.headers.get(CLUSTER_ID_HEADER));
+  async #fetchText(
+    path: string,
+    init: RequestInit,
+    signal: AbortSignal,
+    onProgress: () => void,
+  ): Promise<HttpReply> {
+    const response = await this.#fetch(this.#origin + path, {
+      ...init,
+      signal,
+      redirect: "manual",
+    });
+    const clusterId = response.headers.get(CLUSTER_ID_HEADER);
+    const text = await readBody(response, signal, () => {
+      if (clusterId === null) return;
+      this.#lastResponseMillis = performance.now();
+      onProgress();
+    });
+    this.#recordClusterId(clusterId);
     this.slow = response.headers.has(SLOW_RESOURCE_HEADER);
-    this.#lastResponseMillis = performance.now();
-    return { code: response.status, text };
+    return { code: response.status, text, clusterId };
   }
 
   #recordClusterId(clusterId: string | null): void {
     this.#binding.recordProbeEnd(this.#origin);
     if (clusterId === null) {
-      this.lastFailure = `${this.#origin} sent no ${CLUSTER_ID_HEADER} header; it is starting, or is not a node of this release`;
+      this.lastFailure = `${this.#origin} sent no ${CLUSTER_ID_HEADER} header; it is a proxy, a starting node or a node of another release`;
+      this.available = false;
       return;
     }
     this.clusterError = this.#binding.recordClusterId(this.#origin, clusterId);
@@ -109,4 +139,33 @@ export class Endpoint {
     this.available = false;
     this.lastFailure = `${this.#origin}: ${String(cause)}`;
   }
+}
+
+/**
+ * Reads the body until signal aborts, and calls onProgress at its start and for each chunk. It observes signal itself,
+ * because fetch can lose its link to signal in a garbage collection once the headers have arrived.
+ */
+async function readBody(
+  response: Response,
+  signal: AbortSignal,
+  onProgress: () => void,
+): Promise<string> {
+  onProgress();
+  const reader = (response.body as ReadableStream<Uint8Array> | null)?.getReader();
+  if (!reader) return "";
+  const cancelBody = () => void reader.cancel().catch(() => undefined);
+  if (signal.aborted) cancelBody();
+  signal.addEventListener("abort", cancelBody);
+  const chunks: Uint8Array[] = [];
+  try {
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      chunks.push(chunk.value);
+      onProgress();
+    }
+  } finally {
+    signal.removeEventListener("abort", cancelBody);
+  }
+  // A cancelled body ends like a complete one.
+  signal.throwIfAborted();
+  return Buffer.concat(chunks).toString();
 }

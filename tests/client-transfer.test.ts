@@ -1,0 +1,70 @@
+// Slow and stalled transfers, against a scripted node.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { CedartxClient, generateId } from "../clients/typescript/src/index.js";
+
+const KEYS = [{ partition: "note/7" }];
+const READ_RESULT = { snapshot: "1", records: [] };
+
+/** Returns the endpoints of a node that passes each request but a probe to listener. */
+async function startNode(context: TestContext, listener: RequestListener): Promise<string[]> {
+  const server = createServer((request, response) => {
+    response.setHeader("cedartx-cluster-id", "test");
+    if (request.url === "/livez") response.end();
+    else listener(request, response);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => {
+    server.close().closeAllConnections();
+  });
+  return [`127.0.0.1:${(server.address() as AddressInfo).port}`];
+}
+
+test("a reply that stalls is abandoned, even if fetch ignores the signal", async (context) => {
+  let sendCount = 0;
+  const endpoints = await startNode(context, (_, response) => {
+    if (++sendCount === 1) response.write("{");
+    else response.end(JSON.stringify(READ_RESULT));
+  });
+  const client = new CedartxClient({
+    endpoints,
+    fetch: (url, request) => fetch(url, { ...request, signal: null }),
+  });
+  const result = await Promise.race([client.read(KEYS), sleep(30_000, "pending", { ref: false })]);
+  assert.deepEqual(result, READ_RESULT);
+});
+
+test("a reply that arrives for over a third of the timeout is not requested again", async (context) => {
+  let sendCount = 0;
+  const endpoints = await startNode(context, (_, response) => {
+    sendCount++;
+    const interval = setInterval(() => response.write(" "), 50);
+    const timer = setTimeout(() => {
+      clearInterval(interval);
+      response.end(JSON.stringify(READ_RESULT));
+    }, 4500);
+    response.on("close", () => {
+      clearInterval(interval);
+      clearTimeout(timer);
+    });
+  });
+  assert.deepEqual(await new CedartxClient({ endpoints }).read(KEYS), READ_RESULT);
+  assert.equal(sendCount, 1);
+});
+
+test("a commit of 8 MiB that takes 5 s to arrive is sent once", async (context) => {
+  let sendCount = 0;
+  const endpoints = await startNode(context, (request, response) => {
+    sendCount++;
+    request.resume();
+    setTimeout(() => response.end('{"status": "COMMITTED", "commit_timestamp": "1"}'), 5000);
+  });
+  await new CedartxClient({ endpoints }).commit(generateId(), [
+    { op: "append", partition: "note/7", value: "x".repeat(8 << 20) },
+  ]);
+  assert.equal(sendCount, 1);
+});

@@ -70,6 +70,10 @@ public final class RequestValidator {
     for (int index = 0; index < request.getRead().getKeysCount(); index++) {
       getEncodedLength("keys", index, request.getRead().getKeys(index));
     }
+    if (request.hasScan()) {
+      checkUnicode("partition", request.getScan().getPartition());
+      checkUnicode("prefix", request.getScan().getPrefix());
+    }
     checkEncodedSteps(0, request.getCommit().getStepsList());
     return new RequestView().wrap(request);
   }
@@ -268,6 +272,11 @@ public final class RequestValidator {
     } catch (InvalidRequestException exception) {
       throw exception.prependPath(listName, index);
     }
+  }
+
+  /** Throws {@link InvalidRequestException} if text has an unpaired surrogate. */
+  public static void checkUnicode(String name, String text) {
+    getEncodedLength(name, text);
   }
 
   /** Protobuf encodes an unpaired surrogate as "?", which would make distinct keys collide. */

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.api.proto.Version;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -136,6 +137,16 @@ class RequestValidatorTest {
         arguments("snapshot is -1", createScan(buildScan().setSnapshot(-1))),
         arguments("partition is required", createScan(ScanRequest.newBuilder())),
         arguments("prefix is not valid Unicode", createScan(buildScan().setPrefix("\udc00"))));
+  }
+
+  @Test
+  void refusesToSerializeScanWithUnpairedSurrogate() {
+    assertThatThrownBy(
+            () -> RequestValidator.serializeRequest(createScan(buildScan().setPrefix("\ud83d"))))
+        .hasMessageContaining("prefix is not valid Unicode");
+    assertThatThrownBy(
+            () -> RequestValidator.serializeRequest(createScan(buildScan().setPartition("\ud83d"))))
+        .hasMessageContaining("partition is not valid Unicode");
   }
 
   static Stream<Arguments> listOversizedRequests() {

@@ -45,6 +45,12 @@ class TransactionIdsTest {
   }
 
   @Test
+  void refusesUnpairedSurrogate() {
+    assertThatThrownBy(() -> TransactionIds.parseId("save-\ud83d"))
+        .hasMessageContaining("transaction ID is not valid Unicode");
+  }
+
+  @Test
   void ordersIdsAsUnsignedNumbers() {
     assertThat(
             TransactionIds.ORDER.compare(

@@ -79,6 +79,12 @@ class TransactionTest {
   }
 
   @Test
+  void refusesStepWhoseItemAScanWouldAlter() {
+    assertThatThrownBy(() -> client.begin().add(Steps.key("note/1", "\ud83d"), 1))
+        .hasMessageContaining("item is not valid Unicode");
+  }
+
+  @Test
   void readsAndScansOwnWrites() {
     Transaction transaction = client.begin();
     transaction.delete(NOTE, Versions.ANY);

@@ -6,6 +6,7 @@ import static io.cedarleaf.tx.cli.backup.BackupFixture.runOn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.cli.backup.BackupFixture.Result;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
@@ -19,6 +20,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -139,6 +141,28 @@ class ImportExportTest {
     Path file = writeFile("{'partition':'p','value':'x'}\n\n" + line + "\n");
 
     runCommand("import", "--dry-run", file).assertFailure(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-16LE, 3dd8",
+    "UTF-16BE, dc00",
+    "UTF-8, c0af",
+    "UTF-8, eda0bdedb880",
+    "UTF-8, e9",
+    "UTF-32BE, 00110000"
+  })
+  void refusesMalformedText(Charset charset, String malformedHex) throws IOException {
+    String validLine = "{\"partition\":\"p\",\"value\":\"x\"}\n";
+    byte[] content =
+        Bytes.concat(
+            ("\uFEFF" + validLine.repeat(2) + "{\"partition\":\"p\",\"value\":\"")
+                .getBytes(charset),
+            HexFormat.of().parseHex(malformedHex),
+            ("100 mg\"}\n" + validLine).getBytes(charset));
+
+    runCommand("import", "--dry-run", Files.write(directory.resolve("malformed"), content))
+        .assertFailure("line 3 is not valid JSON in UTF-8 or UTF-16: it has a zero byte, or text");
   }
 
   @Test

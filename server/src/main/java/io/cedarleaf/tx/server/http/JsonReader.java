@@ -44,7 +44,8 @@ final class JsonReader {
 
   static <T> T readDocument(byte[] body, Function<JsonReader, T> valueReader) {
     // Jackson accepts some malformed sequences, which would change a key or value silently.
-    if (!Utf8.isWellFormed(body)) {
+    // It also takes a zero among the first two bytes for UTF-16, and replaces what is malformed.
+    if (!Utf8.isWellFormed(body) || (body.length >= 2 && (body[0] == 0 || body[1] == 0))) {
       throw createInvalid(
           "body is not valid UTF-8; send JSON in UTF-8, and binary values as value_base64");
     }

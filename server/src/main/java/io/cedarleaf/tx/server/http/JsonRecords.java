@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +44,8 @@ public final class JsonRecords implements AutoCloseable {
   private boolean valueIsNumber;
 
   /** Jackson detects the encoding, and allows any whitespace between and inside records. */
-  public JsonRecords(InputStream input) {
-    parser = new JsonFactory().createParser(ObjectReadContext.empty(), input);
+  public JsonRecords(InputStream input) throws IOException {
+    parser = new JsonFactory().createParser(ObjectReadContext.empty(), JsonInput.openReader(input));
     reader = new JsonReader(parser, "the record");
   }
 
@@ -72,10 +73,10 @@ public final class JsonRecords implements AutoCloseable {
     } catch (JacksonException exception) {
       // A truncated record fails on the line after it.
       throw createInvalid(
-          "line %d is not valid JSON in UTF-8: %s"
+          "line %d is not valid JSON in UTF-8 or UTF-16: %s"
               .formatted(
                   number != 0 ? number : parser.currentLocation().getLineNr(),
-                  JsonReader.describeCause(exception)));
+                  JsonInput.describeCause(exception)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.http;
 
 import static io.cedarleaf.tx.server.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,6 +116,14 @@ class HttpRefusalTest {
   void refusesOtherEncodings() throws IOException {
     assertRefused(
         fixture.sendRequest("POST /v1/scan", "{\"partition\": \"é\"}".getBytes(ISO_8859_1)),
+        400,
+        "INVALID_ARGUMENT",
+        "body is not valid UTF-8");
+    // These bytes are also valid UTF-8.
+    byte[] unpairedSurrogate = "{\"partition\": \"a\u0080\"}".getBytes(UTF_16LE);
+    unpairedSurrogate[31] = (byte) 0xD8;
+    assertRefused(
+        fixture.sendRequest("POST /v1/scan", unpairedSurrogate),
         400,
         "INVALID_ARGUMENT",
         "body is not valid UTF-8");

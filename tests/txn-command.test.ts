@@ -1,8 +1,12 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { cp, mkdir, mkdtemp, readdir, realpath, rm, symlink } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { AbortedError, generateId, type Step } from "../clients/typescript/src/index.js";
 import { createClient, createKey, endpoints, fetchText, waitUntil } from "./cluster.js";
+import { runCommand } from "./commands.js";
 
 const client = createClient();
 
@@ -81,4 +85,22 @@ test("cedartx txn explains each outcome, and the metrics count each abort reason
   ]) {
     assert.match(metrics, new RegExp(`^cedartx_aborts_total{reason="${reason}"} [1-9]`, "m"));
   }
+});
+
+test("a command that has committed exits with 0 although it cannot write a file of over 4 MiB", async (context) => {
+  // A new installation, so that nothing that an earlier command has written is reused.
+  const root = await mkdtemp(join(tmpdir(), "cedartx-test-"));
+  context.after(() => rm(root, { recursive: true }));
+  await cp("bin", join(root, "bin"), { recursive: true });
+  await mkdir(join(root, "lib"));
+  const buildDirectory = await realpath(".build/current");
+  for (const name of await readdir(buildDirectory)) {
+    if (name.endsWith(".jar")) await symlink(join(buildDirectory, name), join(root, "lib", name));
+  }
+  const script =
+    'ulimit -f 4096; exec "$2"/bin/cedartx add "$0" --delta=1 --timeout=60s --endpoints="$1"';
+  assert.match(
+    await runCommand("bash", "-c", script, createKey().partition, endpoints.join(), root),
+    /^COMMITTED /m,
+  );
 });

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.cli.backup.ExportCommand;
 import io.cedarleaf.tx.cli.backup.ImportCommand;
 import io.cedarleaf.tx.cli.backup.RestoreCommand;
 import io.cedarleaf.tx.cli.backup.RetentionCommand;
+import io.cedarleaf.tx.cli.data.DataCommand;
 import io.cedarleaf.tx.cli.data.GetCommand;
 import io.cedarleaf.tx.cli.data.ScanCommand;
 import io.cedarleaf.tx.cli.data.TransactionCommand;
@@ -105,9 +106,24 @@ public final class Main {
     subcommands.forEach(commandLine::addSubcommand);
     return commandLine
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(Main::executeCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  /** picocli takes a key such as -h for a help option, ignores the other arguments and succeeds. */
+  private static int executeCommand(ParseResult result) {
+    CommandLine command = result.asCommandLineList().getLast();
+    if (command.getCommand() instanceof DataCommand
+        && (command.isUsageHelpRequested() || command.isVersionHelpRequested())
+        && result.originalArgs().size() > 2) {
+      throw new ParameterException(
+          command,
+          "-h, --help, -V and --version take no other arguments; put -- before a key that starts with '-'");
+    }
+    return new CommandLine.RunLast().execute(result);
   }
 
   private static int reportUsageError(ParameterException exception, String[] arguments) {

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Sends one request, prints the response and derives the exit code from it. */
-abstract class DataCommand implements Callable<Integer> {
+public abstract class DataCommand implements Callable<Integer> {
   static final int EXIT_CODE_UNKNOWN = 3;
 
   /** Unlike a failure, this does not mean that the transaction never applied. */
@@ -55,18 +56,25 @@ abstract class DataCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    Request request = Request.getDefaultInstance();
-    Response response;
     try (var client = CedartxClient.connect(endpoints.createClientOptions())) {
-      checkArguments();
-      request = buildRequest(client).setTimeoutMillis((int) timeout.toMillis()).build();
-      response = executeRequest(client, request);
-      processResponse(response);
-    } catch (InvalidRequestException exception) {
-      response = Response.newBuilder().setRefusal(exception.toRefusal()).build();
+      Request request = Request.getDefaultInstance();
+      try {
+        checkArguments();
+        request = buildRequest(client).setTimeoutMillis((int) timeout.toMillis()).build();
+        if (request.hasCommit() || request.hasGetStatus() || request.hasAbort()) {
+          return decideOutcome(client, request);
+        }
+        Response response =
+            request.hasScan()
+                ? scanPastEmptyPages(client, request.toBuilder())
+                : client.execute(request).join();
+        processResponse(response);
+        return reportResponse(request, response);
+      } catch (InvalidRequestException exception) {
+        return reportResponse(
+            request, Response.newBuilder().setRefusal(exception.toRefusal()).build());
+      }
     }
-    printResponse(request, response);
-    return getExitCode(request, response);
   }
 
   /** Reads a file, or standard input for "-". */
@@ -103,21 +111,51 @@ abstract class DataCommand implements Callable<Integer> {
     }
   }
 
-  /** An interrupted commit has an unknown outcome too, and its ID must not be lost. */
-  private Response executeRequest(CedartxClient client, Request request) {
-    if (request.hasScan()) {
-      return scanPastEmptyPages(client, request.toBuilder());
-    }
-    if (!request.hasCommit()) {
-      return client.execute(request).join();
-    }
-    var shutdownHook = new Thread(() -> printUnknownAdvice(request));
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  /**
+   * From the send until the outcome has been printed, an interrupt or a failure of this process is
+   * an unknown outcome, whose ID must not be lost.
+   */
+  private int decideOutcome(CedartxClient client, Request request) {
+    var reported = new AtomicBoolean();
+    Runnable reportUnknown =
+        () -> {
+          if (!reported.get()) {
+            printUnknownAdvice(request);
+            reported.set(true);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(reportUnknown));
     try {
-      return client.execute(request).join();
-    } finally {
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      int exitCode = reportResponse(request, client.execute(request).join());
+      reported.set(true);
+      return exitCode;
+    } catch (RuntimeException | VirtualMachineError | LinkageError failure) {
+      output.getErr().println("error: " + failure);
+      reportUnknown.run();
+      return EXIT_CODE_UNKNOWN;
     }
+  }
+
+  /** Prints response, and returns the exit code. */
+  private int reportResponse(Request request, Response response) {
+    printResponse(request, response);
+    int exitCode = getExitCode(request, response);
+    // The writer wraps System.out, which records an error instead of throwing it.
+    if (!output.getOut().checkError() && !System.out.checkError()) {
+      return exitCode;
+    }
+    output.getErr().println("error: cannot write to standard output");
+    if (request.hasCommit() || request.hasAbort()) {
+      // The exit code is the outcome. Another one would invite a second commit.
+      if (response.hasOutcome()) {
+        output.getErr().println(TextResponses.formatOutcome(getId(request), response.getOutcome()));
+      }
+      return exitCode;
+    }
+    if (exitCode != ExitCode.OK) {
+      return exitCode;
+    }
+    return response.hasOutcome() ? EXIT_CODE_UNKNOWN : ExitCode.SOFTWARE;
   }
 
   /** A node ends a page after a bounded number of deleted items, even if it has no record yet. */

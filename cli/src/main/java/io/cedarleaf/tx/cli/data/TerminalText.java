@@ -2,12 +2,31 @@ package io.cedarleaf.tx.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Escapes stored text, which could otherwise control a terminal or forge lines of output. */
 final class TerminalText {
   private static final int MAX_PRINTABLE_ASCII = '~';
+
+  /** Unicode's Default_Ignorable_Code_Point outside the category Cf. The JDK lacks the property. */
+  private static final RangeSet<Integer> IGNORABLE_CODE_POINTS =
+      ImmutableRangeSet.copyOf(
+          List.of(
+              Range.singleton(0x034F),
+              Range.closed(0x115F, 0x1160),
+              Range.closed(0x17B4, 0x17B5),
+              Range.closed(0x180B, 0x180F),
+              Range.singleton(0x2065),
+              Range.singleton(0x3164),
+              Range.closed(0xFE00, 0xFE0F),
+              Range.singleton(0xFFA0),
+              Range.closed(0xFFF0, 0xFFF8),
+              Range.closed(0xE0000, 0xE0FFF)));
 
   private TerminalText() {}
 
@@ -29,14 +48,14 @@ final class TerminalText {
     return escapeCodePoints(json, codePoint -> codePoint > MAX_PRINTABLE_ASCII);
   }
 
-  private static boolean isInvisible(int codePoint) {
+  static boolean isInvisible(int codePoint) {
     return switch (Character.getType(codePoint)) {
       case Character.CONTROL,
           Character.FORMAT,
           Character.LINE_SEPARATOR,
           Character.PARAGRAPH_SEPARATOR ->
           true;
-      default -> false;
+      default -> codePoint > MAX_PRINTABLE_ASCII && IGNORABLE_CODE_POINTS.contains(codePoint);
     };
   }
 

@@ -63,7 +63,7 @@ final class TextResponses {
               .formatted(
                   staged.getStepIndex(),
                   JsonResponses.formatDigest(staged.getDigest()),
-                  formatKey(staged.getKey()),
+                  formatKey(staged.hasKey() ? staged.getKey() : staged.getStep().getKey()),
                   staged.hasStep() ? formatStep(staged.getStep()) : ""));
     }
     return text.toString();

@@ -12,8 +12,12 @@ import io.cedarleaf.tx.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +58,9 @@ class DataCommandTest {
     "delete p, 2, --expected-version",
     "put p --expected-version any, 2, --value",
     "txn --status, 2, ID",
+    "delete p -Vq9 --expected-version any, 2, -Vq9",
+    "delete p -V --expected-version any, 2, put -- before",
+    "add -h --delta 1, 2, put -- before",
     "txn t --status --abort, 2, mutually exclusive",
     "delete p --expected-version new, 1, --expected-version is \"new\"",
     "scan p --limit 10001, 1, limit is 10001; the limit is 10000",
@@ -110,6 +117,80 @@ class DataCommandTest {
     assertThat(json).matches("[ -~]+\n");
     assertThat(JsonMapper.shared().readTree(json).at("/records/0/value").asString().codePoints())
         .containsExactly(0x1b, 0x5b, 0x32, 0x4a, 0x9b, 0x7f, 0x202e, 0x0a, 0x22, 0x5c);
+  }
+
+  @Test
+  void escapesIgnorableCodePoints() {
+    assertThat(IntStream.of(0x034F, 0x115F, 0x180B, 0x3164, 0xFE0F, 0xFFA0, 0xE0100))
+        .allMatch(TerminalText::isInvisible);
+    assertThat("a\u00e9\u3131".codePoints()).noneMatch(TerminalText::isInvisible);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          get p           | read_result { snapshot: 5 }   | 1 | cannot write
+          txn t --status  | outcome { status: COMMITTED } | 3 | cannot write
+          add p --delta 1 | outcome { status: COMMITTED } | 0 | COMMITTED id=
+          add p --delta 1 | outcome { status: ABORTED }   | 1 | ABORTED id=
+          """)
+  void reportsUnwritableOutput(
+      String arguments, String response, int expectedExitCode, String expectedError)
+      throws IOException {
+    node.setResponse(response);
+    var out = new PrintWriter(Writer.nullWriter());
+    out.close();
+    Result result = runCommand(arguments, out);
+    assertThat(result.err()).contains(expectedError);
+    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+  }
+
+  @Test
+  void reportsFailureAfterCommitAsUnknownOutcome() throws IOException {
+    node.setResponse(COMMITTED);
+    var out =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void println(String line) {
+            throw new IllegalStateException("injected");
+          }
+        };
+    Result result = runCommand("add p --delta 1 --id " + ID, out);
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.err()).contains("injected", "--id " + ID);
+  }
+
+  @Test
+  void printsIdWhenInterruptedAfterReply() throws Exception {
+    // The output exceeds the capacity of the pipe, so the command blocks after the reply.
+    node.setResponse("outcome { status: COMMITTED message: '" + "x".repeat(2 << 20) + "' }");
+    List<String> command = Main.createJavaCommand(List.of("-Xmx256m"));
+    command.addAll(
+        List.of("add", "p", "--delta=1", "--timeout=60s", "--endpoints", node.getEndpoint()));
+    Path errorFile = directory.resolve("stderr");
+    Process process = new ProcessBuilder(command).redirectError(errorFile.toFile()).start();
+    try {
+      assertThat(process.getInputStream().read()).isEqualTo('C');
+      process.toHandle().destroy();
+      assertThat(process.waitFor(60, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+    assertThat(errorFile)
+        .content()
+        .contains("--id " + TransactionIds.formatId(node.requests.remove().getCommit().getId()));
+  }
+
+  @Test
+  void printsKeyOfStepThatOmitsItsOwn() throws IOException {
+    node.setResponse(
+        """
+        outcome { status: OPEN staged_steps { step { operation: ADD key { partition: "p" item: "a" } } } }
+        """);
+    assertThat(runCommand("txn t --include-steps").out())
+        .contains("partition=\"p\" item=\"a\" op=add");
   }
 
   @Test
@@ -177,15 +258,20 @@ class DataCommandTest {
 
   private Result runCommand(String arguments) {
     var out = new StringWriter();
+    Result result = runCommand(arguments, new PrintWriter(out));
+    return new Result(result.exitCode(), out.toString(), result.err());
+  }
+
+  private Result runCommand(String arguments, PrintWriter out) {
     var err = new StringWriter();
     int exitCode =
         Main.createCommandLine()
-            .setOut(new PrintWriter(out))
+            .setOut(out)
             .setErr(new PrintWriter(err))
             .execute(
                 Splitter.on(' ')
                     .splitToStream(arguments + " --endpoints " + node.getEndpoint())
                     .toArray(String[]::new));
-    return new Result(exitCode, out.toString(), err.toString());
+    return new Result(exitCode, "", err.toString());
   }
 }

@@ -7,6 +7,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.AttributeKey;
 import java.util.concurrent.Future;
 
 /**
@@ -19,6 +20,9 @@ public final class CallMemory {
 
   /** Between two checks, a client must transfer the call's charge divided by this. */
   private static final int MIN_PROGRESS_DIVISOR = 16;
+
+  private static final AttributeKey<CallMemory> ATTRIBUTE =
+      AttributeKey.valueOf(CallMemory.class, "memory");
 
   private static final Use[] USES = Use.values();
 
@@ -50,7 +54,13 @@ public final class CallMemory {
   public static CallMemory open(ServiceRequestContext context, NodeMemoryBudget budget) {
     var memory = new CallMemory(context, budget);
     var _ = context.log().whenComplete().thenRun(memory::endCall);
+    context.setAttr(ATTRIBUTE, memory);
     return memory;
+  }
+
+  /** Returns whether the service of a call charges the data that it transfers. */
+  static boolean isOpen(ServiceRequestContext context) {
+    return context.hasAttr(ATTRIBUTE);
   }
 
   public NodeMemoryBudget getBudget() {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server;
 
 import com.google.common.base.Throwables;
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -8,12 +9,15 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceOptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.server.http.AsteriskTargetGuard;
 import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
 import io.cedarleaf.tx.server.http.SlownessHeader;
@@ -43,6 +47,9 @@ final class ClientServer implements AutoCloseable {
   private static final int MAX_STREAMS_PER_CONNECTION = 4_096;
   private static final int MAX_ADMIN_REQUEST_BYTES = 64 << 10;
 
+  /** Open calls may hold this part of the memory budget's size, in addition to the budget. */
+  private static final int OPEN_CALL_SHARE_DIVISOR = 2;
+
   /** The port accepts one connection for each such part of the memory budget. */
   private static final int BUDGET_BYTES_PER_CONNECTION = 32 << 10;
 
@@ -63,6 +70,8 @@ final class ClientServer implements AutoCloseable {
             1,
             ConnectionLimit.getDescriptorLimit() / 2);
     var connections = new ConnectionLimit(maxConnectionCount);
+    var openCalls =
+        new OpenCallLimit(security != null, budget.getLimitBytes() / OPEN_CALL_SHARE_DIVISOR);
     ServerBuilder builder =
         Server.builder()
             .workerGroup(
@@ -73,6 +82,8 @@ final class ClientServer implements AutoCloseable {
                 pipeline -> {
                   consolidateFlushes(pipeline);
                   connections.addChannel(pipeline.channel());
+                  openCalls.addChannel(pipeline.channel());
+                  AsteriskTargetGuard.guardPipeline(pipeline);
                 })
             // Applies only while the acceptor is ahead of the threads that close replaced
             // connections.
@@ -98,7 +109,15 @@ final class ClientServer implements AutoCloseable {
             .build();
     adminGrpc
         .routes()
-        .forEach(route -> builder.route().addRoute(route).requestTimeoutMillis(0).build(adminGrpc));
+        .forEach(
+            route ->
+                builder
+                    .route()
+                    .addRoute(route)
+                    // A compressed message may be slightly larger than its content.
+                    .maxRequestLength(2L * MAX_ADMIN_REQUEST_BYTES)
+                    .requestTimeoutMillis(0)
+                    .build(new StreamingService(adminGrpc)));
     if (security == null) {
       builder.http(address);
     } else {
@@ -108,6 +127,7 @@ final class ClientServer implements AutoCloseable {
     // Runs before authentication: another cluster would report the client's token as unknown.
     builder.decorator(new ClusterIdGuard(clusterIdSupplier));
     builder.decorator(new SlownessHeader(admin::findSlowness));
+    builder.decorator(openCalls);
     server = builder.build();
   }
 
@@ -118,6 +138,10 @@ final class ClientServer implements AutoCloseable {
       server.close();
       throw new IOException(Throwables.getRootCause(e).getMessage(), e);
     }
+  }
+
+  int getPort() {
+    return server.activeLocalPort();
   }
 
   @Override
@@ -163,6 +187,23 @@ final class ClientServer implements AutoCloseable {
             HttpStatus.SERVICE_UNAVAILABLE,
             MediaType.PLAIN_TEXT_UTF_8,
             "not ready; run 'cedartx status' for the cause\n");
+  }
+
+  /** Armeria would otherwise buffer the body of a unary call before any decorator runs. */
+  private static final class StreamingService extends SimpleDecoratingHttpService {
+    StreamingService(HttpService delegate) {
+      super(delegate);
+    }
+
+    @Override
+    public ExchangeType exchangeType(RoutingContext routingContext) {
+      return ExchangeType.BIDI_STREAMING;
+    }
+
+    @Override
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
+      return unwrap().serve(context, request);
+    }
   }
 
   private record DataService(boolean unary, RequestDispatcher dispatcher) implements HttpService {

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * #decodeRequest}.
  */
 public final class RequestView extends MessageView {
+  /** A step is at most three messages. */
+  private static final int MAX_MESSAGE_COUNT = 4 * Limits.MAX_STEP_COUNT;
+
+  /** A row takes over 32 bytes of a backup page, and is at most three messages. */
+  private static final int MAX_PAGE_MESSAGE_COUNT = Limits.MAX_BACKUP_PAGE_BYTES / 8;
+
   private final ByteRange bytes = new ByteRange();
   private final int maxElementCount;
   private long requestId;
@@ -54,7 +60,8 @@ public final class RequestView extends MessageView {
       mergeMessage(seekDecoder(array, offset), decoderBytes, length);
       if (hasSeveralBodies) {
         // No encoder writes this. The generated parser decides, so that decodeRequest agrees.
-        decodeFields(ByteRange.serializeMessage(Request.parser().parseFrom(array, offset, length)));
+        decodeFields(
+            ByteRange.serializeMessage(BoundedParser.parseRequest(bytes, MAX_MESSAGE_COUNT)));
       }
     } catch (IOException exception) {
       formatError = exception;
@@ -129,8 +136,10 @@ public final class RequestView extends MessageView {
   public Request decodeRequest() {
     if (decodedRequest == null) {
       try {
+        boolean mayHavePage = bodyCase == BodyCase.MAINTENANCE && formatError == null;
         decodedRequest =
-            Request.parser().parseFrom(bytes.getArray(), bytes.getOffset(), bytes.getLength());
+            BoundedParser.parseRequest(
+                bytes, mayHavePage ? MAX_PAGE_MESSAGE_COUNT : MAX_MESSAGE_COUNT);
       } catch (IOException exception) {
         throw createFormatException(exception);
       }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,11 @@ public record NodeConfig(
   private static final int MAX_SCRUB_MIB_PER_SECOND = 10_000;
   private static final int MAX_SCRUB_INTERVAL_DAYS = 7;
   private static final int MAX_FRAME_RATE = 100_000_000;
+
+  /** Fits the longest DNS name and a port. */
+  private static final int MAX_NAME_LENGTH = 260;
+
+  private static final Pattern HOST_PATTERN = Pattern.compile("[\\w.:%-]+");
 
   /** About an eighth of a core, at 10 us for a frame. */
   public static final int DEFAULT_FRAME_RATE_PER_CORE = 1_500;
@@ -165,6 +171,34 @@ public record NodeConfig(
       throw new ConfigurationException(message);
     }
     return parsed;
+  }
+
+  /**
+   * Throws unless node may enter a cluster map. The map of an earlier release may hold any node.
+   */
+  public static void validateNewNode(NodeDescriptor node) {
+    validateAdvertisedAddress("--client-address", node.getClientAddress());
+    validateAdvertisedAddress("--peer-address", node.getPeerAddress());
+    validateName("--zone", node.getZone());
+    validateName("--machine-id", node.getMachineId());
+  }
+
+  private static void validateAdvertisedAddress(String option, String address) {
+    validateName(option, address);
+    String host = parseAddress(option, address).getHost();
+    if (!HOST_PATTERN.matcher(host).matches() || host.equals("0.0.0.0") || host.equals("::")) {
+      throw new ConfigurationException(
+          "%s is \"%s\"; its host must be a name or an IP address to which others can connect"
+              .formatted(option, address));
+    }
+  }
+
+  private static void validateName(String option, String name) {
+    if (name.isBlank() || name.length() > MAX_NAME_LENGTH) {
+      throw new ConfigurationException(
+          "%s has %d characters; it must not be blank, and have at most %d"
+              .formatted(option, name.length(), MAX_NAME_LENGTH));
+    }
   }
 
   /** Throws if count is set and outside 1 to maxCount. */

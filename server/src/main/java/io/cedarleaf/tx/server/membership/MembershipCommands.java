@@ -1,11 +1,14 @@
 package io.cedarleaf.tx.server.membership;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.cluster.ConfigurationException;
+import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.cluster.Placement;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import java.util.List;
@@ -43,8 +46,10 @@ final class MembershipCommands {
   }
 
   private @Nullable String addNode(NodeDescriptor joining, long baseVersion) {
-    if (joining.getPeerAddress().isEmpty() || joining.getClientAddress().isEmpty()) {
-      return "a joining node needs a peer_address and a client_address";
+    try {
+      NodeConfig.validateNewNode(joining);
+    } catch (ConfigurationException e) {
+      return "the joining node is invalid: " + e.getMessage();
     }
     ClusterMap map = editor.getMap();
     for (NodeDescriptor node : map.getNodesList()) {
@@ -63,7 +68,11 @@ final class MembershipCommands {
     if (map.getNodesCount() >= MAX_NODE_COUNT) {
       return "all %d node IDs are assigned".formatted(MAX_NODE_COUNT);
     }
-    editor.putNode(joining.toBuilder().setNodeId(map.getNodesCount()).clearState());
+    editor.putNode(
+        joining.toBuilder()
+            .setNodeId(map.getNodesCount())
+            .clearState()
+            .setUnknownFields(UnknownFieldSet.getDefaultInstance()));
     return null;
   }
 
@@ -134,7 +143,11 @@ final class MembershipCommands {
           .formatted(changed.getBytesPerSecond(), MIN_BYTES_PER_SECOND);
     }
     MoveSettings current = editor.getMap().getMoveSettings();
-    MoveSettings merged = current.toBuilder().mergeFrom(changed).build();
+    MoveSettings merged =
+        current.toBuilder()
+            .mergeFrom(changed)
+            .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+            .build();
     if (!merged.equals(current)) {
       editor.putSettings(merged);
     }

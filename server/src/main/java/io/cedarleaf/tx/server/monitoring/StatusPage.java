@@ -2,13 +2,14 @@ package io.cedarleaf.tx.server.monitoring;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.file.FileService;
+import java.util.List;
 
 /** The routes of the read-only status page. Its static files hold no data, and need no token. */
 final class StatusPage {
@@ -27,6 +28,12 @@ final class StatusPage {
           .set(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
           .build();
 
+  private static final HttpHeaders FILE_HEADERS =
+      HttpHeaders.of(
+          HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY,
+          HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff",
+          HttpHeaderNames.CACHE_CONTROL, "no-cache");
+
   private StatusPage() {}
 
   static void registerRoutes(ServerBuilder builder, ClusterReporter reporter) {
@@ -34,8 +41,7 @@ final class StatusPage {
     builder
         .service("/", redirect)
         .service("/status", redirect)
-        .serviceUnder(
-            "/status/", createFileService("status").orElse(createFileService(CHART_LIBRARY)))
+        .serviceUnder("/status/", new StaticFiles(List.of("status", CHART_LIBRARY), FILE_HEADERS))
         .route()
         .get("/status.json")
         .build(
@@ -44,13 +50,5 @@ final class StatusPage {
                     reporter
                         .getReportJson()
                         .thenApply(json -> HttpResponse.of(DATA_HEADERS, HttpData.ofUtf8(json)))));
-  }
-
-  private static FileService createFileService(String resourceDirectory) {
-    return FileService.builder(StatusPage.class.getClassLoader(), resourceDirectory)
-        .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
-        .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
-        .cacheControl("no-cache")
-        .build();
   }
 }

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.transport;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -65,7 +67,15 @@ public final class Sockets {
       LinkTimeouts timeouts,
       ChannelHandler handler,
       Consumer<Throwable> onFailure) {
-    HostAndPort target = HostAndPort.fromString(address);
+    HostAndPort target;
+    try {
+      target = HostAndPort.fromString(address);
+      checkArgument(target.hasPort(), "the address %s has no port", address);
+    } catch (IllegalArgumentException e) {
+      // A cluster map of release 0.4.0 or earlier may hold any address.
+      eventLoop.execute(() -> onFailure.accept(e));
+      return;
+    }
     Class<? extends Channel> channelType =
         Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
     // Name resolution blocks, so it must not run on the event loop.

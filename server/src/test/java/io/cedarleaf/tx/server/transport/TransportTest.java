@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TransportTest {
@@ -360,6 +363,17 @@ class TransportTest {
       assertThat(successorLoop.frames.take()).isEqualTo(frame);
       assertThat(returnedFrames.take()).isEqualTo(frame);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:270190", "127.0.0.1", "[::1", "a:b", ""})
+  void treatsAMalformedAddressAsUnreachable(String address) throws Exception {
+    var link = new PeerLink(sender, address, PeerSecurity.NONE, HELLO, () -> timeouts, _ -> {});
+    assertThatCode(() -> sendFrame(link, createFrame(1))).doesNotThrowAnyException();
+    assertThat(server.describePeer(address))
+        .failsWithin(30, SECONDS)
+        .withThrowableThat()
+        .withCauseInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

@@ -1,0 +1,161 @@
+package io.cedarleaf.tx.server;
+
+import static io.cedarleaf.tx.server.RawConnection.formatFrame;
+import static io.cedarleaf.tx.server.RawConnection.formatHeaders;
+import static io.cedarleaf.tx.server.RawConnection.formatRequests;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.cedarleaf.tx.server.monitoring.NodeMonitor;
+import io.cedarleaf.tx.server.monitoring.RequestMetrics;
+import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.server.transport.PeerSecurity;
+import io.cedarleaf.tx.server.transport.PeerServer;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client port of a node without loops, against clients that misuse their connections. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClientServerTest {
+  private static final NodeMemoryBudget BUDGET = new NodeMemoryBudget(16 << 20);
+
+  private static PeerServer peers;
+  private static ClientServer server;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws IOException {
+    var metrics = new RequestMetrics();
+    var admin = new AdminService(0);
+    peers = new PeerServer(PeerDescription.getDefaultInstance(), PeerSecurity.NONE);
+    server =
+        new ClientServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            /* security= */ null,
+            /* threadCount= */ 1,
+            new RequestDispatcher(metrics, BUDGET),
+            admin,
+            new NodeMonitor(metrics, BUDGET, admin::collectStatus, directory, peers, null),
+            () -> "cluster");
+    server.start();
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+    peers.close();
+  }
+
+  @Test
+  void opensNoDescriptorForARepeatedFetchOfAStaticFile() throws IOException {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    try (var connection = new RawConnection(server.getPort())) {
+      long minCount = Long.MAX_VALUE;
+      for (int index = 0; index < 1_000; index++) {
+        connection.sendBytes(formatRequests("HEAD /status/uPlot.min.css", 1));
+        assertThat(connection.readUntil("\r\n\r\n"))
+            .contains("200 OK", "text/css", "content-security-policy", "no-cache");
+        minCount = Math.min(minCount, system.getOpenFileDescriptorCount());
+        assertThat(system.getOpenFileDescriptorCount()).isLessThan(minCount + 100);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing.js", "a/main.js", "..%2Fstatus%2Fmain.js"})
+  void servesOnlyTheFilesOfThePage(String name) throws IOException {
+    try (var connection = new RawConnection(server.getPort())) {
+      connection.sendBytes(formatRequests("GET /status/" + name, 1));
+      assertThat(connection.readUntil("\r\n")).matches("HTTP/1.1 40[04] .*\r\n");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /v1/cluster", "GET /missing", "GET /status/main.js", "GET /livez"})
+  void closesAConnectionThatPipelinesRequestsAndReadsNoResponse(String request) throws IOException {
+    byte[] requests = formatRequests(request, 100);
+    try (var other = new RawConnection(server.getPort());
+        var connection = new RawConnection(server.getPort())) {
+      assertClosedWhileSending(connection, 1_000, requests);
+
+      other.sendBytes(formatRequests("GET /livez", 100));
+      for (int index = 0; index < 100; index++) {
+        assertThat(other.readUntil("ok\n")).contains("200 OK");
+      }
+    }
+  }
+
+  @Test
+  void keepsAConnectionThatReadsItsResponses() throws IOException {
+    try (var connection = new RawConnection(server.getPort())) {
+      for (int round = 0; round < 40; round++) {
+        connection.sendBytes(formatRequests("GET /livez", 100));
+        for (int index = 0; index < 100; index++) {
+          assertThat(connection.readUntil("ok\n")).contains("200 OK");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/read", "/livez", "/cedartx.v1.CedartxAdmin/GetNodeStatus"})
+  void closesAConnectionWithTooManyOpenStreams(String path) throws IOException {
+    try (var connection = new RawConnection(server.getPort())) {
+      connection.startHttp2();
+      byte[] ping = formatFrame(RawConnection.PING_FRAME, 0, 0, "the last".getBytes(ISO_8859_1));
+      try {
+        for (int index = 0; index < 3_000; index++) {
+          connection.sendBytes(formatHeaders(2 * index + 1, "POST", path));
+        }
+        connection.sendBytes(ping);
+        assertThat(connection.readUntil("the last").endsWith("the last")).isFalse();
+      } catch (SocketException expected) {
+        assertThat(expected).hasMessageMatching(".*(reset|Broken pipe).*");
+      }
+    }
+  }
+
+  @Test
+  void closesAConnectionThatReadsNoAcknowledgmentOfItsPings() throws IOException {
+    byte[] ping = formatFrame(RawConnection.PING_FRAME, 0, 0, new byte[8]);
+    byte[] pings = new String(ping, ISO_8859_1).repeat(1_000).getBytes(ISO_8859_1);
+    try (var connection = new RawConnection(server.getPort())) {
+      connection.startHttp2();
+      assertClosedWhileSending(connection, 1_500, pings);
+    }
+  }
+
+  @Test
+  void doesNotAnswerTheAsteriskTarget() throws IOException {
+    try (var connection = new RawConnection(server.getPort())) {
+      connection.sendBytes(formatRequests("OPTIONS *", 1));
+      assertThat(connection.readUntil("\r\n")).isEmpty();
+    }
+  }
+
+  /** Continues slowly after batchCount batches, since the socket may have buffered them all. */
+  private static void assertClosedWhileSending(
+      RawConnection connection, int batchCount, byte[] batch) {
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < batchCount + 600; index++) {
+                connection.sendBytes(batch);
+                Thread.sleep(index < batchCount ? 0 : 100);
+              }
+            })
+        .isInstanceOf(SocketException.class);
+  }
+}

@@ -28,6 +28,15 @@ public final class NodeMemoryBudget {
   /** Staging leaves the headroom of such a holder, so it is refused before saves are. */
   private static final int STAGING_HOLDER_BYTES = 256 << 10;
 
+  /**
+   * The leaders on a replica's other nodes reserve the same room at the same time, and cannot see
+   * this node's reservations.
+   */
+  private static final int STAGING_RESERVATION_FACTOR = 4;
+
+  /** Half of the staged share, so that one request can reserve at its home and at a participant. */
+  private static final int MAX_STAGING_RESERVATION_DIVISOR = 6;
+
   /** What a charge is for. */
   public enum Use {
     /** Requests from their first byte to their response. */
@@ -41,7 +50,9 @@ public final class NodeMemoryBudget {
     /** The flow-control windows of streams that the node has stopped reading. */
     PAUSED_INPUT(5),
     /** The open transactions and staged intents of all replicas, which may last for hours. */
-    STAGED(3);
+    STAGED(3),
+    /** Reservations for the staging requests in progress. They count toward the share of STAGED. */
+    STAGING(3);
 
     /** This use may take at most the limit divided by this. */
     private final int shareDivisor;
@@ -89,9 +100,32 @@ public final class NodeMemoryBudget {
     return false;
   }
 
-  /** Returns whether leaders may accept further steps, which replicas then charge by force. */
-  public boolean checkStagingRoom() {
-    return tryCharge(Use.STAGED, 0, STAGING_HOLDER_BYTES);
+  /** Returns the reservation for a staging request that adds sizeBytes to each replica. */
+  public long estimateStagingReservation(long sizeBytes) {
+    return Math.min(
+        STAGING_RESERVATION_FACTOR * sizeBytes, limitBytes / MAX_STAGING_RESERVATION_DIVISOR);
+  }
+
+  /** Charges sizeBytes to STAGING, or returns false. Replicas then charge the steps by force. */
+  public boolean tryReserveStaging(long sizeBytes) {
+    if (!tryCharge(Use.STAGING, sizeBytes, STAGING_HOLDER_BYTES)) {
+      return false;
+    }
+    if (getUsedBytes(Use.STAGED) + getUsedBytes(Use.STAGING) <= getStagedShareBytes()) {
+      return true;
+    }
+    refusalCount.incrementAndGet();
+    release(Use.STAGING, sizeBytes);
+    return false;
+  }
+
+  /** Returns whether this node's replicas must get no further staged steps. */
+  public boolean isStagedShareFull() {
+    return getUsedBytes(Use.STAGED) >= getStagedShareBytes();
+  }
+
+  private long getStagedShareBytes() {
+    return limitBytes / Use.STAGED.shareDivisor;
   }
 
   /** Returns whether a holder of holderBytes may leave only freeBytes; if not, counts a refusal. */
@@ -120,9 +154,12 @@ public final class NodeMemoryBudget {
     return usedBytes.get(use.ordinal());
   }
 
-  /** May be negative after forced charges. */
+  /**
+   * May be negative after forced charges. Staged steps above their share take no room from other
+   * uses, since only commits and aborts can free them.
+   */
   public long getFreeBytes() {
-    long freeBytes = limitBytes;
+    long freeBytes = limitBytes + Math.max(0, getUsedBytes(Use.STAGED) - getStagedShareBytes());
     for (int index = 0; index < usedBytes.length(); index++) {
       freeBytes -= usedBytes.get(index);
     }

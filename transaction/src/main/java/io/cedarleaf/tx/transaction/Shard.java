@@ -3,7 +3,9 @@ package io.cedarleaf.tx.transaction;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.GroupReplica;
+import io.cedarleaf.tx.transaction.rpc.Messenger;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -12,6 +14,7 @@ import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.state.ShardState;
+import io.cedarleaf.tx.transaction.state.StagingReservations;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.function.LongFunction;
 import org.agrona.DirectBuffer;
@@ -22,12 +25,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shard implements GroupReplica {
   private final LongFunction<ShardLeader> leaderFactory;
+  private final int shard;
   private final LoopContext context;
+  private final Messenger messenger;
   private final ReplicatedLog log;
   private final ShardStore store;
   private final ShardState state;
   private @Nullable ShardLeader leader;
   private long stagedChargeBytes;
+  private long nextStagingReportNanos;
 
   Shard(
       int shard,
@@ -37,7 +43,10 @@ final class Shard implements GroupReplica {
       TickClient ticks,
       ReplicatedLog log,
       ShardStore store) {
+    this.shard = shard;
     this.context = context;
+    this.messenger = router.messenger;
+    this.nextStagingReportNanos = context.getNowNanos();
     this.log = log;
     this.store = store;
     this.state = new ShardState(store, context.environment.getBufferPool(), scratch.applier);
@@ -61,6 +70,8 @@ final class Shard implements GroupReplica {
       long index, DirectBuffer buffer, int offset, int length, long logPosition) {
     if (leader != null) {
       leader.applyEntry(index, buffer, offset, length, logPosition);
+      // Replaces the reservations that the entry has released.
+      updateStagedCharge();
       context.runDeferredTasks();
       if (leader.isFinished()) {
         long term = leader.getTerm();
@@ -126,6 +137,10 @@ final class Shard implements GroupReplica {
     setStagedCharge(0);
   }
 
+  private void updateStagedCharge() {
+    setStagedCharge(state.openRecords.getMemoryBytes() + state.stagedIntents.getMemoryBytes());
+  }
+
   private void setStagedCharge(long sizeBytes) {
     if (sizeBytes != stagedChargeBytes) {
       context.environment.getMemoryBudget().forceCharge(Use.STAGED, sizeBytes - stagedChargeBytes);
@@ -135,9 +150,20 @@ final class Shard implements GroupReplica {
 
   @Override
   public void tick() {
-    setStagedCharge(state.openRecords.getMemoryBytes() + state.stagedIntents.getMemoryBytes());
+    updateStagedCharge();
     if (leader != null) {
       leader.tick();
+    } else if (context.environment.getMemoryBudget().isStagedShareFull()) {
+      reportStagingFull();
+    }
+  }
+
+  /** A follower must accept every entry, and its leader's node may hold fewer staged steps. */
+  private void reportStagingFull() {
+    if (log.getLeaderId() >= 0 && context.hasPassed(nextStagingReportNanos)) {
+      nextStagingReportNanos = context.getDeadlineNanos(StagingReservations.REPORT_INTERVAL_MILLIS);
+      Call report = Call.newBuilder().setReportStagingFull(context.environment.getNodeId()).build();
+      messenger.sendCall(log.getLeaderId(), shard, context.allocateCallId(), report);
     }
   }
 

@@ -190,7 +190,10 @@ final class ShardLeader {
         responder.sendDone();
       }
       case GET_STAGED_STEPS -> participant.getStagedSteps(call.getGetStagedSteps(), responder);
-      case EXPIRE -> stager.expireTransaction(call.getExpire(), responder);
+      case FIND_ORPHANED_INTENTS ->
+          stager.findOrphanedIntents(call.getFindOrphanedIntents().getIdsList(), responder);
+      case REPORT_STAGING_FULL ->
+          leadership.stagingReservations.recordFullFollower(call.getReportStagingFull());
       case PROBE -> responder.sendDone();
       case BODY_NOT_SET ->
           throw new VerifyException("a shard got a call of type " + call.getBodyCase());

@@ -9,7 +9,6 @@ import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
-import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -52,6 +51,7 @@ final class Sweeper {
     }
     nextSweepNanos = leadership.context.getDeadlineNanos(SWEEP_INTERVAL_MILLIS);
     participant.removeExpiredValidations();
+    participant.sweepStagedIntents();
     for (Intent intent : validator.claims.findOldIntents(INTENT_AGE_NANOS)) {
       // Inactive waiters are dropped, and a validation learns that the intent is stuck.
       intent.resumeWaiters(leadership.context);
@@ -71,21 +71,8 @@ final class Sweeper {
 
   private void removeExpiredState(long tick) {
     for (TransactionId id : findExpired(leadership.state.openRecords, tick)) {
+      leadership.context.countEvent(Event.STAGED_EXPIRED);
       coordinator.abort(id, AbortReason.ABORT_REASON_TIMED_OUT, EXPIRY_TIMEOUT_MILLIS, _ -> {});
-    }
-    long deadlineNanos = leadership.context.getDeadlineNanos(EXPIRY_TIMEOUT_MILLIS);
-    for (TransactionId id : findExpired(leadership.state.stagedIntents, tick)) {
-      // A commit may be using the intents, so they go only once the record is final.
-      leadership.router.call(
-          leadership.context.getHomeShard(id),
-          Call.newBuilder().setExpire(id).build(),
-          () -> leadership.isActiveBefore(deadlineNanos),
-          reply -> {
-            if (reply.hasResponse()) {
-              leadership.context.countEvent(Event.STAGED_EXPIRED);
-              participant.dropStagedIntents(id);
-            }
-          });
     }
     long lifetime = Timestamps.toInterval(leadership.context.options.snapshotLifetime());
     if (tick - lifetime - leadership.state.getHorizon() > lifetime / HORIZON_STEP_DIVISOR) {
@@ -94,7 +81,7 @@ final class Sweeper {
     }
   }
 
-  /** Rotates through a long list, so that the rows of a home that is down starve no others. */
+  /** Rotates through a long list, so that aborts which cannot be applied yet delay no others. */
   private List<TransactionId> findExpired(StagingTable table, long tick) {
     List<List<TransactionId>> batches =
         Lists.partition(table.findExpiredIds(tick), MAX_EXPIRY_COUNT);

@@ -4,12 +4,21 @@ import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ANY;
 import static io.cedarleaf.tx.api.proto.RefusalCode.OVERLOADED;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.transaction.proto.Call;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +91,80 @@ class StagingBudgetTest extends Scenario {
 
     home.replaceLeader();
     assertThat(budget.getUsedBytes(Use.COMMITS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOME, PARTICIPANT})
+  void concurrentRequestsDoNotExceedTheStagedShare(int shard) {
+    NodeMemoryBudget budget = getLeaderBudget(shard);
+    long shareBytes = budget.getLimitBytes() / 3;
+    budget.forceCharge(Use.STAGED, shareBytes - (1 << 20));
+    List<Step> steps = Collections.nCopies(100, add(KEY, 1));
+    cluster.getGroup(shard).holdCommits();
+    List<PendingResponse> stagings = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      var request = Steps.createStageRequest(0, steps).setId(createId(HOME));
+      stagings.add(submit(Request.newBuilder().setStage(request)));
+    }
+
+    cluster.getGroup(shard).releaseCommits();
+    cluster.advanceMillis(100);
+
+    assertThat(budget.getUsedBytes(Use.STAGED)).isLessThanOrEqualTo(shareBytes);
+    assertThat(stagings)
+        .extracting(PendingResponse::awaitResponse)
+        .anyMatch(Response::hasDigest)
+        .allMatch(
+            response -> response.hasDigest() || response.getRefusal().getCode() == OVERLOADED);
+    assertReleased(Use.STAGING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOME, PARTICIPANT})
+  void refusesStepsWhileTheShareOfAFollowerIsFull(int shard) {
+    NodeMemoryBudget budget = cluster.getGroup(shard).replicas.getLast().node.getMemoryBudget();
+    budget.forceCharge(Use.STAGED, budget.getLimitBytes() / 3);
+    cluster.advanceMillis(1_000);
+
+    startStage(0, add(KEY, 1), 0).awaitRefusal(OVERLOADED);
+
+    budget.release(Use.STAGED, budget.getLimitBytes() / 3);
+    cluster.advanceMillis(1_000);
+    startCommit(id, stage(0, add(KEY, 1))).awaitCommit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOME, PARTICIPANT})
+  void releasesReservationWhenLeadershipEnds(int shard) {
+    NodeMemoryBudget budget = getLeaderBudget(shard);
+    cluster.getGroup(shard).holdCommits();
+    startStage(0, add(KEY, 1), 0);
+    assertThat(budget.getUsedBytes(Use.STAGING)).isPositive();
+
+    cluster.getGroup(shard).replaceLeader();
+
+    assertThat(budget.getUsedBytes(Use.STAGING)).isZero();
+  }
+
+  @Test
+  void releasesReservationAtTheTimeout() {
+    network.hold(isCall(Call.BodyCase.STAGE, PARTICIPANT));
+
+    startStage(0, add(KEY, 1), 0).awaitRefusal(RefusalCode.UNAVAILABLE);
+
+    assertReleased(Use.STAGING);
+  }
+
+  @Test
+  void readsAndCommitsWhileStagedStepsExceedTheWholeBudget() {
+    Step step = stage(0, LARGE_PUT);
+    for (TestNode node : cluster.getNodes()) {
+      node.getMemoryBudget().forceCharge(Use.STAGED, 2 * node.getMemoryBudget().getLimitBytes());
+    }
+
+    startCommit(id, step).awaitCommit();
+
+    assertThat(read(KEY).getValue()).isEqualTo(LARGE_PUT.getValue());
   }
 
   private NodeMemoryBudget getLeaderBudget(int shard) {

@@ -3,19 +3,17 @@ package io.cedarleaf.tx.transaction.coordinator;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
-import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.proto.StageBatch;
+import io.cedarleaf.tx.transaction.proto.TransactionIdList;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -37,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Stager {
   private static final int MAX_OPEN_RECORD_COUNT = 100_000;
-  private static final Outcome TIMEOUT_ABORT =
-      Messages.createAbort(AbortReason.ABORT_REASON_TIMED_OUT).build();
 
   private final Leadership leadership;
   private final StatusTable records;
@@ -82,6 +78,9 @@ public final class Stager {
       if (!staging.newSteps.isEmpty()) {
         checkConditions(open, staging);
         checkLimits(status, open, staging);
+        staging.reservedBytes =
+            leadership.stagingReservations.reserveSteps(
+                staging.newSteps.size(), staging.computeNewKeyBytes());
       }
     } catch (InvalidRequestException exception) {
       leadership.sendRefusal(
@@ -159,11 +158,6 @@ public final class Stager {
             .allMatch(s -> shortage.permitsStep(s.getStep().getOperation()))) {
       throw new InvalidRequestException(
           RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
-    }
-    NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();
-    if (!budget.checkStagingRoom()) {
-      throw new InvalidRequestException(
-          RefusalCode.OVERLOADED, budget.describeShortage("more open transactions"));
     }
     if (leadership.state.openRecords.isFull()) {
       throw new InvalidRequestException(
@@ -271,22 +265,25 @@ public final class Stager {
         () -> discardIntents(status, staging, Messages.EXPIRED));
   }
 
-  /** Answers a shard whose staged intents have passed their deadline. */
-  public void expireTransaction(TransactionId id, Responder responder) {
-    long deadlineNanos = leadership.context.getDeadlineNanos(Limits.DEFAULT_TIMEOUT_MILLIS);
-    records.loadRecord(
-        id,
-        deadlineNanos,
-        status -> {
-          StagedTransaction open = records.findOpenRecord(status);
-          // The intents may have the earlier deadline of a request that was never listed.
-          if (open != null
-              ? open.getDeadline() >= leadership.ticks.getNewestTick()
-              : status.stagings != null) {
-            responder.sendDone();
-          } else {
-            records.abortUnlessFinal(status, TIMEOUT_ABORT, deadlineNanos, responder::sendResponse);
-          }
-        });
+  /** Answers with those of ids whose staged intents no record lists, and none is about to list. */
+  public void findOrphanedIntents(List<TransactionId> ids, Responder responder) {
+    if (ids.stream().noneMatch(this::isOrphaned)) {
+      responder.sendDone();
+      return;
+    }
+    // A deposed leader does not know of its successor's records.
+    leadership.confirmLeadership(
+        () ->
+            responder.sendReply(
+                Reply.newBuilder()
+                    .setOrphanedIds(
+                        TransactionIdList.newBuilder()
+                            .addAllIds(ids.stream().filter(this::isOrphaned).toList()))));
+  }
+
+  private boolean isOrphaned(TransactionId id) {
+    StatusRecord status = records.findRecord(id.getHigh(), id.getLow());
+    return leadership.state.openRecords.get(id) == null
+        && (status == null || status.stagings == null);
   }
 }

@@ -37,6 +37,9 @@ final class Staging {
 
   long additionBytes;
 
+  /** The memory that is reserved for the addition to the OPEN record. */
+  long reservedBytes;
+
   /** The tick after which the transaction may be aborted. */
   long transactionDeadline;
 
@@ -85,6 +88,10 @@ final class Staging {
       snapshot = Math.min(snapshot, Steps.getConditionSnapshot(step.getStep()));
     }
     return snapshot;
+  }
+
+  long computeNewKeyBytes() {
+    return newSteps.stream().mapToLong(step -> Steps.getSizeBytes(step.getStep().getKey())).sum();
   }
 
   void sendDigests() {

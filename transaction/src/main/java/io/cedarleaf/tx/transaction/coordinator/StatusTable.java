@@ -199,6 +199,7 @@ public final class StatusTable {
 
   void finishStaging(StatusRecord status, Staging staging) {
     staging.state = Staging.State.FINISHED;
+    leadership.stagingReservations.releaseBytes(staging.reservedBytes);
     requireNonNull(status.stagings).removeStaging(staging);
     if (status.stagings.isEmpty()) {
       status.stagings = null;

@@ -1,11 +1,11 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
-import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Participant {
   private final Validator validator;
   private final Leadership leadership;
+  private final OrphanCollector orphans;
   private final ValidateCallDecoder validateCall = new ValidateCallDecoder();
   private final ValidationRequest receivedRequest = new ValidationRequest();
   private final ValidatedReplyEncoder validatedReply = new ValidatedReplyEncoder();
@@ -44,6 +45,7 @@ public final class Participant {
   public Participant(Validator validator) {
     this.validator = validator;
     this.leadership = validator.leadership;
+    this.orphans = new OrphanCollector(leadership, this::dropStagedIntents);
   }
 
   private final class RemoteValidation implements Validation.Listener {
@@ -201,7 +203,7 @@ public final class Participant {
     }
   }
 
-  /** The transaction's record must be final. A validated intent has its own copy of the steps. */
+  /** The transaction must not be open. A validated intent has its own copy of the steps. */
   public void dropStagedIntents(TransactionId id) {
     if (leadership.state.stagedIntents.get(id) != null) {
       leadership
@@ -229,12 +231,6 @@ public final class Participant {
           responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
       return;
     }
-    NodeMemoryBudget budget = leadership.context.environment.getMemoryBudget();
-    if (!budget.checkStagingRoom()) {
-      leadership.sendRefusal(
-          responder, RefusalCode.OVERLOADED, budget.describeShortage("more staged steps"));
-      return;
-    }
     TransactionId id = stages.getFirst().getId();
     long snapshot = stages.stream().mapToLong(Stage::getConditionSnapshot).min().orElseThrow();
     Runnable sendReply =
@@ -252,11 +248,23 @@ public final class Participant {
       sendReply.run();
       return;
     }
+    long reservedBytes;
+    try {
+      reservedBytes = leadership.stagingReservations.reserveSteps(stages.size(), /* keyBytes= */ 0);
+    } catch (InvalidRequestException exception) {
+      leadership.sendRefusal(responder, exception.getCode(), exception.toRefusal().getMessage());
+      return;
+    }
+    orphans.recordStaging(id);
     for (Stage stage : stages.subList(0, stages.size() - 1)) {
       leadership.proposals.propose(Command.newBuilder().setStage(stage), Proposer.NONE);
     }
     leadership.proposals.propose(
-        Command.newBuilder().setStage(stages.getLast()), _ -> sendReply.run());
+        Command.newBuilder().setStage(stages.getLast()),
+        _ -> {
+          leadership.stagingReservations.releaseBytes(reservedBytes);
+          sendReply.run();
+        });
   }
 
   public void getStagedSteps(StagedStepQuery query, Responder responder) {
@@ -273,6 +281,10 @@ public final class Participant {
                               StagedStep.newBuilder().setStepIndex(index).setStep(step)));
                   responder.sendResponse(Messages.createResponse(found));
                 }));
+  }
+
+  public void sweepStagedIntents() {
+    orphans.sweepIntents();
   }
 
   /** Cancels the validations whose coordinators have given up. */

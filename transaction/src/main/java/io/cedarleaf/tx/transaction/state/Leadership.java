@@ -34,6 +34,7 @@ public final class Leadership {
   public final ShardStore store;
   public final ShardState state;
   public final ProposalQueue proposals;
+  public final StagingReservations stagingReservations;
 
   /** The newest entry that this object has applied whole, or 0. */
   public long appliedIndex;
@@ -59,6 +60,7 @@ public final class Leadership {
     this.store = store;
     this.state = state;
     this.proposals = new ProposalQueue(log);
+    this.stagingReservations = new StagingReservations(context);
   }
 
   public boolean isActive() {
@@ -72,6 +74,7 @@ public final class Leadership {
 
   public void stop() {
     active = false;
+    stagingReservations.releaseAll();
   }
 
   /** Returns a bound on every timestamp read or committed here. New writes commit above it. */

@@ -35,6 +35,10 @@ public final class StagedTransaction {
 
   private static final int ROW_OVERHEAD_BYTES = 192;
   private static final int PARSED_STEP_OVERHEAD_BYTES = 256;
+
+  /** A step's index and digest, and the tags and lengths of its fields. */
+  private static final int SERIALIZED_STEP_OVERHEAD_BYTES = 36;
+
   private static final byte[] NO_STEPS = {};
 
   private final long idHigh;
@@ -98,6 +102,12 @@ public final class StagedTransaction {
   /** Returns the size of the steps without their content. */
   long getSerializedBytes() {
     return serializedBytes;
+  }
+
+  /** Returns the memory of a row with stepCount steps whose keys total keyBytes. */
+  static long estimateAddition(int stepCount, long keyBytes) {
+    long serializedBytes = keyBytes + (long) stepCount * SERIALIZED_STEP_OVERHEAD_BYTES;
+    return ROW_OVERHEAD_BYTES + 2 * serializedBytes + (long) stepCount * PARSED_STEP_OVERHEAD_BYTES;
   }
 
   long estimateMemoryBytes() {

@@ -51,6 +51,10 @@ public final class StagingTable {
     return serializedBytes >= MAX_SERIALIZED_BYTES;
   }
 
+  public List<TransactionId> listIds() {
+    return rows.copyRows().stream().map(StagedTransaction::getId).toList();
+  }
+
   /** Returns the transactions whose deadline is below tick. */
   public List<TransactionId> findExpiredIds(long tick) {
     if (tick <= minDeadline) {

@@ -55,7 +55,7 @@ They must serve in the first, so they also serve in the second.
 | A checksum detects damage | A block was written with this content | Damage produced that content and its checksum |
 | A row is not altered before its checksum is computed, until a comparison finds it | The leader stored this row, and one follower is dead while the other's store is damaged or slow | A memory error produced the row. Comparing each read with a second replica would need two working stores where a commit needs two logs, and errors after that comparison would remain |
 | A founder's copy from before 0.3.0 is not restored to a location without a growth file | A one-node cluster of that release is upgraded | That cluster grew, and its old copy starts on a new volume, cut off from its peers |
-| Files in `marks/` are not deleted | A replica restarts after its repair has removed the mark | The mark was deleted by hand. That is a rollback of part of the disk, and counts as one |
+| Files in `marks/` are not deleted | A replica restarts after its repair has removed the mark | The mark was deleted by hand. That is a rollback of part of the disk, and counts as one. This was wrong for lost replicas ([L23](bugs/L23-deleted-marks.md)) |
 | A client without a configured cluster ID reaches the intended cluster | Its only reachable endpoint belongs to that cluster | The endpoint belongs to another. The client was given nothing that tells them apart |
 
 A witness outside the cluster, or a hardware counter, would be one more disk that is assumed not to roll back.

@@ -188,7 +188,7 @@ final class Elector {
       // This replica may have been removed and added again, and then holds less than it once did.
       return;
     }
-    state.voter.detectLostLog(request);
+    state.voter.detectLostLog(request, state.getElectionMembership());
     if (request.getPreVote()) {
       boolean isRecovering = state.voter.isRecovering();
       boolean candidateHasPriority =

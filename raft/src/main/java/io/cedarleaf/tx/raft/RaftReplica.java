@@ -123,6 +123,7 @@ public final class RaftReplica {
     if (isSuperseded()) {
       return;
     }
+    state.storeLostFlag();
     RaftOptions options = state.options;
     if (leader != null) {
       leader.flush(effects);
@@ -247,8 +248,8 @@ public final class RaftReplica {
   }
 
   /**
-   * Reports, before any other input, that this replica has discarded entries or votes. The caller
-   * repeats this at every start until {@link #isLost} has returned false.
+   * Reports, before any other input, that this replica has discarded entries or votes. The next
+   * write stores that in the hard state. Until it is durable, the caller must remember the loss.
    */
   public void reportLostData() {
     checkState(isRecovering(), "nodeId=%s has already recovered", state.nodeId);

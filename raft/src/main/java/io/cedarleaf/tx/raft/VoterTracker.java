@@ -96,9 +96,9 @@ final class VoterTracker {
   /**
    * A process is admitted only once it durably holds a membership that lists its node. So if the
    * candidate, whose log is no older, names one and this log lacks that entry, the disk was
-   * replaced.
+   * replaced. electionMembership still lists a node whose removal may be uncommitted.
    */
-  void detectLostLog(VoteRequest request) {
+  void detectLostLog(VoteRequest request, Membership electionMembership) {
     long namedNonce = request.getTargetNonce();
     if (namedNonce == Memberships.VACANT || state instanceof Trusted) {
       return;
@@ -106,7 +106,7 @@ final class VoterTracker {
     // An interrupted snapshot install erases the membership that precedes the log.
     boolean knowsMembership =
         log.getBaseIndex() == 0 || log.getMembershipIndexAt(log.getLastIndex()) > 0;
-    boolean isListed = Memberships.getMemberIds(log.getMembership()).contains(nodeId);
+    boolean isListed = Memberships.getMemberIds(electionMembership).contains(nodeId);
     // A leader may have refilled that entry since, without the later ones.
     boolean hasPredecessor = state instanceof Added && namedNonce != nonce;
     if ((knowsMembership && !isListed) || hasPredecessor) {
@@ -120,7 +120,10 @@ final class VoterTracker {
       return;
     }
     if (isAdmittedBy(log.getMembership())) {
-      if (isRecovering() && holdsCommittedAdmission()) {
+      if (isLost() && holdsCommittedAdmission()) {
+        // It has recovered once the hard state no longer says that it is lost.
+        state = RECOVERING;
+      } else if (isRecovering() && holdsCommittedAdmission()) {
         state = new Admitted();
         admissionIndex = log.getMembershipIndexAt(log.getCommitIndex());
       }

@@ -42,6 +42,12 @@ final class ModelCheckTest {
     assertThat(countStates(new Scope(3, 3, faults, false, 5), prefix)).isGreaterThan(100);
   }
 
+  @Test
+  void losesNoCommitThroughDeletedMarks() {
+    var faults = EnumSet.of(Fault.STOP, Fault.START, Fault.WIPE, Fault.DELETE_MARK);
+    assertThat(countStates(new Scope(3, 3, faults, false, 6))).isGreaterThan(30);
+  }
+
   /** The properties raft.model.* widen the scope. */
   @Test
   void losesNoCommitThroughAnyFaults() {

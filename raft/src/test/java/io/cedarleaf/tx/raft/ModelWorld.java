@@ -35,7 +35,9 @@ final class ModelWorld {
     /** Starts or stops losing the appends that would tell it of its admission. */
     SWITCH_ADMISSION_LOSS,
     /** Like CLONE, while another node has an empty disk. */
-    CLONE_BESIDE_EMPTY_DISK
+    CLONE_BESIDE_EMPTY_DISK,
+    /** Restarts it without its lost mark. */
+    DELETE_MARK
   }
 
   /**
@@ -103,6 +105,7 @@ final class ModelWorld {
       case COPY_DISK -> diskCopy == null;
       case ROLL_BACK -> mayBeOutdated && diskCopyId == node.id;
       case CLONE -> mayBeOutdated && node.isRunning();
+      case DELETE_MARK -> node.disk.markedLost;
       case SWITCH_ADMISSION_LOSS -> uninformedIds.contains(node.id) || wipedIds.contains(node.id);
       case CLONE_BESIDE_EMPTY_DISK ->
           outdatedId == RaftReplica.NO_NODE
@@ -155,6 +158,10 @@ final class ModelWorld {
       case STOP -> stopProcess(node);
       case START -> node.start();
       case RESTART -> node.restartWith(node.disk);
+      case DELETE_MARK -> {
+        node.disk.markedLost = false;
+        node.restartWith(node.disk);
+      }
       case SWITCH_ADMISSION_LOSS -> {
         if (!uninformedIds.remove(node.id)) {
           uninformedIds.add(node.id);

@@ -358,6 +358,16 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   @Override
+  public long getStartMapVersion() {
+    return maps.getStartVersion();
+  }
+
+  @Override
+  public void lowerStartMapVersion(long version) {
+    maps.lowerStartVersion(version);
+  }
+
+  @Override
   public void listFileChecks(Consumer<List<FileCheck>> callback) {
     callback.accept(identity.loopIndex() == 0 ? List.of(maps.createFileCheck()) : List.of());
   }

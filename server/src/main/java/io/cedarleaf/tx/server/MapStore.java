@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** The cluster map in a node's data directory. Thread-safe. */
@@ -17,6 +18,7 @@ final class MapStore {
   private final MetadataLoader loader;
   private final NodeMetadata metadata;
   private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
+  private final AtomicLong startVersion;
   private volatile ClusterMap map;
 
   MapStore(DataDirectory directory, MetadataLoader loader, NodeMetadata metadata) {
@@ -24,6 +26,16 @@ final class MapStore {
     this.directory = directory;
     this.metadata = metadata;
     map = metadata.getClusterMap();
+    startVersion = new AtomicLong(loader.isFirstStart(metadata) ? 0 : Long.MAX_VALUE);
+  }
+
+  /** See {@link io.cedarleaf.tx.server.loop.LoopEnvironment#getStartMapVersion}. */
+  long getStartVersion() {
+    return startVersion.get();
+  }
+
+  void lowerStartVersion(long version) {
+    startVersion.accumulateAndGet(version, Math::min);
   }
 
   /** Returns the newest durable map. */

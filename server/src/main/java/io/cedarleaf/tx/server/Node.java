@@ -164,6 +164,7 @@ public final class Node implements Closeable {
     if (!DataDirectory.holdsNode(config.dataDirectory())) {
       // A node must not enter the cluster map with an address on which it cannot listen.
       waitForStart(clientServer);
+      ReplicaMarks.markUnconfirmedMap(new DiskDirectory(directory.getMarkPath()));
     }
     bindEndpoint(config.peer(), () -> peerServer.bind(config.peer().resolveBindAddress()));
 

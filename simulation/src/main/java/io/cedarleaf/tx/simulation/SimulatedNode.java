@@ -144,10 +144,11 @@ public final class SimulatedNode {
     cluster.logEvent("node " + id + " starts");
     diskFaultInjected = diskFull;
     overlappedTwin = cluster.hasTwin(id);
+    boolean isFirstStart = startNumber == 0 && !overlappedTwin;
     startNumber = cluster.countStart();
     process = new SimulatedProcess(cluster, this, random);
     try {
-      process.start(disk);
+      process.start(disk, isFirstStart);
       applyPacketCost();
     } catch (IOException exception) {
       handleFatalError("Node " + id + " cannot start", exception);
@@ -328,7 +329,13 @@ public final class SimulatedNode {
   /** Empties the disk. The node must not be running. */
   public void wipeDisk() {
     logDamaged = true;
-    replaceDisk(NodeDisk.createEmpty(disk.logs().size()));
+    NodeDisk emptyDisk = NodeDisk.createEmpty(disk.logs().size());
+    try {
+      ReplicaMarks.markUnconfirmedMap(emptyDisk.marks());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    replaceDisk(emptyDisk);
   }
 
   public void trustDisk(boolean acceptDataLoss) {

@@ -31,6 +31,7 @@ final class SimulatedProcess {
   private final Set<BackgroundTask> backgroundTasks = new LinkedHashSet<>();
   private boolean paused;
   private boolean ended;
+  private long startMapVersion;
 
   SimulatedProcess(SimulatedCluster cluster, SimulatedNode node, RandomGenerator random) {
     this.cluster = cluster;
@@ -40,7 +41,8 @@ final class SimulatedProcess {
     this.clockOriginNanos = random.nextLong(MAX_CLOCK_ORIGIN_NANOS);
   }
 
-  void start(NodeDisk disk) throws IOException {
+  void start(NodeDisk disk, boolean isFirstStart) throws IOException {
+    startMapVersion = isFirstStart ? 0 : Long.MAX_VALUE;
     int loopCount = disk.logs().size();
     long incarnation = random.nextLong();
     for (int index = 0; index < loopCount; index++) {
@@ -251,6 +253,16 @@ final class SimulatedProcess {
         node.sendPacket(nodeId, FrameCopy.decodeFrame(frame));
       }
       frame.release();
+    }
+
+    @Override
+    public long getStartMapVersion() {
+      return startMapVersion;
+    }
+
+    @Override
+    public void lowerStartMapVersion(long version) {
+      startMapVersion = Math.min(startMapVersion, version);
     }
 
     @Override

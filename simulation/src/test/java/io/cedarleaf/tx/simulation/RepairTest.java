@@ -261,6 +261,26 @@ class RepairTest extends ScriptedTest {
   }
 
   @Test
+  void remembersLostReplicasWhoseMarksAreDeleted() throws IOException {
+    List<SimulatedNode> wipedNodes = cluster.getNodes().subList(0, 2);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    wipedNodes.forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SECOND);
+    for (SimulatedNode node : wipedNodes) {
+      node.kill();
+      node.getDisk().marks().listFiles().forEach(node.getDisk().marks()::deleteFile);
+      node.start();
+    }
+    cluster.runFor(SECOND.multipliedBy(5));
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(countReplicas(0, ReplicaStatus::getLost)).isEqualTo(2);
+
+    cluster.getNode(0).trustDisk(/* acceptDataLoss= */ true);
+    waitForRepair();
+  }
+
+  @Test
   void keepsTheLogsAndVotesOfTwoNodesWhoseStoresAreGone() {
     cluster.runFor(FLUSH_TIME);
     for (int nodeId = 0; nodeId < 2; nodeId++) {

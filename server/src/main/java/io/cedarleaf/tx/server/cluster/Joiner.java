@@ -24,15 +24,18 @@ public final class Joiner {
   private static final int ATTEMPTS_PER_LOG_LINE = 25;
 
   private final NodeConfig config;
+  private final long foundingNonce;
   private final Function<String, CompletableFuture<PeerDescription>> describePeer;
   private final BiFunction<String, NodeDescriptor, CompletableFuture<PeerDescription>> requestJoin;
 
   /** Both functions take a peer address, and must complete or fail in bounded time. */
   public Joiner(
       NodeConfig config,
+      long foundingNonce,
       Function<String, CompletableFuture<PeerDescription>> describePeer,
       BiFunction<String, NodeDescriptor, CompletableFuture<PeerDescription>> requestJoin) {
     this.config = config;
+    this.foundingNonce = foundingNonce;
     this.describePeer = describePeer;
     this.requestJoin = requestJoin;
   }
@@ -73,7 +76,9 @@ public final class Joiner {
       return map;
     }
     NodeConfig.checkOption("--shards", config.shardCount(), map.getShardsCount());
-    PeerDescription answer = requestJoin.apply(address, config.createDescriptor()).join();
+    NodeDescriptor node =
+        config.createDescriptor().toBuilder().setFoundingNonce(foundingNonce).build();
+    PeerDescription answer = requestJoin.apply(address, node).join();
     if (!answer.getJoinRefusal().isEmpty()) {
       throw new ConfigurationException("the cluster refuses the join: " + answer.getJoinRefusal());
     }

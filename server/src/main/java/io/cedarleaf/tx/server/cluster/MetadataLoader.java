@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** Decides with which node ID and cluster map a node starts, from its disk, options and peers. */
 public final class MetadataLoader {
-  /** Prepares the replicas of a data directory that took part in the founding. */
+  /** Prepares the replicas of the data directory with which a node has founded or joined. */
   public interface FounderInitializer {
     void initializeReplicas(ClusterMap map, int nodeId) throws IOException;
   }
@@ -53,6 +53,12 @@ public final class MetadataLoader {
     if (StoredMapCheck.isSoleVoter(map, nodeId)) {
       writeGrowthRecord(map, nodeId);
     }
+  }
+
+  /** Returns whether this process is the first of its node to use a map. */
+  public boolean isFirstStart(NodeMetadata metadata) {
+    NodeDescriptor node = metadata.getClusterMap().getNodes(metadata.getNodeId());
+    return identity.isEmpty() && node.getFoundingNonce() == foundingNonce;
   }
 
   public int getLoopCount() {
@@ -117,7 +123,7 @@ public final class MetadataLoader {
               .obtainMap();
       nodeId = config.getNodeId();
     } else {
-      map = new Joiner(config, describePeer, requestJoin).obtainMap();
+      map = new Joiner(config, foundingNonce, describePeer, requestJoin).obtainMap();
       nodeId = Joiner.findNodeId(map, config).orElseThrow();
     }
     NodeMetadata metadata =
@@ -127,7 +133,7 @@ public final class MetadataLoader {
             .setClusterMap(map)
             .build();
     checkMetadata(metadata);
-    if (identity.isEmpty() && map.getNodes(nodeId).getFoundingNonce() == foundingNonce) {
+    if (isFirstStart(metadata)) {
       founderInitializer.initializeReplicas(map, nodeId);
     }
     metadata = metadata.toBuilder().addAllGrowthFiles(refreshGrowthRecord(map, nodeId)).build();

@@ -105,6 +105,16 @@ final class LoopContext implements StorageEnvironment {
     return environment.getRandom();
   }
 
+  /** Returns whether no earlier process of this node can have stored a newer map than oldMap. */
+  boolean isCurrentSinceStart(ClusterMap oldMap) {
+    return oldMap.getVersion() >= environment.getStartMapVersion();
+  }
+
+  /** Records that the stored map has reached version, which was current after the start. */
+  void reportCurrentMap(long version) {
+    environment.lowerStartMapVersion(version);
+  }
+
   /** Ensures that the turn ends after the tasks that are ready now. */
   void requestTurnEnd() {
     if (!turnScheduled) {

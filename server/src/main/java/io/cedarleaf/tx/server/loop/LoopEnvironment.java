@@ -78,6 +78,15 @@ public interface LoopEnvironment {
    */
   void storeMap(ClusterMap map);
 
+  /**
+   * Returns a map version that no earlier process of this node has exceeded: 0 if there was none,
+   * and otherwise Long.MAX_VALUE until a loop has called {@link #lowerStartMapVersion}.
+   */
+  long getStartMapVersion();
+
+  /** Lowers the result of {@link #getStartMapVersion} on all loops to at most version. */
+  void lowerStartMapVersion(long version);
+
   /** Lists the node's files outside all loops that this loop's scrubber verifies. */
   default void listFileChecks(Consumer<List<FileCheck>> callback) {
     callback.accept(List.of());

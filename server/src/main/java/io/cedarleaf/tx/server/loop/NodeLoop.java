@@ -353,6 +353,10 @@ public final class NodeLoop implements AutoCloseable {
     moves.tick(tickNumber);
     if (runsMapAgent()) {
       mapAgent.tick();
+      if (mapAgent.hasCurrentMap()) {
+        context.reportCurrentMap(mapAgent.getRequiredVersion());
+        disk.getMarks().removeUnconfirmedMapMark();
+      }
     }
   }
 

@@ -61,6 +61,7 @@ final class ReplicaDriver implements ReplicatedLog {
   /** The state machine has loaded the store's checkpoint. */
   private boolean restored;
 
+  private boolean wasAdmitted;
   private boolean proposalRequested;
   private boolean awaitsRound;
   private boolean dirty;
@@ -186,6 +187,11 @@ final class ReplicaDriver implements ReplicatedLog {
     return raft.isRecovering();
   }
 
+  /** Returns whether this replica has recovered since its start, even if it no longer counts. */
+  boolean wasAdmitted() {
+    return wasAdmitted;
+  }
+
   /** Ends all applies, proposals, log writes and messages, before the replica is deleted. */
   void close() {
     closed = true;
@@ -309,6 +315,7 @@ final class ReplicaDriver implements ReplicatedLog {
       throw new SupersededException(context.getNodeId(), group);
     }
     if (wasRecovering && !raft.isRecovering()) {
+      wasAdmitted = true;
       context.countEvent(LoopEvent.VOTER_ADMITTED);
     }
     dirty = false;

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public final class ReplicaMarks {
   /** What a replica has lost. */
   enum Kind {
-    /** Nothing, although it is empty: the cluster is being founded. Ends before its first start. */
+    /** Nothing, although it is empty: its node has never run. Ends before its first start. */
     NEW,
     /** Nothing, although it is empty: a move has added it. Ends before its first start. */
     ADDED,
@@ -37,6 +37,9 @@ public final class ReplicaMarks {
     INCONSISTENT
   }
 
+  /** The directory may have replaced a lost one, and its map may predate that one's replicas. */
+  private static final String UNCONFIRMED_MAP_FILE = "map.unconfirmed";
+
   private final LoopContext context;
   private final LogDirectory directory;
   private final BackgroundTasks backgroundTasks;
@@ -45,6 +48,8 @@ public final class ReplicaMarks {
   /** The files that exist once the writer is idle. */
   private final Set<String> fileNames;
 
+  private final boolean startedWithUnconfirmedMap;
+
   /** The loops of a node share directory. Blocks while it is listed. */
   ReplicaMarks(LoopContext context, LogDirectory directory) throws IOException {
     this.context = context;
@@ -52,11 +57,23 @@ public final class ReplicaMarks {
     backgroundTasks = new BackgroundTasks(context);
     writer = new WorkerGroup(backgroundTasks, 1);
     fileNames = new HashSet<>(directory.listFiles());
+    startedWithUnconfirmedMap = fileNames.contains(UNCONFIRMED_MAP_FILE);
+  }
+
+  /** Must precede the first map of an empty data directory. Blocks until the mark is durable. */
+  public static void markUnconfirmedMap(LogDirectory directory) throws IOException {
+    directory.openFile(UNCONFIRMED_MAP_FILE).close();
+    directory.sync();
+  }
+
+  /** Call it once the stored map has been current. */
+  void removeUnconfirmedMapMark() {
+    removeFile(UNCONFIRMED_MAP_FILE);
   }
 
   /**
    * Permits the replicas of nodeId in firstMap to start empty, once. Only for a data directory that
-   * took part in the founding, and on which no loop has started. Blocks until that is durable.
+   * is its node's first, and on which no loop has started. Blocks until that is durable.
    */
   public static void markNewReplicas(LogDirectory directory, ClusterMap firstMap, int nodeId)
       throws IOException {
@@ -64,6 +81,9 @@ public final class ReplicaMarks {
       if (Sharding.getReplicaNodes(firstMap, group).contains(nodeId)) {
         directory.openFile(formatName(group, Kind.NEW)).close();
       }
+    }
+    if (directory.listFiles().contains(UNCONFIRMED_MAP_FILE)) {
+      directory.deleteFile(UNCONFIRMED_MAP_FILE);
     }
     directory.sync();
   }
@@ -87,11 +107,13 @@ public final class ReplicaMarks {
 
   /**
    * Returns whether a move in newMap adds this node to group, of which oldMap gives it no replica.
+   * An unconfirmed oldMap proves nothing: the lost disk may already have held that replica.
    */
   boolean isAdded(int group, ClusterMap oldMap, ClusterMap newMap) {
     int nodeId = context.getNodeId();
     return Sharding.getPlacement(newMap, group).getMove().getAddedNodeIdsList().contains(nodeId)
-        && !Sharding.getReplicaNodes(oldMap, group).contains(nodeId);
+        && !Sharding.getReplicaNodes(oldMap, group).contains(nodeId)
+        && (!startedWithUnconfirmedMap || context.isCurrentSinceStart(oldMap));
   }
 
   boolean hasMark(int group, Kind kind) {
@@ -142,7 +164,10 @@ public final class ReplicaMarks {
   }
 
   void removeMark(int group, Kind kind) {
-    String name = formatName(group, kind);
+    removeFile(formatName(group, kind));
+  }
+
+  private void removeFile(String name) {
     if (fileNames.remove(name)) {
       writer.submitTask(
           () -> {

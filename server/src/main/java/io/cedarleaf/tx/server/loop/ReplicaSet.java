@@ -47,6 +47,9 @@ final class ReplicaSet {
   /** The loading groups whose damaged store an operator has accepted. */
   private final Set<Integer> trustedGroups = new TreeSet<>();
 
+  /** The groups whose replica no earlier process of this node can have held. */
+  private final Set<Integer> addedGroups = new TreeSet<>();
+
   private ClusterMap followedMap;
 
   ReplicaSet(
@@ -83,6 +86,11 @@ final class ReplicaSet {
       if (disk.getMarks().isAdded(group, followedMap, context.getMap())) {
         // The loop that stored the map has created this mark, but only this loop removes it.
         disk.getMarks().addMark(group, Kind.ADDED, () -> {});
+        if (context.isCurrentSinceStart(followedMap)) {
+          addedGroups.add(group);
+        }
+      } else if (disk.getMarks().hasMark(group, Kind.NEW)) {
+        addedGroups.add(group);
       }
       followPlacement(group);
     }
@@ -97,17 +105,27 @@ final class ReplicaSet {
     replicasByGroup.values().forEach(replica -> replica.getSalvager().tick(replica));
   }
 
-  /** Ignores a replica that a move is adding or removing, so that a move leaves its nodes ready. */
+  /** Returns false while any replica may lack data that an earlier process has acknowledged. */
   boolean isReady() {
-    return Stream.concat(loader.getGroups().stream(), deleter.getGroups().stream())
-            .noneMatch(this::isRetainedByMove)
-        && replicasByGroup.values().stream()
-            .filter(replica -> isRetainedByMove(replica.getGroup()))
-            .allMatch(
-                replica ->
-                    replica.isRunning()
-                        && !replica.isRecovering()
-                        && replica.getLeaderId() != RaftReplica.NO_NODE);
+    return Stream.of(loader.getGroups(), deleter.getGroups(), replicasByGroup.keySet())
+        .flatMap(Set::stream)
+        .filter(this::isListed)
+        .allMatch(this::isReplicaReady);
+  }
+
+  /** A move leaves its nodes ready: its replicas need only be known to have lost nothing. */
+  private boolean isReplicaReady(int group) {
+    ReplicaDriver replica = replicasByGroup.get(group);
+    if (replica == null) {
+      return !isRetainedByMove(group) && addedGroups.contains(group);
+    }
+    if (!isRetainedByMove(group)) {
+      return (addedGroups.contains(group) || replica.wasAdmitted())
+          && !replica.getRaft().lacksData();
+    }
+    return replica.isRunning()
+        && !replica.isRecovering()
+        && replica.getLeaderId() != RaftReplica.NO_NODE;
   }
 
   /**

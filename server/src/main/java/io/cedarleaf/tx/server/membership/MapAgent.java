@@ -38,6 +38,7 @@ public final class MapAgent {
       CommandRequest request, long deadlineTick, Consumer<CommandOutcome> callback) {}
 
   private final MembershipEnvironment environment;
+  private final long nonce;
   private final Map<Long, PendingCommand> commands = new LinkedHashMap<>();
 
   /** The newest known map, which is committed but perhaps not yet stored. */
@@ -48,7 +49,7 @@ public final class MapAgent {
   /** The version that is being stored, or 0. */
   private long storingVersion;
 
-  /** The version that the first leader heard in this start had. */
+  /** The version of the first leader that was confirmed after this start. */
   private long requiredVersion = Long.MAX_VALUE;
 
   private int leaderId = RaftReplica.NO_NODE;
@@ -59,6 +60,7 @@ public final class MapAgent {
 
   public MapAgent(MembershipEnvironment environment, ClusterMap storedMap) {
     this.environment = environment;
+    nonce = environment.getRandom().nextLong() | 1;
     map = storedMap;
     storedVersion = storedMap.getVersion();
     // Spreads the heartbeats of a large cluster whose nodes start together.
@@ -74,6 +76,11 @@ public final class MapAgent {
     return controller == null
         && nowTick - leaderContactTick
             > (long) MAX_UNANSWERED_HEARTBEAT_COUNT * getHeartbeatIntervalTicks();
+  }
+
+  /** Returns a version that was current after the start, or Long.MAX_VALUE if none is known. */
+  public long getRequiredVersion() {
+    return requiredVersion;
   }
 
   public void reportMapStored(ClusterMap storedMap) {
@@ -132,13 +139,17 @@ public final class MapAgent {
     if (controller != null) {
       controller.receive(sourceId, message);
     }
+    if (message.getConfirmedNonce() == nonce) {
+      requiredVersion = Math.min(requiredVersion, message.getMapVersion());
+    }
     if (message.getFromLeader()) {
-      followLeader(sourceId, message.getMapVersion());
+      followLeader(sourceId);
     }
     if (message.hasCommandResult() && map.getVersion() >= message.getMapVersion()) {
       finishCommand(message.getCommandResult());
     }
-    if ((message.hasHeartbeat() && controller != null)
+    // The controller answers a heartbeat with a nonce once it is confirmed.
+    if ((message.hasHeartbeat() && controller != null && message.getUnconfirmedNonce() == 0)
         || message.getMapVersion() != map.getVersion()) {
       sendChanges(sourceId, message.getMapVersion(), MembershipMessage.newBuilder());
     }
@@ -181,10 +192,7 @@ public final class MapAgent {
     }
   }
 
-  private void followLeader(int nodeId, long leaderVersion) {
-    if (requiredVersion == Long.MAX_VALUE) {
-      requiredVersion = leaderVersion;
-    }
+  private void followLeader(int nodeId) {
     leaderContactTick = nowTick;
     if (leaderId != nodeId) {
       boolean searching = leaderId == RaftReplica.NO_NODE;
@@ -207,7 +215,11 @@ public final class MapAgent {
   }
 
   private void sendHeartbeat(int nodeId) {
-    sendMessage(nodeId, MembershipMessage.newBuilder().setHeartbeat(true));
+    sendMessage(
+        nodeId,
+        MembershipMessage.newBuilder()
+            .setHeartbeat(true)
+            .setUnconfirmedNonce(requiredVersion == Long.MAX_VALUE ? nonce : 0));
   }
 
   private void resendCommands() {

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class MapController {
 
   private final MapAgent agent;
   private final Runnable proposalRequester;
+  private final Consumer<Runnable> leadershipConfirmer;
   private final MapAnnouncer announcer;
   private final Map<Integer, Long> contactTicks = new HashMap<>();
   private final Map<Integer, MoveResult> moveResults = new TreeMap<>();
@@ -53,7 +55,10 @@ final class MapController {
   private boolean planDue;
   private boolean changeInFlight;
 
-  MapController(MapAgent agent, Runnable proposalRequester) {
+  /** leadershipConfirmer runs its argument once a majority has confirmed this leader. */
+  MapController(
+      MapAgent agent, Runnable proposalRequester, Consumer<Runnable> leadershipConfirmer) {
+    this.leadershipConfirmer = leadershipConfirmer;
     this.agent = agent;
     this.proposalRequester = proposalRequester;
     announcer = new MapAnnouncer(agent);
@@ -70,6 +75,12 @@ final class MapController {
     if (message.hasHeartbeat()) {
       // The answer carries what the node lacks.
       announcer.removeNode(sourceId);
+      if (message.getUnconfirmedNonce() != 0) {
+        var answer =
+            MembershipMessage.newBuilder().setConfirmedNonce(message.getUnconfirmedNonce());
+        // MapAgent sends the changes, which need no confirmation.
+        leadershipConfirmer.accept(() -> agent.sendChanges(sourceId, Long.MAX_VALUE, answer));
+      }
     } else if (message.hasMoveResult()) {
       MoveResult result = message.getMoveResult();
       moveResults.merge(result.getGroup(), result, (a, b) -> a.getEpoch() > b.getEpoch() ? a : b);

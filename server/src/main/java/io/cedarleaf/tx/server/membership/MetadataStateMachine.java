@@ -93,7 +93,7 @@ public final class MetadataStateMachine implements GroupStateMachine {
   @Override
   public void startLeading(long term) {
     oracle.startLeading(term);
-    controller = new MapController(agent, log::requestProposal);
+    controller = new MapController(agent, log::requestProposal, log::confirmLeadership);
     agent.setController(controller);
     controller.start();
   }

@@ -275,6 +275,14 @@ final class BatchingTest {
     public void sendToLoop(int loopIndex, ByteBuf frame) {}
 
     @Override
+    public long getStartMapVersion() {
+      return 0;
+    }
+
+    @Override
+    public void lowerStartMapVersion(long version) {}
+
+    @Override
     public void storeMap(ClusterMap map) {}
 
     @Override

@@ -88,7 +88,7 @@ class MapAgentTest {
   private void electLeader(int nodeId) {
     leaderId = nodeId;
     leader = agents.get(nodeId);
-    controller = new MapController(leader, /* proposalRequester= */ () -> {});
+    controller = new MapController(leader, /* proposalRequester= */ () -> {}, Runnable::run);
     leader.setController(controller);
     controller.start();
   }

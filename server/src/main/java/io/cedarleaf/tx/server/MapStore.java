@@ -81,10 +81,11 @@ final class MapStore {
       if (newerMap.getNodesCount() > 1) {
         loader.recordGrowth(newerMap, metadata.getNodeId());
       }
+      writeMetadata(newerMap);
+      loader.recordStoredMap(newerMap, metadata.getNodeId());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    writeMetadata(newerMap);
     map = newerMap;
     listeners.forEach(listener -> listener.accept(newerMap));
   }

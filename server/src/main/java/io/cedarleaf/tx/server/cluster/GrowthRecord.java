@@ -6,23 +6,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /**
  * The peer addresses of the nodes to which a single founder has given replicas. The file is outside
  * the data directory, so that it outlives a rollback to a copy from before the growth. It exists
  * from the founding on and has an end marker, so that neither its loss nor a truncation means "no
- * peers".
+ * peers". It also has the version of the founder's stored map, which exposes an older copy.
  *
  * <p>A data directory that has moved keeps updating its earlier files, because an old copy may be
  * restored beside any of them.
  */
 final class GrowthRecord {
   static final String END_MARKER = "end";
+
+  static final String VERSION_PREFIX = "map-version ";
+
+  private static final Pattern VERSION_LINE = Pattern.compile(VERSION_PREFIX + "[0-9]{1,18}");
 
   /** Names another directory than the parent of the data directory, which may be read-only. */
   private static final String DIRECTORY_VARIABLE = "CEDARTX_GROWTH_DIRECTORY";
@@ -65,12 +71,30 @@ final class GrowthRecord {
       addresses.addAll(readLines(file));
     }
     addresses.removeAll(List.of(END_MARKER, ""));
+    addresses.removeIf(VERSION_LINE.asMatchPredicate());
     return addresses;
   }
 
-  /** Replaces each file atomically and durably. */
-  void writeAddresses(List<String> addresses) throws IOException {
-    List<String> lines = Stream.concat(addresses.stream(), Stream.of(END_MARKER)).toList();
+  /** Returns the version of a map that the data directory has durably held, or 0. */
+  long readMapVersion() throws IOException {
+    long version = 0;
+    for (Path file : listFiles()) {
+      for (String line : readLines(file)) {
+        if (VERSION_LINE.matcher(line).matches()) {
+          version = Math.max(version, Long.parseLong(line.substring(VERSION_PREFIX.length())));
+        }
+      }
+    }
+    return version;
+  }
+
+  /** Replaces each file atomically and durably. A mapVersion of 0 is omitted. */
+  void writeAddresses(Collection<String> addresses, long mapVersion) throws IOException {
+    List<String> lines = new ArrayList<>(addresses);
+    if (mapVersion > 0) {
+      lines.add(VERSION_PREFIX + mapVersion);
+    }
+    lines.add(END_MARKER);
     for (Path file : listFiles()) {
       try {
         if (!readLines(file).equals(lines)) {

@@ -1,15 +1,20 @@
 package io.cedarleaf.tx.server.cluster;
 
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +77,9 @@ public final class Joiner {
   private ClusterMap joinThrough(String address) {
     PeerDescription description = describePeer.apply(address).join();
     ClusterMap map = description.getClusterMap();
+    if (findNodeId(map, config).isPresent()) {
+      map = fetchNewestMap(map);
+    }
     if (!description.hasClusterMap() || findNodeId(map, config).isPresent()) {
       return map;
     }
@@ -83,5 +91,22 @@ public final class Joiner {
       throw new ConfigurationException("the cluster refuses the join: " + answer.getJoinRefusal());
     }
     return answer.getClusterMap();
+  }
+
+  /** An outdated map may list this address under an ID that has been decommissioned since. */
+  private ClusterMap fetchNewestMap(ClusterMap map) {
+    List<CompletableFuture<ClusterMap>> answers =
+        Stream.concat(
+                config.joinAddresses().stream(),
+                Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map)).stream()
+                    .map(id -> map.getNodes(id).getPeerAddress()))
+            .distinct()
+            .map(describePeer)
+            .map(answer -> answer.thenApply(PeerDescription::getClusterMap).exceptionally(_ -> map))
+            .toList();
+    return answers.stream()
+        .map(CompletableFuture::join)
+        .filter(answer -> answer.getClusterId().equals(map.getClusterId()))
+        .reduce(map, BinaryOperator.maxBy(Comparator.comparingLong(ClusterMap::getVersion)));
   }
 }

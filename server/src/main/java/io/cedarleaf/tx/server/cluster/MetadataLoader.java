@@ -55,6 +55,28 @@ public final class MetadataLoader {
     }
   }
 
+  /**
+   * Call it once map is durable, and before it is used. Keeps a single founder's record current
+   * after the growth too, since the first joiners may leave. Does nothing on any other node.
+   */
+  public void recordStoredMap(ClusterMap map, int nodeId) throws IOException {
+    GrowthRecord growth = openGrowthRecord(map);
+    List<String> addresses = StoredMapCheck.listPeerAddresses(map, nodeId);
+    if (!mayBeSingleFounder(nodeId) || addresses.isEmpty()) {
+      return;
+    }
+    try {
+      if (map.getVersion() >= growth.readMapVersion()) {
+        growth.writeAddresses(addresses, map.getVersion());
+      }
+    } catch (IOException e) {
+      if (StoredMapCheck.isSoleVoter(map, nodeId)) {
+        throw e;
+      }
+      logger.warn(e.getMessage());
+    }
+  }
+
   /** Returns whether this process is the first of its node to use a map. */
   public boolean isFirstStart(NodeMetadata metadata) {
     NodeDescriptor node = metadata.getClusterMap().getNodes(metadata.getNodeId());
@@ -138,6 +160,7 @@ public final class MetadataLoader {
     }
     metadata = metadata.toBuilder().addAllGrowthFiles(refreshGrowthRecord(map, nodeId)).build();
     directory.writeMetadata(metadata);
+    recordStoredMap(map, nodeId);
     directory.finishFounding();
     return metadata;
   }
@@ -146,7 +169,7 @@ public final class MetadataLoader {
   private List<String> refreshGrowthRecord(ClusterMap map, int nodeId) throws IOException {
     if (StoredMapCheck.isSoleVoter(map, nodeId)) {
       writeGrowthRecord(map, nodeId);
-    } else if (nodeId == 0 && config.peers().size() <= 1) {
+    } else if (mayBeSingleFounder(nodeId)) {
       // A copy in format version 1 names no file, and finds only the one at the current location.
       try {
         writeGrowthRecord(map, nodeId);
@@ -160,7 +183,17 @@ public final class MetadataLoader {
   }
 
   private void writeGrowthRecord(ClusterMap map, int nodeId) throws IOException {
-    openGrowthRecord(map).writeAddresses(StoredMapCheck.listPeerAddresses(map, nodeId));
+    GrowthRecord growth = openGrowthRecord(map);
+    long recordedVersion = growth.readMapVersion();
+    growth.writeAddresses(
+        map.getVersion() < recordedVersion
+            ? growth.readAddresses()
+            : StoredMapCheck.listPeerAddresses(map, nodeId),
+        recordedVersion);
+  }
+
+  private boolean mayBeSingleFounder(int nodeId) {
+    return nodeId == 0 && config.peers().size() <= 1;
   }
 
   private GrowthRecord openGrowthRecord(ClusterMap map) {

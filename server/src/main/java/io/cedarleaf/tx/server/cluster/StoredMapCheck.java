@@ -62,7 +62,8 @@ final class StoredMapCheck {
 
   /**
    * Throws if --join leads to another cluster. A sole voter blocks until it has the newest map of
-   * all nodes that may have joined it, because its disk may be a copy from before that.
+   * all nodes that may have joined it, because its disk may be a copy from before that. If growth
+   * shows that it is one, only a map in which it is no sole voter ends the wait.
    */
   ClusterMap verifyMap(ClusterMap storedMap, GrowthRecord growth)
       throws IOException, InterruptedException {
@@ -84,14 +85,17 @@ final class StoredMapCheck {
       Set<String> addresses = new TreeSet<>(unknownAddresses);
       addresses.addAll(growth.readAddresses());
       addresses.addAll(listPeerAddresses(map, identity.nodeId()));
-      addresses.removeAll(answeredAddresses);
-      if (addresses.isEmpty() && !growth.isLost()) {
+      boolean isOldCopy = storedMap.getVersion() < growth.readMapVersion();
+      if (!isOldCopy) {
+        addresses.removeAll(answeredAddresses);
+      }
+      if (addresses.isEmpty() && !growth.isLost() && !isOldCopy) {
         break;
       }
       waitBeforeAttempt(
           attemptCount,
           "This node is a sole voter by its data directory, which may be an old copy. "
-              + explainWait(addresses, growth));
+              + (isOldCopy ? explainOldCopy(addresses, growth) : explainWait(addresses, growth)));
       for (var answer : fetchMaps(addresses).entrySet()) {
         answeredAddresses.add(answer.getKey());
         map = answer.getValue().getVersion() > map.getVersion() ? answer.getValue() : map;
@@ -124,6 +128,13 @@ final class StoredMapCheck {
         }
       }
     }
+  }
+
+  private static String explainOldCopy(Set<String> addresses, GrowthRecord growth) {
+    return ("%s shows that it is one. Waiting for a map in which other nodes have taken over, from %s;"
+            + " pass --join if the members have other addresses. To serve from this copy, and lose"
+            + " every later commit, delete the line '%sN' and each address that is gone")
+        .formatted(growth.listFiles(), addresses, GrowthRecord.VERSION_PREFIX);
   }
 
   private static String explainWait(Set<String> addresses, GrowthRecord growth) {

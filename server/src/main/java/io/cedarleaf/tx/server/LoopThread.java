@@ -25,6 +25,7 @@ import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.transaction.runtime.CommitStage;
 import io.netty.buffer.ByteBuf;
@@ -120,6 +121,9 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
             loop = openLoop(directory, markDirectory, resources);
             loop.start();
             result.complete(null);
+          } catch (CorruptLogException e) {
+            reportFatalError("the node refuses to start", e);
+            result.completeExceptionally(e);
           } catch (IOException | RuntimeException | Error e) {
             stopped = true;
             result.completeExceptionally(e);

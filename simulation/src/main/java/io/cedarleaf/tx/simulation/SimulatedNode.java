@@ -153,7 +153,12 @@ public final class SimulatedNode {
     } catch (IOException exception) {
       handleFatalError("Node " + id + " cannot start", exception);
       cutPower();
-      exitListener.run();
+      if (exception instanceof CorruptLogException) {
+        // No repair ends this refusal, so time must pass between the starts.
+        cluster.getEvents().schedule(0, () -> exitListener.run());
+      } else {
+        exitListener.run();
+      }
     }
   }
 
@@ -306,6 +311,11 @@ public final class SimulatedNode {
   public void corruptLog(int loopIndex) {
     logDamaged = true;
     disk.logs().get(loopIndex).corruptBlock(random);
+  }
+
+  /** Permits later starts to refuse a log that a test has damaged. */
+  void reportLogDamage() {
+    logDamaged = true;
   }
 
   /** Returns the disk itself, so that a test can damage a chosen part. */

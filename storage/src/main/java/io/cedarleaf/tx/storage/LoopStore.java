@@ -1,8 +1,10 @@
 package io.cedarleaf.tx.storage;
 
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.index.MemoryBudget;
 import io.cedarleaf.tx.storage.index.ValueCache;
+import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
@@ -32,6 +34,17 @@ public final class LoopStore implements AutoCloseable {
         .setReferenceListener(references -> environment.execute(() -> updateBlobs(references)));
     this.indexBudget = new MemoryBudget(store::getRecordIndexBytes, environment.poisonsMemory());
     this.valueCache = new ValueCache(store::getValueCacheBytes);
+  }
+
+  /** Blocks. Returns the default instance if group has no checkpoint in store, or a damaged one. */
+  public static SnapshotMetadata readCheckpoint(KeyValueStore store, int group) throws IOException {
+    try (KeyValueStore.View view = store.openPrefixView()) {
+      return new MetadataReader(new GroupKeys(group), view)
+          .readCheckpoint()
+          .orElse(SnapshotMetadata.getDefaultInstance());
+    } catch (DamageException damage) {
+      return SnapshotMetadata.getDefaultInstance();
+    }
   }
 
   /** Blocks. From now on, rows refer to large values where log has written them. */

@@ -63,7 +63,11 @@ final class LoopDisk implements AutoCloseable {
             directory.getCapacityBytes(),
             context.getIdentity().loopCount());
     log =
-        WriteAheadLog.open(directory, logLimits.limitOptions(context.getOptions().log()), context);
+        WriteAheadLog.open(
+            directory,
+            logLimits.limitOptions(context.getOptions().log()),
+            context,
+            new SoleReplicaCheck(context, marks, keyValueStore));
     log.getRecoveryProblem().ifPresent(this::reportLogDamage);
     store = new LoopStore(keyValueStore, context);
     store.attachLog(log);

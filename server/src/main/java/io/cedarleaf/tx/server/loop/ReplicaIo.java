@@ -121,15 +121,6 @@ final class ReplicaIo implements RaftEffects {
   private void finishWrite() {
     long writeId = pendingWriteIds.removeLong();
     long lastIndex = pendingWriteIndexes.removeLong();
-    if (raft.getMembership().getVoterIdsCount() == 1 && !replica.isClosed()) {
-      // No other replica would notice if recovery dropped this write.
-      disk.getLog().sealDurableFrames(group, () -> reportDurable(writeId, lastIndex));
-    } else {
-      reportDurable(writeId, lastIndex);
-    }
-  }
-
-  private void reportDurable(long writeId, long lastIndex) {
     durableIndex = Math.max(durableIndex, lastIndex);
     raft.reportDurable(writeId);
     replica.markRaftChanged();

@@ -5,9 +5,7 @@ import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
 import io.cedarleaf.tx.storage.ReplicaStore;
-import io.cedarleaf.tx.storage.wal.CorruptLogException;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -98,19 +96,6 @@ final class ReplicaLoader {
     }
     disk.getMarks().removeMark(group, Kind.ADDED);
     boolean isLost = isLogMissing || hasLostData;
-    // An empty disk may have got a stale map from a peer, and must run to learn the current one.
-    boolean mayHaveStaleMap =
-        isLogMissing
-            && disk.getLog().getRecoveryProblem().isEmpty()
-            && context.getMap().getNodesCount() > 1;
-    if (isLost && isSoleReplica(group) && !mayHaveStaleMap) {
-      context.reportFatalError(
-          new CorruptLogException(
-              "%s, and group=%d has no other replica to repair it from; restore a backup"
-                  .formatted(
-                      disk.getLog().getRecoveryProblem().orElse("the log lacks entries"), group)));
-      return;
-    }
     if (isLost) {
       logger.warn("The replica of group {} has lost data, and waits for its peers", group);
       context.countEvent(LoopEvent.REPLICA_LOST);
@@ -136,12 +121,5 @@ final class ReplicaLoader {
     return Sharding.getPlacement(context.getMap(), group)
         .getNodeIdsList()
         .contains(context.getNodeId());
-  }
-
-  /** The learner or new voter of an unfinished move may lack commits. */
-  private boolean isSoleReplica(int group) {
-    return Sharding.getPlacement(context.getMap(), group)
-        .getNodeIdsList()
-        .equals(List.of(context.getNodeId()));
   }
 }

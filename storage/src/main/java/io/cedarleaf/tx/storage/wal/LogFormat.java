@@ -23,9 +23,10 @@ final class LogFormat {
 
   private static final long SEGMENT_MAGIC = 0x4345444152_57414CL; // "CEDARWAL"
   private static final int FRAME_MAGIC = 0xF7A3E001;
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final int MIN_END_FILE_VERSION = 4;
 
-  /** Later versions only add fields to LogRecord. */
+  /** Later versions only add fields to LogRecord, and the {@link LogEndFile}. */
   private static final int MIN_FORMAT_VERSION = 1;
 
   /** oldestSequence is the oldest segment that the log needs once this frame is durable. */
@@ -52,7 +53,9 @@ final class LogFormat {
       throw new IOException(
           "log format version is %d; expected %d".formatted(version, FORMAT_VERSION));
     }
-    return new Segment(header.getLong(), header.getLong(), header.getLong());
+    var segment = new Segment(header.getLong(), header.getLong(), header.getLong());
+    segment.requiresEndFile = version >= MIN_END_FILE_VERSION;
+    return segment;
   }
 
   static LogRecord.Builder createRecord(int group) {

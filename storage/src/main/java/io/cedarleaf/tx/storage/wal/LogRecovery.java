@@ -5,11 +5,11 @@ import static io.cedarleaf.tx.storage.wal.LogFormat.FRAME_HEADER_BYTES;
 
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.wal.LogEndFile.LogEnd;
 import io.cedarleaf.tx.storage.wal.LogFormat.FrameHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rebuilds the index from the segments, holding one frame in memory at a time.
  *
- * <p>A frame is written only after the previous one is durable, so only the last frame can be torn.
- * An invalid frame that is followed by a valid frame header or by a segment is damage. The index
- * learns of each damaged entry, and of each gap, whose records are unknown.
+ * <p>The {@link LogEndFile} says which frames may have been acknowledged. An invalid one among them
+ * is damage. The index learns of each damaged entry, and of each gap, whose records are unknown.
+ *
+ * <p>A log of format 3 or below has no such file. There, an invalid last frame counts as torn,
+ * unless it is unreadable or has a single wrong byte.
  */
 final class LogRecovery {
   private static final int SEARCH_BYTES = 1 << 20;
@@ -28,24 +30,38 @@ final class LogRecovery {
   private final LogDirectory directory;
   private final SegmentFiles files;
   private final NewestSegmentMark mark;
+  private final LogEndFile endFile;
   private final LogIndex index;
+  private final RecoveryReader reader;
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<String> unusedNames = new ArrayList<>();
+  private @Nullable LogEnd durableEnd;
   private long oldestRequiredSequence;
-  private long unreadableBlockCount;
   private @Nullable String firstProblem;
 
-  LogRecovery(LogDirectory directory, SegmentFiles files, NewestSegmentMark mark, LogIndex index) {
+  LogRecovery(
+      LogDirectory directory,
+      SegmentFiles files,
+      NewestSegmentMark mark,
+      LogEndFile endFile,
+      LogIndex index) {
     this.mark = mark;
     this.directory = directory;
     this.files = files;
+    this.endFile = endFile;
     this.index = index;
+    reader = new RecoveryReader(directory.getBlockBytes());
   }
 
-  /** Returns the segments, oldest first. The size of the last one excludes its torn tail. */
+  /**
+   * Returns the segments, oldest first. The size of the last one excludes its torn tail. Writes
+   * nothing.
+   */
   List<Segment> recoverSegments() throws IOException {
-    var segments = new ArrayList<Segment>();
+    durableEnd = endFile.readEnd(reader);
     for (String name : directory.listFiles().stream().sorted().toList()) {
       if (name.endsWith(Segment.SPARE_SUFFIX)) {
-        directory.deleteFile(name);
+        unusedNames.add(name);
       } else if (name.endsWith(Segment.SUFFIX)) {
         openSegment(name).ifPresent(segments::add);
       }
@@ -55,26 +71,46 @@ final class LogRecovery {
     }
     if (!segments.isEmpty()) {
       replayFrames(segments.getLast(), UNKNOWN_SIZE);
-      if (isAtFirstFrame(segments.getLast()) && mark.precedesSegment(segments.getLast().sequence)) {
+      if (isAtFirstFrame(segments.getLast()) && mayBeUnstarted(segments.getLast().sequence)) {
         Segment torn = segments.removeLast();
-        deleteFile(torn.getFile(), torn.getName());
+        discardFile(torn.getFile(), torn.getName());
       }
     }
     if (!segments.isEmpty()) {
-      // After a crash of the process alone, the last frame may be in the page cache only.
-      segments.getLast().getFile().sync();
+      checkDurableEnd(segments.getLast());
       if (segments.getFirst().sequence > oldestRequiredSequence) {
         recordProblem(oldestRequiredSequence, "is missing");
         index.markMissingStart();
       }
     }
-    if (mark.getSequence() > (segments.isEmpty() ? 0 : segments.getLast().sequence)) {
-      recordProblem(mark.getSequence(), "is missing");
+    if (getStartedSequence() > (segments.isEmpty() ? 0 : segments.getLast().sequence)) {
+      recordProblem(getStartedSequence(), "is missing");
       index.markGap();
     }
     index.discardCopies();
+    return List.copyOf(segments);
+  }
+
+  /** Returns the sequence of the newest recovered or missing segment, or 0. */
+  long getLastSequence() {
+    return Math.max(getStartedSequence(), segments.isEmpty() ? 0 : segments.getLast().sequence);
+  }
+
+  /** Deletes the unused files, and makes the recovered state durable. Precedes the first frame. */
+  void prepareDirectory() throws IOException {
+    for (String name : unusedNames) {
+      directory.deleteFile(name);
+    }
+    mark.deleteOlderNames();
+    if (!segments.isEmpty()) {
+      // After a crash of the process alone, the last frame may be in the page cache only.
+      segments.getLast().getFile().sync();
+    }
     directory.sync();
-    return segments;
+    // The absence of a required file is evidence of a loss until the next segment records that.
+    if (durableEnd == null && !requiresEndFile()) {
+      endFile.storeEnd(getLastSequence(), segments.isEmpty() ? 0 : segments.getLast().sizeBytes);
+    }
   }
 
   /** Describes the first damage that recoverSegments has found. */
@@ -83,7 +119,7 @@ final class LogRecovery {
   }
 
   /**
-   * Deletes a file that was never started. In any other, no frame is valid without the header's
+   * Discards a file that was never started. In any other, no frame is valid without the header's
    * salt, so the whole segment becomes a gap.
    */
   private Optional<Segment> openSegment(String name) throws IOException {
@@ -91,12 +127,12 @@ final class LogRecovery {
     long sequence = Segment.parseSequence(name);
     Segment segment = null;
     if (file.getSize() >= LogFormat.SEGMENT_HEADER_BYTES) {
-      ByteBuffer header = readBytes(file, 0, LogFormat.SEGMENT_HEADER_BYTES);
+      ByteBuffer header = reader.readBytes(file, 0, LogFormat.SEGMENT_HEADER_BYTES);
       segment = decodeHeader(sequence, 0, header, LogFormat::decodeSegmentHeader);
     }
     if (segment == null || segment.sequence != sequence) {
-      if (mark.precedesSegment(sequence)) {
-        deleteFile(file, name);
+      if (mayBeUnstarted(sequence)) {
+        discardFile(file, name);
         return Optional.empty();
       }
       recordProblem(sequence, "has a damaged header");
@@ -107,9 +143,9 @@ final class LogRecovery {
     return Optional.of(segment);
   }
 
-  private void deleteFile(LogFile file, String name) throws IOException {
+  private void discardFile(LogFile file, String name) throws IOException {
     files.closeFile(file);
-    directory.deleteFile(name);
+    unusedNames.add(name);
   }
 
   private <T> @Nullable T decodeHeader(
@@ -137,11 +173,11 @@ final class LogRecovery {
   private void replayFrames(Segment segment, long expectedBytes) throws IOException {
     long end = Math.min(expectedBytes, segment.getFile().getSize());
     while (segment.sizeBytes + FRAME_HEADER_BYTES <= end) {
-      long previousUnreadableCount = unreadableBlockCount;
+      long previousUnreadableCount = reader.getUnreadableBlockCount();
       if (!replayFrame(segment, end, expectedBytes == UNKNOWN_SIZE)) {
-        boolean isUnreadable = unreadableBlockCount > previousUnreadableCount;
+        boolean isUnreadable = reader.getUnreadableBlockCount() > previousUnreadableCount;
         long nextPosition = findNextFrame(segment, end);
-        if (nextPosition < 0 && isUnreadable && !isAtFirstFrame(segment)) {
+        if (nextPosition < 0 && isUnreadable && durableEnd == null && !isAtFirstFrame(segment)) {
           // Unlike a torn frame, this one may have been acknowledged. The next segment records the
           // larger size, so that each later start finds the gap too.
           markGap(segment);
@@ -168,17 +204,23 @@ final class LogRecovery {
         decodeHeader(
             segment.sequence,
             position,
-            readBytes(file, position, FRAME_HEADER_BYTES),
+            reader.readBytes(file, position, FRAME_HEADER_BYTES),
             bytes -> LogFormat.decodeFrameHeader(bytes, 0, segment, position));
-    if (header == null || position + LogFormat.getFrameBytes(header.payloadBytes()) > end) {
+    if (header == null) {
       return false;
     }
-    long previousUnreadableCount = unreadableBlockCount;
-    ByteBuffer payload = readBytes(file, position + FRAME_HEADER_BYTES, header.payloadBytes());
+    long frameEnd = position + LogFormat.getFrameBytes(header.payloadBytes());
+    if (frameEnd > end || (mayBeTorn && isUnacknowledged(segment, frameEnd, end))) {
+      return false;
+    }
+    long previousUnreadableCount = reader.getUnreadableBlockCount();
+    ByteBuffer payload =
+        reader.readBytes(file, position + FRAME_HEADER_BYTES, header.payloadBytes());
     boolean isIntact = LogFormat.computeChecksum(payload) == header.payloadChecksum();
     if (!isIntact
         && mayBeTorn
-        && unreadableBlockCount == previousUnreadableCount
+        && position >= findAcknowledgedBytes(segment)
+        && reader.getUnreadableBlockCount() == previousUnreadableCount
         && !isAtDurableFirstFrame(segment)
         && findNextFrame(segment, end) < 0
         && !DamageLocator.hasSingleByteError(
@@ -190,7 +232,7 @@ final class LogRecovery {
       markGap(segment);
     }
     oldestRequiredSequence = header.oldestSequence();
-    segment.sizeBytes += LogFormat.getFrameBytes(header.payloadBytes());
+    segment.sizeBytes = frameEnd;
     return true;
   }
 
@@ -231,7 +273,7 @@ final class LogRecovery {
   private long findNextFrame(Segment segment, long end) throws IOException {
     for (long start = segment.sizeBytes + FRAME_ALIGNMENT; start < end; start += SEARCH_BYTES) {
       int length = (int) Math.min(SEARCH_BYTES + FRAME_HEADER_BYTES, end - start);
-      ByteBuffer bytes = readBytes(segment.getFile(), start, length);
+      ByteBuffer bytes = reader.readBytes(segment.getFile(), start, length);
       for (int offset = 0; offset + FRAME_HEADER_BYTES <= length; offset += FRAME_ALIGNMENT) {
         if (LogFormat.decodeFrameHeader(bytes, offset, segment, start + offset) != null) {
           return start + offset;
@@ -241,31 +283,60 @@ final class LogRecovery {
     return -1;
   }
 
-  /** Returns zeros for each unreadable block, which the checksums then treat as damage. */
-  private ByteBuffer readBytes(LogFile file, long position, int length) throws IOException {
-    var buffer = ByteBuffer.allocate(length);
-    if (!tryRead(file, position, buffer.duplicate())) {
-      int blockBytes = directory.getBlockBytes();
-      for (int start = 0; start < length; ) {
-        int end = (int) Math.min(length, start + blockBytes - (position + start) % blockBytes);
-        if (!tryRead(file, position + start, buffer.slice(start, end - start))) {
-          Arrays.fill(buffer.array(), start, end, (byte) 0);
-          unreadableBlockCount++;
-        }
-        start = end;
+  /** The next segment records the size of last, so that each later start finds a gap too. */
+  private void checkDurableEnd(Segment last) {
+    LogEnd end = durableEnd;
+    if (end == null && requiresEndFile()) {
+      if (firstProblem == null) {
+        firstProblem = "%s in %s is missing or damaged".formatted(LogEndFile.NAME, directory);
       }
+      index.markGap();
+      last.sizeBytes += FRAME_ALIGNMENT;
+    } else if (end != null && end.sequence() == last.sequence && last.sizeBytes < end.sizeBytes()) {
+      markGap(last);
+      last.sizeBytes = end.sizeBytes();
     }
-    return buffer;
   }
 
-  private static boolean tryRead(LogFile file, long position, ByteBuffer target)
-      throws IOException {
-    try {
-      file.read(position, target);
-      return true;
-    } catch (UnreadableRangeException error) {
+  private boolean requiresEndFile() {
+    return segments.stream().anyMatch(segment -> segment.requiresEndFile);
+  }
+
+  /** Returns where the acknowledged frames of segment end, or -1 if that is unknown. */
+  private long findAcknowledgedBytes(Segment segment) {
+    LogEnd end = durableEnd;
+    if (end == null || end.sequence() > segment.sequence) {
+      return -1;
+    }
+    return end.sequence() == segment.sequence ? end.sizeBytes() : LogFormat.SEGMENT_HEADER_BYTES;
+  }
+
+  /**
+   * Returns whether the frame at the segment's size was in flight when the process ended. Even if
+   * it is valid, its sync may have failed and left it in the page cache only.
+   */
+  private boolean isUnacknowledged(Segment segment, long frameEnd, long end) throws IOException {
+    if (segment.sizeBytes != findAcknowledgedBytes(segment)) {
       return false;
     }
+    // A further frame proves that the end file is older than the segment.
+    return frameEnd + FRAME_HEADER_BYTES > end
+        || LogFormat.decodeFrameHeader(
+                reader.readBytes(segment.getFile(), frameEnd, FRAME_HEADER_BYTES),
+                0,
+                segment,
+                frameEnd)
+            == null;
+  }
+
+  /** Returns the newest segment whose first frame is known to have been durable, or 0. */
+  private long getStartedSequence() {
+    return Math.max(mark.getSequence(), durableEnd == null ? 0 : durableEnd.sequence());
+  }
+
+  /** Returns whether the file of that segment may have been created, but never written. */
+  private boolean mayBeUnstarted(long sequence) {
+    return durableEnd == null ? mark.precedesSegment(sequence) : sequence > getStartedSequence();
   }
 
   private void markGap(Segment segment) {
@@ -275,7 +346,7 @@ final class LogRecovery {
 
   /** The first frame was durable before the mark named its segment, so it cannot be torn. */
   private boolean isAtDurableFirstFrame(Segment segment) {
-    return isAtFirstFrame(segment) && !mark.precedesSegment(segment.sequence);
+    return isAtFirstFrame(segment) && !mayBeUnstarted(segment.sequence);
   }
 
   private static boolean isAtFirstFrame(Segment segment) {

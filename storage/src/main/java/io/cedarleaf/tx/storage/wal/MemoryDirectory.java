@@ -38,10 +38,15 @@ public final class MemoryDirectory implements LogDirectory {
 
   /**
    * Flips a random bit of a random file. Recovery reports that as corruption, except in unused
-   * space and in the last batch, where it is indistinguishable from a torn write.
+   * space and in a frame that was not acknowledged.
    */
   public void corruptBlock(RandomGenerator random) {
-    List<MemoryFile> candidates = files.values().stream().filter(file -> file.size > 0).toList();
+    // The next frame would overwrite a flip in the end file.
+    List<MemoryFile> candidates =
+        files.entrySet().stream()
+            .filter(entry -> entry.getValue().size > 0 && !entry.getKey().equals(LogEndFile.NAME))
+            .map(Map.Entry::getValue)
+            .toList();
     if (!candidates.isEmpty()) {
       MemoryFile file = candidates.get(random.nextInt(candidates.size()));
       file.content[random.nextInt(file.size)] ^= (byte) (1 << random.nextInt(8));
@@ -52,6 +57,17 @@ public final class MemoryDirectory implements LogDirectory {
   /** Returns whether corruptBlock has changed one of the files, through any link to it. */
   public boolean hasCorruptedFile() {
     return files.values().stream().anyMatch(file -> file.corrupted);
+  }
+
+  /** Makes reads of the file's bytes from start to end fail, until clearReadFaults. */
+  public void failReads(String name, long start, long end) {
+    MemoryFile file = Objects.requireNonNull(files.get(name), name);
+    file.unreadableStart = start;
+    file.unreadableEnd = end;
+  }
+
+  public void clearReadFaults() {
+    files.values().forEach(file -> file.unreadableEnd = 0);
   }
 
   /** Makes the next sync fail, leaving its writes unsynced. */
@@ -168,6 +184,8 @@ public final class MemoryDirectory implements LogDirectory {
     private int size;
     private int durableSize;
     private boolean corrupted;
+    private long unreadableStart;
+    private long unreadableEnd;
 
     @Override
     public long getSize() {
@@ -178,6 +196,9 @@ public final class MemoryDirectory implements LogDirectory {
     public void read(long position, ByteBuffer target) throws IOException {
       if (position + target.remaining() > size) {
         throw new EOFException("end of file at position " + size);
+      }
+      if (position < unreadableEnd && position + target.remaining() > unreadableStart) {
+        throw new UnreadableRangeException(position, new IOException("injected read failure"));
       }
       target.put(content, (int) position, target.remaining());
     }

@@ -4,7 +4,8 @@ import java.io.IOException;
 
 /**
  * An empty file whose name holds the sequence of the newest segment whose first frame is durable.
- * No other segment would reveal the loss of that one. Used by one thread at a time.
+ * It reveals the loss of that segment in a log without a {@link LogEndFile}. Used by one thread at
+ * a time.
  */
 final class NewestSegmentMark {
   private static final String SUFFIX = ".newest";
@@ -17,11 +18,16 @@ final class NewestSegmentMark {
     this.directory = directory;
     for (String name : directory.listFiles().stream().sorted().toList()) {
       if (name.endsWith(SUFFIX)) {
-        // A crash during a rename may leave both names.
-        if (sequence != NO_MARK) {
-          directory.deleteFile(Segment.formatName(sequence, SUFFIX));
-        }
         sequence = Segment.parseSequence(name);
+      }
+    }
+  }
+
+  /** A crash during a rename may leave both names. */
+  void deleteOlderNames() throws IOException {
+    for (String name : directory.listFiles()) {
+      if (name.endsWith(SUFFIX) && Segment.parseSequence(name) < sequence) {
+        directory.deleteFile(name);
       }
     }
   }

@@ -38,6 +38,9 @@ final class Segment {
   /** An earlier process wrote the file, which may therefore have another name and owner. */
   boolean recovered;
 
+  /** Its format says that the {@link LogEndFile} was durable before it. Set by recovery. */
+  boolean requiresEndFile;
+
   /** The log and its SharedSegment, as far as they have not released the file. */
   final AtomicInteger ownerCount = new AtomicInteger(1);
 

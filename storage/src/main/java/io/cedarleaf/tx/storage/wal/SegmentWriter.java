@@ -15,6 +15,7 @@ final class SegmentWriter {
   private static final int MAX_WRITE_BYTES = 1 << 20;
 
   private final SegmentAllocator allocator;
+  private final LogEndFile endFile;
   private final int blockBytes;
   private final byte[] zeros;
 
@@ -24,7 +25,8 @@ final class SegmentWriter {
   /** The file position of the start of blocks. */
   private long blocksPosition;
 
-  SegmentWriter(SegmentAllocator allocator, int blockBytes, long segmentBytes) {
+  SegmentWriter(SegmentAllocator allocator, LogEndFile endFile, int blockBytes, long segmentBytes) {
+    this.endFile = endFile;
     this.allocator = allocator;
     this.blockBytes = blockBytes;
     zeros = new byte[blockBytes];
@@ -32,7 +34,7 @@ final class SegmentWriter {
     blocks = BufferUtil.allocateDirectAligned(blockCount * blockBytes, blockBytes);
   }
 
-  /** Blocks until frame is durable. */
+  /** Blocks until frame is durable, and so is the record of its end. */
   void writeFrame(Frame frame) throws IOException {
     Segment segment = frame.getSegment();
     if (frame.getPosition() == LogFormat.SEGMENT_HEADER_BYTES) {
@@ -49,6 +51,7 @@ final class SegmentWriter {
       writeBlocks(file, blocks.position() + length);
     }
     file.sync();
+    endFile.storeEnd(segment.sequence, blocksPosition + blocks.position());
     allocator.reportStarted(segment.sequence);
   }
 

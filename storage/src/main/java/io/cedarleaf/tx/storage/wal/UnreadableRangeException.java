@@ -12,7 +12,7 @@ import java.nio.channels.FileChannel;
 public final class UnreadableRangeException extends IOException {
   private static final long serialVersionUID = 1;
 
-  private UnreadableRangeException(long position, IOException cause) {
+  UnreadableRangeException(long position, IOException cause) {
     super("cannot read at position=%d: %s".formatted(position, cause.getMessage()), cause);
   }
 

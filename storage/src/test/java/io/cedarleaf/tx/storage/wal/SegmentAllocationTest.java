@@ -103,7 +103,9 @@ class SegmentAllocationTest {
       environment.runUntilIdle();
     }
 
-    assertThat(listFiles("").stream().mapToLong(File::length).sum()).isLessThan(10_000);
+    long endFileBytes = 2 * DirectFile.BLOCK_BYTES;
+    assertThat(listFiles("").stream().mapToLong(File::length).sum())
+        .isLessThan(10_000 + endFileBytes);
   }
 
   /** The other owner then still copies the blobs through the open descriptor. */

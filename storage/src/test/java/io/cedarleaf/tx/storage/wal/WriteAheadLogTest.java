@@ -91,7 +91,7 @@ class WriteAheadLogTest {
     }
     environment.runUntilIdle();
     assertThat(disk.listFiles())
-        .filteredOn(name -> !name.endsWith(".newest"))
+        .filteredOn(name -> !name.endsWith(".newest") && !name.equals(LogEndFile.NAME))
         .hasSizeLessThanOrEqualTo(3);
     assertThat(log.getSizeBytes()).isLessThan(3 * 4096);
     log.close();
@@ -171,6 +171,8 @@ class WriteAheadLogTest {
       var disk = new MemoryDirectory();
       openLog(disk);
       log.appendEntries(0, List.of(createEntry(1, 1, dataBytes)));
+      // A frame can be torn only until its sync has returned.
+      disk.failNextSync();
       log.sync(() -> {});
       environment.runUntilIdle();
       LogDirectory.LogFile file = disk.openFile(listSegments(disk).getFirst());

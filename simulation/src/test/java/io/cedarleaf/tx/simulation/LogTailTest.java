@@ -1,0 +1,137 @@
+package io.cedarleaf.tx.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Faults of the log's last bytes, which hold an acknowledged commit. */
+class LogTailTest extends ScriptedTest {
+  private static final String VALUE = "acknowledged value";
+
+  /** The bytes of a segment from the start of VALUE to its end. */
+  private record Tail(MemoryDirectory directory, String name, int offset, int length) {
+    ByteBuffer replaceBytes(ByteBuffer replacement) throws IOException {
+      var original = ByteBuffer.allocate(length);
+      LogFile file = directory.openFile(name);
+      file.read(offset, original);
+      file.write(offset, replacement);
+      file.sync();
+      return original.flip();
+    }
+  }
+
+  @Test
+  void onlyReplicaRefusesAZeroedTail() throws IOException {
+    startSingleNode();
+    commitValueAndCutPower();
+    Tail tail = findTail(0);
+    ByteBuffer original = tail.replaceBytes(ByteBuffer.allocate(tail.length()));
+
+    assertStartIsRefused();
+
+    tail.replaceBytes(original);
+    assertValueIsServed();
+  }
+
+  @Test
+  void onlyReplicaServesEverythingAfterATransientReadError() throws IOException {
+    startSingleNode();
+    commitValueAndCutPower();
+    Tail tail = findTail(0);
+    tail.directory().failReads(tail.name(), tail.offset(), tail.offset() + tail.length());
+
+    assertStartIsRefused();
+
+    tail.directory().clearReadFaults();
+    assertValueIsServed();
+  }
+
+  @Test
+  void twoZeroedTailsOfThreeBlockTheGroup() throws IOException {
+    startCluster(3, 1);
+    cluster.getNode(2).kill();
+    commitValueAndCutPower();
+    NodeDisk intactDisk = cluster.getNode(0).copyDisk();
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      Tail tail = findTail(nodeId);
+      tail.replaceBytes(ByteBuffer.allocate(tail.length()));
+    }
+
+    assertShardIsRefused();
+
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    cluster.getNode(0).replaceDisk(intactDisk);
+    assertValueIsServed();
+  }
+
+  private void startSingleNode() {
+    ClusterConfig three = ClusterConfig.create(3, 1);
+    startCluster(
+        new ClusterConfig(
+            List.of(1),
+            1,
+            1,
+            three.options(),
+            three.networkLatency(),
+            three.diskLatency(),
+            0,
+            three.moveSettings()));
+  }
+
+  private void commitValueAndCutPower() {
+    ByteString value = ByteString.copyFromUtf8(VALUE);
+    assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), value, Versions.ANY))));
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+  }
+
+  private Tail findTail(int nodeId) throws IOException {
+    for (MemoryDirectory directory : cluster.getNode(nodeId).getDisk().logs()) {
+      for (String name : directory.listFiles()) {
+        LogFile file = directory.openFile(name);
+        byte[] content = new byte[(int) file.getSize()];
+        file.read(0, ByteBuffer.wrap(content));
+        int offset = new String(content, ISO_8859_1).indexOf(VALUE);
+        if (offset >= 0) {
+          return new Tail(directory, name, offset, content.length - offset);
+        }
+      }
+    }
+    throw new AssertionError("no log of nodeId=%d holds the value".formatted(nodeId));
+  }
+
+  private void assertStartIsRefused() {
+    SimulatedNode node = cluster.getNode(0);
+    node.reportLogDamage();
+    node.start();
+    cluster.runFor(SECOND);
+    assertThat(node.hasRefusedStart()).isTrue();
+    assertThat(node.isRunning()).isFalse();
+  }
+
+  private void assertShardIsRefused() {
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SECOND.multipliedBy(5));
+    var read = Request.newBuilder().setRead(ReadRequest.newBuilder().addKeys(getKey(0, "note")));
+    assertThat(cluster.waitFor(cluster.sendRequest(0, read.build())).hasRefusal()).isTrue();
+    assertThat(cluster.getReplicaStatuses(0)).anyMatch(status -> status.getBlockedByDataLoss());
+  }
+
+  private void assertValueIsServed() {
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SECOND.multipliedBy(5));
+    assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+    assertThat(cluster.getReplicaStatuses(0)).noneMatch(status -> status.getLost());
+    assertThat(readRecord(0, "note").getValue().toStringUtf8()).isEqualTo(VALUE);
+  }
+}

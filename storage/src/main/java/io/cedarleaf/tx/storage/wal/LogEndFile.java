@@ -1,0 +1,94 @@
+package io.cedarleaf.tx.storage.wal;
+
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import org.agrona.BufferUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records where the durable frames of the log end. It is synced after each frame and before that
+ * frame is acknowledged, so an invalid frame below the end is damage, and one above it is a torn
+ * write. The file has two blocks with one copy each. Used by one thread at a time.
+ */
+final class LogEndFile {
+  static final String NAME = "log.end";
+
+  private static final int COPY_COUNT = 2;
+  private static final long MAGIC = 0x4345444152_454E44L; // "CEDAREND"
+  private static final int CHECKED_BYTES = 3 * Long.BYTES;
+  private static final int COPY_BYTES = CHECKED_BYTES + Integer.BYTES;
+
+  /** The end of a frame in the segment with this sequence. */
+  record LogEnd(long sequence, long sizeBytes) {
+    static final Comparator<LogEnd> ORDER =
+        Comparator.comparingLong(LogEnd::sequence).thenComparingLong(LogEnd::sizeBytes);
+  }
+
+  private final LogDirectory directory;
+  private final SegmentFiles files;
+  private final int blockBytes;
+  private final ByteBuffer blocks;
+  private @Nullable LogFile file;
+  private long storedSequence;
+
+  LogEndFile(LogDirectory directory, SegmentFiles files) {
+    this.directory = directory;
+    this.files = files;
+    blockBytes = directory.getBlockBytes();
+    blocks = BufferUtil.allocateDirectAligned(COPY_COUNT * blockBytes, blockBytes);
+  }
+
+  /** Returns the later of the intact copies, or null if there is none. Writes nothing. */
+  @Nullable LogEnd readEnd(RecoveryReader reader) throws IOException {
+    if (!directory.hasFile(NAME)) {
+      return null;
+    }
+    LogEnd latest = null;
+    try (LogFile source = directory.openFile(NAME)) {
+      for (int start = 0;
+          start < blocks.capacity() && start + COPY_BYTES <= source.getSize();
+          start += blockBytes) {
+        LogEnd end = decodeCopy(reader.readBytes(source, start, COPY_BYTES));
+        if (end != null && (latest == null || LogEnd.ORDER.compare(end, latest) > 0)) {
+          latest = end;
+        }
+      }
+    }
+    return latest;
+  }
+
+  /** Blocks until the end is durable. All frames below it must be durable already. */
+  void storeEnd(long sequence, long sizeBytes) throws IOException {
+    LogFile target = file;
+    // A file that was deleted under the running node gets its name back with the next segment.
+    if (target == null || (sequence != storedSequence && !directory.hasFile(NAME))) {
+      target = reopenFile();
+    }
+    for (int start = 0; start < blocks.capacity(); start += blockBytes) {
+      blocks.clear().position(start).putLong(MAGIC).putLong(sequence).putLong(sizeBytes);
+      blocks.putInt(LogFormat.computeChecksum(blocks.slice(start, CHECKED_BYTES)));
+    }
+    target.write(0, blocks.clear());
+    target.sync();
+    storedSequence = sequence;
+  }
+
+  private LogFile reopenFile() throws IOException {
+    if (file != null) {
+      files.closeFile(file);
+    }
+    LogFile opened = files.openDirectFile(NAME);
+    directory.sync();
+    file = opened;
+    return opened;
+  }
+
+  private static @Nullable LogEnd decodeCopy(ByteBuffer bytes) {
+    return bytes.getInt(CHECKED_BYTES) == LogFormat.computeChecksum(bytes.slice(0, CHECKED_BYTES))
+            && bytes.getLong() == MAGIC
+        ? new LogEnd(bytes.getLong(), bytes.getLong())
+        : null;
+  }
+}

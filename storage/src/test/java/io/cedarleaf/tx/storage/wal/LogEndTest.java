@@ -1,0 +1,273 @@
+package io.cedarleaf.tx.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.HardState;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Recovery tells damage to acknowledged frames from a torn write. */
+class LogEndTest {
+  private static final WriteAheadLog.Options OPTIONS = new WriteAheadLog.Options(64 << 10);
+  private static final SnapshotMetadata NO_CHECKPOINT = SnapshotMetadata.getDefaultInstance();
+  private static final String FIRST_SEGMENT = Segment.formatName(1, Segment.SUFFIX);
+  private static final int ENTRY_COUNT = 20;
+  private static final int SECTOR_BYTES = 512;
+
+  private final Random random = new Random(1);
+  private final MemoryDirectory directory = new MemoryDirectory();
+  private TestEnvironment environment;
+  private WriteAheadLog log;
+  private long endOffset;
+
+  @BeforeEach
+  void writeEntries() throws IOException {
+    openLog(directory);
+    log.saveHardState(0, HardState.newBuilder().setTerm(1).build());
+    for (int index = 1; index <= ENTRY_COUNT; index++) {
+      appendEntry(index, 100);
+    }
+    endOffset = log.getSizeBytes();
+  }
+
+  @Test
+  void reportsAZeroedOrTruncatedTailAtEveryStart() throws IOException {
+    for (long offset = 0; offset < endOffset - LogFormat.FRAME_ALIGNMENT; offset += 8) {
+      MemoryDirectory zeroed = directory.copy();
+      zeroed.openFile(FIRST_SEGMENT).write(offset, ByteBuffer.allocate((int) (endOffset - offset)));
+      assertLossAtEveryStart(zeroed);
+      MemoryDirectory truncated = directory.copy();
+      truncated.openFile(FIRST_SEGMENT).truncate(offset);
+      assertLossAtEveryStart(truncated);
+    }
+  }
+
+  @Test
+  void reportsALostNewestSegmentWhoseMarkStillNamesThePreviousOne() throws IOException {
+    appendEntry(ENTRY_COUNT + 1, (int) OPTIONS.segmentBytes());
+    log.appendEntries(0, List.of(createEntry(ENTRY_COUNT + 2, 100)));
+    // The callback runs before the task that renames the mark.
+    MemoryDirectory copy =
+        environment.awaitResult(callback -> log.sync(() -> callback.accept(directory.copy())));
+    assertThat(copy.listFiles()).contains(Segment.formatName(1, ".newest"));
+
+    copy.deleteFile(Segment.formatName(2, Segment.SUFFIX));
+
+    assertLossAtEveryStart(copy);
+  }
+
+  @Test
+  void dropsAnUnacknowledgedFrameWhateverItHolds() throws IOException {
+    directory.failNextSync();
+    appendEntry(ENTRY_COUNT + 1, 100);
+    assertIntact(directory.copy());
+    for (long offset = endOffset; offset < log.getSizeBytes(); offset++) {
+      MemoryDirectory copy = directory.copy();
+      flipBit(copy.openFile(FIRST_SEGMENT), offset);
+      assertIntact(copy);
+    }
+  }
+
+  @Test
+  void ignoresAnUnreadableBlockAfterTheEnd() throws IOException {
+    directory.failNextSync();
+    appendEntry(ENTRY_COUNT + 1, 5_000);
+    directory.failReads(FIRST_SEGMENT, endOffset + 3_000, endOffset + 3_001);
+
+    assertIntact(directory);
+  }
+
+  @Test
+  void needsOnlyOneCopyOfTheEnd() throws IOException {
+    for (int copyIndex = 0; copyIndex < 2; copyIndex++) {
+      MemoryDirectory copy = directory.copy();
+      long position = (long) copyIndex * directory.getBlockBytes();
+      copy.openFile(LogEndFile.NAME).write(position, ByteBuffer.allocate(SECTOR_BYTES));
+      assertIntact(copy.copy());
+      copy.openFile(FIRST_SEGMENT).truncate(endOffset - SECTOR_BYTES);
+      assertLossAtEveryStart(copy);
+    }
+  }
+
+  @Test
+  void reportsAMissingEndFileEvenAfterAnInterruptedStart() throws IOException {
+    directory.deleteFile(LogEndFile.NAME);
+    for (int syncCount = 0; syncCount < 5; syncCount++) {
+      MemoryDirectory copy = directory.copy();
+      copy.failSyncAfter(syncCount);
+      assertThatThrownBy(() -> openLog(copy)).hasMessageContaining("injected");
+      copy.crash(random);
+      assertLossAtEveryStart(copy);
+    }
+  }
+
+  @Test
+  void recreatesAnEndFileThatIsDeletedWhileTheLogIsOpen() throws IOException {
+    directory.deleteFile(LogEndFile.NAME);
+    log.expireSegments();
+    log.expireSegments();
+    environment.runUntilIdle();
+
+    assertIntact(directory);
+  }
+
+  @Test
+  void keepsTheFramesAfterAnOutdatedEndFile() throws IOException {
+    ByteString outdated = readFiles(directory).get(LogEndFile.NAME);
+    appendEntry(ENTRY_COUNT + 1, 100);
+    appendEntry(ENTRY_COUNT + 2, 100);
+    directory.openFile(LogEndFile.NAME).write(0, outdated.asReadOnlyByteBuffer());
+
+    openLog(directory);
+
+    assertThat(log.recoverGroup(0, NO_CHECKPOINT).entries()).hasSize(ENTRY_COUNT + 2);
+  }
+
+  @Test
+  void changesNoFileIfTheCheckRefusesTheLog() throws IOException {
+    directory.openFile(Segment.formatName(9, Segment.SPARE_SUFFIX));
+    Map<String, ByteString> contents = readFiles(directory);
+    for (long offset = 0; offset < endOffset; offset += directory.getBlockBytes()) {
+      directory.failReads(FIRST_SEGMENT, offset, offset + directory.getBlockBytes());
+      assertThatThrownBy(
+              () -> WriteAheadLog.open(directory, OPTIONS, environment, this::refuseLoss))
+          .isInstanceOf(CorruptLogException.class);
+      directory.clearReadFaults();
+      assertThat(readFiles(directory)).isEqualTo(contents);
+    }
+    assertIntact(directory);
+  }
+
+  @Test
+  void upgradesALogWithoutAnEndFileWhereverTheStartIsInterrupted() throws IOException {
+    convertToFormat3();
+    directory.openFile(FIRST_SEGMENT).write(endOffset, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+    for (int syncCount = 0; syncCount < 8; syncCount++) {
+      MemoryDirectory copy = directory.copy();
+      copy.failSyncAfter(syncCount);
+      assertThatThrownBy(() -> openLog(copy)).hasMessageContaining("injected");
+      copy.crash(random);
+      assertIntact(copy);
+    }
+  }
+
+  @Test
+  void reportsAnUnreadableLastHeaderWithoutAnEndFile() throws IOException {
+    appendEntry(ENTRY_COUNT + 1, 100);
+    convertToFormat3();
+    directory.failReads(FIRST_SEGMENT, endOffset + 10, endOffset + 11);
+
+    assertLossAtEveryStart(directory);
+  }
+
+  @Test
+  void reportsOnlyTheGroupOfAnUnreadableLastEntryWithoutAnEndFile() throws IOException {
+    appendEntry(ENTRY_COUNT + 1, 5_000);
+    convertToFormat3();
+    directory.failReads(FIRST_SEGMENT, endOffset + 3_000, endOffset + 3_001);
+
+    assertLossAtEveryStart(directory);
+    assertThat(log.hasLostData(1, NO_CHECKPOINT)).isFalse();
+  }
+
+  @Test
+  void reportsAWrongByteInTheLastFrameWithoutAnEndFile() throws IOException {
+    appendEntry(ENTRY_COUNT + 1, 2_000);
+    convertToFormat3();
+    flipBit(directory.openFile(FIRST_SEGMENT), endOffset + 1_000);
+
+    assertLossAtEveryStart(directory);
+  }
+
+  @Test
+  void reportsAnErasedOrMissingNewestSegmentWithoutAnEndFile() throws IOException {
+    convertToFormat3();
+    MemoryDirectory copy = directory.copy();
+    copy.openFile(FIRST_SEGMENT).write(0, ByteBuffer.allocate(SECTOR_BYTES));
+    assertLossAtEveryStart(copy);
+
+    directory.deleteFile(FIRST_SEGMENT);
+    openLog(directory);
+    assertThat(log.hasLostData(0, NO_CHECKPOINT)).isTrue();
+  }
+
+  private void convertToFormat3() throws IOException {
+    directory.deleteFile(LogEndFile.NAME);
+    LogFile file = directory.openFile(FIRST_SEGMENT);
+    var header = ByteBuffer.allocate(LogFormat.SEGMENT_HEADER_BYTES);
+    file.read(0, header);
+    int checkedBytes = header.capacity() - Integer.BYTES;
+    header.putInt(Long.BYTES, 3);
+    header.putInt(checkedBytes, LogFormat.computeChecksum(header.slice(0, checkedBytes)));
+    file.write(0, header.flip());
+  }
+
+  private void refuseLoss(WriteAheadLog recovered) throws IOException {
+    if (recovered.hasLostData(0, NO_CHECKPOINT)) {
+      throw new CorruptLogException("group=0 has lost data");
+    }
+  }
+
+  private void assertLossAtEveryStart(MemoryDirectory source) throws IOException {
+    for (int startCount = 0; startCount < 2; startCount++) {
+      openLog(source);
+      assertThat(log.hasLostData(0, NO_CHECKPOINT)).isTrue();
+      assertThat(log.getRecoveryProblem()).isPresent();
+    }
+  }
+
+  private void assertIntact(MemoryDirectory source) throws IOException {
+    try (var recovered = WriteAheadLog.open(source, OPTIONS, new TestEnvironment(random))) {
+      assertThat(recovered.hasLostData(0, NO_CHECKPOINT)).isFalse();
+      assertThat(recovered.recoverGroup(0, NO_CHECKPOINT).entries()).hasSize(ENTRY_COUNT);
+    }
+  }
+
+  private void openLog(MemoryDirectory source) throws IOException {
+    environment = new TestEnvironment(random);
+    log = WriteAheadLog.open(source, OPTIONS, environment);
+  }
+
+  private void appendEntry(long index, int dataBytes) {
+    log.appendEntries(0, List.of(createEntry(index, dataBytes)));
+    log.sync(() -> {});
+    environment.runUntilIdle();
+  }
+
+  private Entry createEntry(long index, int dataBytes) {
+    return Entry.newBuilder()
+        .setIndex(index)
+        .setTerm(1)
+        .setData(ByteString.copyFromUtf8("x".repeat(dataBytes)))
+        .build();
+  }
+
+  private static void flipBit(LogFile file, long position) throws IOException {
+    var bytes = ByteBuffer.allocate(1);
+    file.read(position, bytes);
+    file.write(position, bytes.put(0, (byte) (bytes.get(0) ^ 1)).flip());
+  }
+
+  private static Map<String, ByteString> readFiles(MemoryDirectory source) throws IOException {
+    var contents = new TreeMap<String, ByteString>();
+    for (String name : source.listFiles()) {
+      LogFile file = source.openFile(name);
+      var bytes = ByteBuffer.allocate((int) file.getSize());
+      file.read(0, bytes);
+      contents.put(name, ByteString.copyFrom(bytes.array()));
+    }
+    return contents;
+  }
+}

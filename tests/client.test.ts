@@ -186,8 +186,82 @@ test("a repeated resume without a step count fails, and its add applies once", a
   await assert.rejects((await resumeAndAdd(counter)).stage(), expectedError);
   await assert.rejects((await resumeAndAdd(createKey())).stage(), expectedError);
   await assert.rejects((await resumeAndAdd(counter)).commit(), expectedError);
-  await (await resumeAndAdd(createKey())).commit();
+  await assert.rejects((await resumeAndAdd(createKey())).commit(), expectedError);
+  await (await client.resume(id)).commit();
   assert.equal(await readValue(counter), "1");
+});
+
+test("a read fails if its snapshot includes the transaction's own commit", async () => {
+  const [counter, staged] = [createKey(), client.begin()];
+  staged.add(counter, 1);
+  const id = await staged.stage();
+  const [early, late] = [await client.resume(id, 1), await client.resume(id, 1)];
+  await early.read(createKey(), { validated: false });
+  await (await client.resume(id, 1)).commit();
+  assert.equal(getValue(await early.read(counter, { validated: false })), "1");
+  await assert.rejects(late.read(counter, { validated: false }), AlreadyCommittedError);
+  await assert.rejects(staged.scan(counter.partition), AlreadyCommittedError);
+});
+
+test("a repeated handler makes the same checks, in whatever order its reads complete", async () => {
+  const [[id, stepCount], keys] = [await stageNote(), [createKey(), createKey()]];
+  await client.commit(
+    generateId(),
+    keys.map((key) => ({ op: "add", ...key, delta: 1 })),
+  );
+  for (const orderedKeys of [keys, keys.toReversed()]) {
+    const transaction = await client.resume(id, stepCount);
+    for (const key of orderedKeys) await transaction.read(key);
+    await transaction.stage();
+    assert.equal(transaction.getStagedStepCount(), 3);
+  }
+  await client.abort(id);
+});
+
+test("a repeated handler with a further step stages nothing", async () => {
+  const [[id, stepCount], counter] = [await stageNote(), createKey()];
+  const first = await client.resume(id, stepCount);
+  first.add(counter, 1);
+  await first.stage();
+  const longer = await client.resume(id, stepCount);
+  longer.add(counter, 1);
+  longer.add(counter, 10);
+  await assert.rejects(longer.stage(), { code: "ID_REUSED" });
+  await assert.rejects(longer.commit(), { code: "STEP_MISSING" });
+  await first.commit();
+  assert.equal(await readValue(counter), "1");
+});
+
+test("readMany reads the keys that it was called with", async () => {
+  const key = { ...createKey(), item: "a" };
+  const keys = [key];
+  const read = client.begin().readMany(keys);
+  key.item = "b";
+  keys.push(key);
+  assert.deepEqual(
+    (await read).map(({ item }) => item),
+    ["a"],
+  );
+});
+
+test("own appends count toward entryLimit, and the cursor skips no stored entry", async () => {
+  const [log, otherLog] = [createKey(), createKey()];
+  const getValues = (record?: KeyRecord) =>
+    record?.kind === "log" ? record.entries.map((entry) => entry.value).join("") : "";
+  await client.run((transaction) => {
+    for (const value of "abc") for (const key of [log, otherLog]) transaction.append(key, value);
+  });
+  const transaction = client.begin();
+  transaction.append(log, "d");
+  for (const [entryLimit, ...expected] of [
+    [1, "abc", "d", "c"],
+    [2, "ab", "cd", "bc"],
+  ] as const) {
+    const [record, other] = await transaction.readMany([log, otherLog], { entryLimit });
+    assert.ok(record?.kind === "log" && record.cursor !== undefined);
+    const [older] = (await client.read([log], { cursor: record.cursor })).records;
+    assert.deepEqual([older, record, other].map(getValues), expected);
+  }
 });
 
 test("a repeated resume at a step count applies once, whether it stages or commits", async () => {

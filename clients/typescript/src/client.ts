@@ -12,6 +12,7 @@ import {
 } from "./errors.js";
 import { HotSlots } from "./hot-slots.js";
 import { generateId } from "./ids.js";
+import { resolveCursor } from "./paged-read.js";
 import { ResumePoint } from "./resume-point.js";
 import { Transaction } from "./transaction.js";
 import type {
@@ -220,7 +221,10 @@ export class CedartxClient {
 
   /** Reads keys at one snapshot. */
   async read(keys: readonly Key[], options: ReadOptions = {}): Promise<ReadResult> {
-    const body = { ...options, keys: keys.map(({ partition, item }) => ({ partition, item })) };
+    const body = {
+      ...resolveCursor(options),
+      keys: keys.map(({ partition, item }) => ({ partition, item })),
+    };
     return this.#dispatcher.executeRequest({ method: "POST", path: "/v1/read", body });
   }
 

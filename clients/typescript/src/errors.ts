@@ -41,7 +41,7 @@ export class AbortedError extends CedartxError {
 /** Aborted because a condition failed. Read again, and use a new ID. */
 export class ConflictError extends AbortedError {}
 
-/** stage or resume found the transaction committed. */
+/** stage, resume or a read found the transaction committed. */
 export class AlreadyCommittedError extends CedartxError {
   constructor(
     readonly transactionId: string,

@@ -1,7 +1,7 @@
 // The reads and scans of a transaction. Each follows every cursor at its snapshot, or fails.
 import type { CedartxClient } from "./client.js";
 import { CedartxError, RefusalError } from "./errors.js";
-import type { Key, ReadResult } from "./types.js";
+import type { Key, KeyRecord, ReadOptions, ReadResult } from "./types.js";
 
 const MAX_SCAN_RECORD_COUNT = 10_000;
 const DEFAULT_PAGE_SIZE = 1000;
@@ -9,19 +9,45 @@ const MAX_PAGE_SIZE = 10_000;
 /** Bounds the log pages that follow the first responses, together. */
 const MAX_LOG_BYTES = 64 << 20;
 const LOG_ENTRY_OVERHEAD_BYTES = 36;
+/** Begins a cursor that selects the newest stored entries. Its snapshot follows. */
+const STORED_CURSOR_PREFIX = "stored@";
 
-/** Returns the records of keys, with the newest entryLimit entries of each log. */
+/** Returns the records of keys, with the newest getEntryLimit(key) entries of each log. */
 export async function readKeys(
   client: CedartxClient,
   keys: readonly Key[],
   snapshot: string | undefined,
-  entryLimit = Infinity,
+  getEntryLimit: (key: Key) => number,
 ): Promise<ReadResult> {
   const result = await client.read(keys, {
     snapshot,
-    entry_limit: Math.min(entryLimit, DEFAULT_PAGE_SIZE),
+    entry_limit: keys.reduce(
+      (limit, key) => Math.min(limit, getEntryLimit(key)),
+      DEFAULT_PAGE_SIZE,
+    ),
   });
-  return completeLogs(client, result, entryLimit);
+  return completeLogs(client, result, getEntryLimit);
+}
+
+/**
+ * Keeps the newest entryLimit entries of a log whose own appends alone reach that limit. No cursor
+ * of a node precedes all stored entries, so the client makes one.
+ */
+export function trimLog(record: KeyRecord, entryLimit: number, snapshot: string): KeyRecord {
+  return record.kind === "log" && record.entries.length > entryLimit
+    ? {
+        ...record,
+        entries: record.entries.slice(-entryLimit),
+        cursor: STORED_CURSOR_PREFIX + snapshot,
+      }
+    : record;
+}
+
+/** Converts options with a cursor of trimLog to the first page at its snapshot. */
+export function resolveCursor(options: ReadOptions): ReadOptions {
+  return options.cursor?.startsWith(STORED_CURSOR_PREFIX)
+    ? { ...options, cursor: undefined, snapshot: options.cursor.slice(STORED_CURSOR_PREFIX.length) }
+    : options;
 }
 
 export async function scanRange(
@@ -42,19 +68,20 @@ export async function scanRange(
       `a scan in a transaction exceeds ${MAX_SCAN_RECORD_COUNT} records`,
     );
   }
-  return completeLogs(client, { snapshot: page.snapshot, records }, Infinity);
+  return completeLogs(client, { snapshot: page.snapshot, records }, () => Infinity);
 }
 
 /** A page also ends at the size limit of a response, possibly before the first entry of a log. */
 async function completeLogs(
   client: CedartxClient,
   result: ReadResult,
-  entryLimit: number,
+  getEntryLimit: (key: Key) => number,
 ): Promise<ReadResult> {
   let logBytes = 0;
   for (const [index, firstPage] of result.records.entries()) {
     if (firstPage.kind !== "log") continue;
     let log = firstPage;
+    const entryLimit = getEntryLimit(log);
     while (log.cursor !== undefined && log.entries.length < entryLimit) {
       const page = await client.read([log], {
         snapshot: result.snapshot,

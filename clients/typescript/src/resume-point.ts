@@ -16,7 +16,8 @@ export class ResumePoint {
   readonly #lastIndex: number;
   /** The staged writes that new writes could repeat. */
   readonly #repeatableWrites: CompleteStep[];
-  #stageRefused = false;
+  /** The count of steps that the transaction has restored or has sent to be staged. */
+  #submittedCount: number;
 
   /** Throws STEP_MISSING unless the first stepCount steps, by default all, are staged. */
   constructor(id: string, stagedSteps: StagedStep[], stepCount: number | undefined) {
@@ -33,6 +34,7 @@ export class ResumePoint {
     }
     this.inferred = stepCount === undefined;
     this.restoredSteps = contiguousSteps.slice(0, stepCount);
+    this.#submittedCount = this.restoredSteps.length;
     this.#id = id;
     this.#contiguousCount = contiguousSteps.length;
     this.#lastIndex = stagedSteps.at(-1)?.step_index ?? 0;
@@ -43,11 +45,7 @@ export class ResumePoint {
 
   /** Throws unless steps, which begin with the restored ones, are safe to stage. */
   checkStage(steps: Step[]): void {
-    // A retry may write other keys and values than its first attempt, so no comparison excludes it.
-    if (this.#repeatableWrites.length > 0 && this.#getNewWrites(steps).length > 0) {
-      this.#stageRefused = true;
-      throw this.#createAmbiguityError();
-    }
+    this.#checkRepeat(steps, "ID_REUSED");
     // Filling the gap of a longer, interrupted attempt would make a mix of both look complete.
     if (steps.length > this.#contiguousCount && steps.length <= this.#lastIndex) {
       throw new RefusalError(
@@ -55,19 +53,31 @@ export class ResumePoint {
         `an interrupted attempt of transaction ${this.#id} staged a step at index ${this.#lastIndex}, but this one has only ${steps.length} steps`,
       );
     }
+    this.#submittedCount = steps.length;
   }
 
-  /**
-   * Throws unless steps are safe to commit. Code that only commits has staged nothing that it could
-   * repeat. This check is for code that falls back to a commit after its stage call failed.
-   */
+  /** Throws unless steps are safe to commit. */
   checkCommit(steps: Step[]): void {
-    const partitions = new Set(this.#repeatableWrites.map((staged) => staged.partition));
-    if (
-      this.#stageRefused ||
-      this.#getNewWrites(steps).some((step) => partitions.has(step.partition))
-    )
+    this.#checkRepeat(steps, "STEP_MISSING");
+  }
+
+  /** Throws if steps may repeat an earlier handler's writes, or add to that handler's. */
+  #checkRepeat(steps: Step[], code: string): void {
+    // A retry may write other keys and values than its first attempt, so no comparison excludes it.
+    if (this.#repeatableWrites.length > 0 && this.#getNewWrites(steps).length > 0)
       throw this.#createAmbiguityError();
+    // A repeat of the handler that staged these steps would have staged after the last of them too.
+    const stagedCount = this.#contiguousCount;
+    if (
+      stagedCount > this.#lastIndex &&
+      this.#submittedCount < stagedCount &&
+      steps.length > stagedCount
+    ) {
+      throw new RefusalError(
+        code,
+        `an earlier handler of transaction ${this.#id} staged ${stagedCount} steps, but this one has ${steps.length}`,
+      );
+    }
   }
 
   #getNewWrites(steps: Step[]): Step[] {

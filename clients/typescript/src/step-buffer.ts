@@ -88,9 +88,15 @@ export class StepBuffer {
       .sort((left, right) => Buffer.compare(Buffer.from(left.item), Buffer.from(right.item)));
   }
 
+  /** Returns the count of appends to key among the first stepCount steps. */
+  countAppends(key: Key, stepCount: number): number {
+    return getSteps(this.#getState(key), stepCount).filter(({ op }) => op === "append").length;
+  }
+
   /** Adds a step for each read and scan that no step has as its condition yet. */
   addReadConditions(): void {
-    for (const state of this.#keys.values()) {
+    // A repeated handler must make the same steps, in whatever order its reads complete.
+    for (const state of [...this.#keys.values()].sort(compareKeys)) {
       const { key, needsCheck, readVersion } = state;
       if (needsCheck && readVersion !== undefined && !getConditions(state).includes(readVersion)) {
         this.addStep({ op: "check", ...key, expected_version: readVersion });
@@ -106,6 +112,12 @@ export class StepBuffer {
     this.#keys.set(identity, state);
     return state;
   }
+}
+
+/** The order of the Java client. */
+function compareKeys({ key: left }: KeyState, { key: right }: KeyState): number {
+  const field = left.partition === right.partition ? "item" : "partition";
+  return left[field] < right[field] ? -1 : 1;
 }
 
 function formatAbsentSince(snapshot: string): Version {

@@ -1,12 +1,13 @@
 import { isUtf8 } from "node:buffer";
 import type { CedartxClient } from "./client.js";
 import {
+  AlreadyCommittedError,
   checkPositiveInteger,
   convertToUnknownOutcome,
   CedartxError,
   RefusalError,
 } from "./errors.js";
-import { readKeys, scanRange } from "./paged-read.js";
+import { readKeys, scanRange, trimLog } from "./paged-read.js";
 import type { ResumePoint } from "./resume-point.js";
 import { StepBuffer } from "./step-buffer.js";
 import type {
@@ -91,9 +92,18 @@ export class Transaction {
   ): Promise<KeyRecord[]> {
     if (entryLimit !== undefined) checkPositiveInteger("entryLimit", entryLimit);
     const stepCount = this.#buffer.steps.length;
+    // The read starts later, when the caller may have changed its keys.
+    const requestedKeys = keys.map(copyKey);
+    const limit = entryLimit ?? Infinity;
+    // At least 1, which shows whether the log has a stored entry.
+    const getStoredLimit = (key: Key) =>
+      Math.max(1, limit - this.#buffer.countAppends(key, stepCount));
     return this.#readAtSnapshot(
-      (snapshot) => readKeys(this.#client, keys, snapshot, entryLimit),
-      (result) => this.#buffer.applyRead(result, stepCount, validated),
+      (snapshot) => readKeys(this.#client, requestedKeys, snapshot, getStoredLimit),
+      (result) =>
+        this.#buffer
+          .applyRead(result, stepCount, validated)
+          .map((record) => trimLog(record, limit, result.snapshot)),
     );
   }
 
@@ -215,13 +225,25 @@ export class Transaction {
       );
   }
 
+  /** Throws if snapshot includes the commit of id, whose writes would show twice. */
+  async #checkPrecedesCommit(id: string, snapshot: string): Promise<void> {
+    const outcome = await this.#client.inspect(id);
+    if (outcome.status === "COMMITTED" && BigInt(outcome.commit_timestamp) <= BigInt(snapshot))
+      throw new AlreadyCommittedError(id, outcome);
+  }
+
   /** Runs fetchResult once the snapshot is known, or lets it take one, and then runs trackResult. */
   async #readAtSnapshot(
     fetchResult: (snapshot: string | undefined) => Promise<ReadResult>,
     trackResult: (result: ReadResult) => KeyRecord[],
   ): Promise<KeyRecord[]> {
     this.#checkOpen();
-    const result = this.#snapshot.then(fetchResult);
+    // Once the ID and steps exist, another handler may commit them at any time.
+    const sharedId = this.#buffer.steps.length > 0 ? this.#id : undefined;
+    const result = this.#snapshot.then(fetchResult).then(async (fetched) => {
+      if (sharedId !== undefined) await this.#checkPrecedesCommit(sharedId, fetched.snapshot);
+      return fetched;
+    });
     this.#snapshot = this.#snapshot.then(
       (known) =>
         known ??

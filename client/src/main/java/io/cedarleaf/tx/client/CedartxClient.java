@@ -199,7 +199,8 @@ public final class CedartxClient implements AutoCloseable {
   }
 
   public CompletableFuture<ReadResult> read(ReadRequest request) {
-    return executeOrThrow(Request.newBuilder().setRead(request)).thenApply(Response::getReadResult);
+    return executeOrThrow(Request.newBuilder().setRead(PagedRead.resolveCursor(request)))
+        .thenApply(Response::getReadResult);
   }
 
   /** Returns one page of a partition's items. Only the last page can be empty. */

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.client;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
@@ -10,6 +11,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One read or scan of a transaction. It follows every cursor at its snapshot, or fails. */
@@ -19,20 +21,58 @@ final class PagedRead {
   /** Bounds the log pages that follow the first responses, together. */
   private static final long MAX_LOG_BYTES = 64 << 20;
 
+  /** Begins a cursor that selects the newest stored entries. Its snapshot follows, in decimal. */
+  private static final ByteString STORED_CURSOR_PREFIX = ByteString.copyFromUtf8("stored@");
+
   private final CedartxClient client;
   private final int entryLimit;
+  private final Map<Key, Integer> appendCounts;
   private final ReadResult.Builder result = ReadResult.newBuilder();
   private long logBytes;
 
-  /** A snapshot of 0 takes a new one. entryLimit is the most entries to return for each log. */
-  PagedRead(CedartxClient client, long snapshot, int entryLimit) {
+  /**
+   * A snapshot of 0 takes a new one. entryLimit is the most entries of each log, including the
+   * transaction's own, of which there are appendCounts.
+   */
+  PagedRead(CedartxClient client, long snapshot, int entryLimit, Map<Key, Integer> appendCounts) {
+    this.appendCounts = appendCounts;
     this.client = client;
     this.entryLimit = entryLimit;
     result.setSnapshot(snapshot);
   }
 
+  /**
+   * Keeps the newest entryLimit entries of a log whose own appends alone reach that limit. No
+   * cursor of a node precedes all stored entries, so the client makes one.
+   */
+  static KeyRecord trimLog(KeyRecord log, int entryLimit, long snapshot) {
+    int entryCount = log.getEntriesCount();
+    return entryCount <= entryLimit
+        ? log
+        : log.toBuilder()
+            .clearEntries()
+            .addAllEntries(log.getEntriesList().subList(entryCount - entryLimit, entryCount))
+            .setCursor(
+                STORED_CURSOR_PREFIX.concat(ByteString.copyFromUtf8(Long.toString(snapshot))))
+            .build();
+  }
+
+  /** Converts a request with a cursor of {@link #trimLog} to the first page at its snapshot. */
+  static ReadRequest resolveCursor(ReadRequest request) {
+    ByteString cursor = request.getCursor();
+    Long snapshot =
+        cursor.startsWith(STORED_CURSOR_PREFIX)
+            ? Longs.tryParse(cursor.substring(STORED_CURSOR_PREFIX.size()).toStringUtf8())
+            : null;
+    return snapshot == null
+        ? request
+        : request.toBuilder().clearCursor().setSnapshot(snapshot).build();
+  }
+
   CompletableFuture<ReadResult> readKeys(List<Key> keys) {
-    return readPage(keys, ByteString.EMPTY, entryLimit)
+    int lowestLimit =
+        appendCounts.keySet().stream().mapToInt(this::getStoredLimit).min().orElse(entryLimit);
+    return readPage(keys, ByteString.EMPTY, lowestLimit)
         .thenAccept(this::addPage)
         .thenCompose(unused -> completeLogs());
   }
@@ -71,7 +111,13 @@ final class PagedRead {
 
   /** A page also ends at the size limit of a response, possibly before the first entry of a log. */
   private boolean isIncomplete(KeyRecord record) {
-    return !record.getCursor().isEmpty() && record.getEntriesCount() < entryLimit;
+    return !record.getCursor().isEmpty()
+        && record.getEntriesCount() < getStoredLimit(record.getKey());
+  }
+
+  /** At least 1, which shows whether the log has a stored entry. */
+  private int getStoredLimit(Key key) {
+    return Math.max(1, entryLimit - appendCounts.getOrDefault(key, 0));
   }
 
   private CompletableFuture<Void> readOlderEntries(int recordIndex) {
@@ -80,7 +126,9 @@ final class PagedRead {
       return CompletableFuture.completedFuture(null);
     }
     return readPage(
-            List.of(newer.getKey()), newer.getCursor(), entryLimit - newer.getEntriesCount())
+            List.of(newer.getKey()),
+            newer.getCursor(),
+            getStoredLimit(newer.getKey()) - newer.getEntriesCount())
         .thenCompose(
             page -> {
               logBytes += page.getSerializedSize();

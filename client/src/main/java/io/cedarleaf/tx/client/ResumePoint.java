@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.client;
 
+import com.google.common.collect.Lists;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -8,8 +9,6 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Where a resumed transaction continues, and the checks that keep a retry from repeating steps. */
@@ -22,7 +21,9 @@ final class ResumePoint {
 
   private final int stepCount;
   private final boolean inferred;
-  private boolean stageRefused;
+
+  /** The count of steps that the transaction has restored or has sent to be staged. */
+  private int submittedCount;
 
   /** Throws STEP_MISSING unless the first requestedCount steps, by default all, are staged. */
   ResumePoint(TransactionId id, List<StagedStep> stagedSteps, OptionalInt requestedCount) {
@@ -30,6 +31,7 @@ final class ResumePoint {
     this.stagedSteps = stagedSteps;
     inferred = requestedCount.isEmpty();
     stepCount = requestedCount.orElse(Math.max(1, stagedSteps.size()));
+    submittedCount = stepCount;
     int index = 0;
     while (index < stagedSteps.size()
         && stagedSteps.get(index).getStepIndex() == index
@@ -55,10 +57,9 @@ final class ResumePoint {
 
   /** Returns null if steps, which begin with the restored ones, are safe to stage. */
   @Nullable RuntimeException findStageError(List<Step> steps) {
-    // A retry may write other keys and values than its first attempt, so no comparison excludes it.
-    if (inferred && !getNewWrites(steps).isEmpty() && !getInferredWrites().isEmpty()) {
-      stageRefused = true;
-      return createAmbiguityException();
+    RuntimeException repeatError = findRepeatError(steps, RefusalCode.ID_REUSED);
+    if (repeatError != null) {
+      return repeatError;
     }
     // Filling the gap of a longer, interrupted attempt would make a mix of both look complete.
     int lastIndex = stagedSteps.get(stagedSteps.size() - 1).getStepIndex();
@@ -68,22 +69,35 @@ final class ResumePoint {
           "an interrupted attempt of transaction %s staged a step at index %d, but this one has only %d steps"
               .formatted(id, lastIndex, steps.size()));
     }
+    submittedCount = steps.size();
     return null;
   }
 
-  /**
-   * Returns null if steps are safe to commit. Code that only commits has staged nothing that it
-   * could repeat. This check is for code that falls back to a commit after its stage call failed.
-   */
+  /** Returns null if steps are safe to commit. */
   @Nullable RuntimeException findCommitError(List<Step> steps) {
-    Set<String> partitions =
-        getInferredWrites().stream()
-            .map(staged -> staged.getStep().getKey().getPartition())
-            .collect(Collectors.toSet());
-    boolean overlaps =
-        getNewWrites(steps).stream()
-            .anyMatch(step -> partitions.contains(step.getKey().getPartition()));
-    return stageRefused || (inferred && overlaps) ? createAmbiguityException() : null;
+    return findRepeatError(steps, RefusalCode.STEP_MISSING);
+  }
+
+  /** Returns null unless steps may repeat an earlier handler's writes, or add to that handler's. */
+  private @Nullable RuntimeException findRepeatError(List<Step> steps, RefusalCode code) {
+    // A retry may write other keys and values than its first attempt, so no comparison excludes it.
+    if (inferred && !getNewWrites(steps).isEmpty() && !getInferredWrites().isEmpty()) {
+      return createAmbiguityException();
+    }
+    // A repeat of the handler that staged these steps would have staged after the last of them too.
+    // A node refuses different steps, but accepts the same ones with further steps.
+    if (contiguousCount == stagedSteps.size()
+        && submittedCount < contiguousCount
+        && steps.size() > contiguousCount
+        && steps
+            .subList(0, contiguousCount)
+            .equals(Lists.transform(stagedSteps, StagedStep::getStep))) {
+      return new InvalidRequestException(
+          code,
+          "an earlier handler of transaction %s staged %d steps, but this one has %d"
+              .formatted(id, contiguousCount, steps.size()));
+    }
+    return null;
   }
 
   private List<Step> getNewWrites(List<Step> steps) {

@@ -15,14 +15,21 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one transaction, and the reads that must become conditions. Not thread-safe. */
 final class StepBuffer {
+  private static final Comparator<Step> KEY_ORDER =
+      Comparator.comparing((Step step) -> step.getKey().getPartition())
+          .thenComparing(step -> step.getKey().getItem());
+
   private final List<Step> steps = new ArrayList<>();
 
   /** The digests of the first steps, which are known to be staged. */
@@ -134,17 +141,34 @@ final class StepBuffer {
         .toList();
   }
 
+  /** Returns the count of appends to each of logKeys that has any. */
+  Map<Key, Integer> countAppends(List<Key> logKeys) {
+    var counts = new HashMap<Key, Integer>();
+    for (Key key : Set.copyOf(logKeys)) {
+      for (Step step : getKeySteps(getState(key), steps.size())) {
+        if (step.getOperation() == Operation.APPEND) {
+          counts.merge(key, 1, Integer::sum);
+        }
+      }
+    }
+    return counts;
+  }
+
   /** Adds a step for each read and scan that no step has as its condition yet. */
   void addReadConditions() {
+    var checks = new ArrayList<Step>();
     for (KeyState state : keys.values()) {
       Version version = state.readVersion;
       if (state.needsCheck
           && version != null
           && getKeySteps(state, steps.size()).stream()
               .noneMatch(step -> step.getExpectedVersion().equals(version))) {
-        addStep(Steps.check(state.key, version));
+        checks.add(Steps.check(state.key, version));
       }
     }
+    // A repeated handler must make the same steps, in whatever order its reads complete.
+    checks.sort(KEY_ORDER);
+    checks.forEach(this::addStep);
     for (; addedRangeCount < ranges.size(); addedRangeCount++) {
       addStep(ranges.get(addedRangeCount));
     }

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.proto.Version;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -253,9 +254,15 @@ public final class Transaction {
     Preconditions.checkArgument(entryLimit > 0, "entryLimit=%s must be positive", entryLimit);
     int stepCount = buffer.getSteps().size();
     List<Key> requestedKeys = List.copyOf(keys);
+    Map<Key, Integer> appendCounts =
+        entryLimit == PagedRead.NO_ENTRY_LIMIT ? Map.of() : buffer.countAppends(requestedKeys);
     return readAtSnapshot(
-        timestamp -> new PagedRead(client, timestamp, entryLimit).readKeys(requestedKeys),
-        result -> buffer.applyRead(result, stepCount, validated));
+        timestamp ->
+            new PagedRead(client, timestamp, entryLimit, appendCounts).readKeys(requestedKeys),
+        result ->
+            buffer.applyRead(result, stepCount, validated).stream()
+                .map(record -> PagedRead.trimLog(record, entryLimit, result.getSnapshot()))
+                .toList());
   }
 
   private synchronized CompletableFuture<List<KeyRecord>> scanRange(
@@ -263,8 +270,26 @@ public final class Transaction {
     int stepCount = buffer.getSteps().size();
     var request = ScanRequest.newBuilder().setPartition(partition).setPrefix(prefix);
     return readAtSnapshot(
-        timestamp -> new PagedRead(client, timestamp, PagedRead.NO_ENTRY_LIMIT).scanRange(request),
+        timestamp ->
+            new PagedRead(client, timestamp, PagedRead.NO_ENTRY_LIMIT, Map.of()).scanRange(request),
         result -> buffer.applyScan(Steps.key(partition, prefix), result, stepCount, validated));
+  }
+
+  /**
+   * Fails if the snapshot of result includes the commit of sharedId, whose writes would show twice.
+   */
+  private CompletableFuture<ReadResult> checkPrecedesCommit(
+      TransactionId sharedId, ReadResult result) {
+    return client
+        .inspect(sharedId, false)
+        .thenApply(
+            outcome -> {
+              if (outcome.getStatus() == TransactionStatus.COMMITTED
+                  && outcome.getCommitTimestamp() <= result.getSnapshot()) {
+                throw Responses.createException(sharedId, outcome);
+              }
+              return result;
+            });
   }
 
   /** Runs fetch once the snapshot is known, or lets it take one, and then runs track. */
@@ -274,7 +299,13 @@ public final class Transaction {
     checkOpen();
     CompletableFuture<Long> previous =
         snapshot == null ? CompletableFuture.completedFuture(0L) : snapshot;
-    CompletableFuture<ReadResult> result = previous.thenCompose(fetch);
+    // Once the ID and steps exist, another handler may commit them at any time.
+    TransactionId sharedId = buffer.getSteps().isEmpty() ? null : id;
+    CompletableFuture<ReadResult> fetched = previous.thenCompose(fetch);
+    CompletableFuture<ReadResult> result =
+        sharedId == null
+            ? fetched
+            : fetched.thenCompose(value -> checkPrecedesCommit(sharedId, value));
     snapshot =
         previous.thenCompose(
             timestamp ->

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
@@ -64,6 +65,24 @@ class PagedReadTest {
   void stopsAtTheCallersLimit() {
     assertEntriesFrom(
         ENTRY_COUNT - 10, cluster.getResult(transaction.read(List.of(NOTE), 10)).get(0));
+  }
+
+  @Test
+  void countsOwnAppendsTowardTheLimit() {
+    transaction.append(NOTE, FakeCluster.TEXT);
+    KeyRecord log = cluster.getResult(transaction.read(List.of(NOTE), 3)).get(0);
+    assertThat(log.getEntriesList()).extracting(LogEntry::getStepIndex).containsExactly(98, 99, 0);
+    assertThat(log.getCursor().toStringUtf8()).isEqualTo("98");
+
+    log = cluster.getResult(transaction.read(List.of(NOTE), 1)).get(0);
+    assertThat(log.getEntriesList())
+        .extracting(LogEntry::getValue)
+        .containsExactly(FakeCluster.TEXT);
+    cluster.sends.clear();
+    var nextPage = ReadRequest.newBuilder().addKeys(NOTE);
+    cluster.getResult(client.read(nextPage.setCursor(log.getCursor()).build()));
+    assertThat(cluster.sends.get(0).request().getRead())
+        .isEqualTo(nextPage.clearCursor().setSnapshot(SNAPSHOT).build());
   }
 
   @Test

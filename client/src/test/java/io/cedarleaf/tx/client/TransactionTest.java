@@ -43,6 +43,9 @@ class TransactionTest {
   private final Queue<Response> commitResponses = new ArrayDeque<>();
   private final TreeMap<Integer, StagedStep> stagedSteps = new TreeMap<>();
 
+  /** If not 0, inspections report a commit at this timestamp. Reads have the snapshot 7. */
+  private long commitTimestamp;
+
   TransactionTest() {
     cluster.handler = this::handleRequest;
   }
@@ -187,7 +190,54 @@ class TransactionTest {
     cluster.getResult(addOne(client.resume(ID), "citation/1").stage());
     cluster.assertFailure(
         addOne(client.resume(ID), "citation/1").commit(), AmbiguousResumeException.class);
-    assertThat(commitAndGetSteps(addOne(client.resume(ID), "citation/2"))).hasSize(4);
+    cluster.assertFailure(
+        addOne(client.resume(ID), "citation/2").commit(), AmbiguousResumeException.class);
+    assertThat(commitAndGetSteps(addOne(client.resume(ID, 3), "citation/2"))).hasSize(4);
+  }
+
+  @Test
+  void refusesRepeatThatExtendsTheStepsOfAnEarlierHandler() {
+    cluster.getResult(beginSave().stage());
+    cluster.getResult(addOne(client.resume(ID, 2), "citation/1").stage());
+    Transaction longer = addOne(client.resume(ID, 2), "citation/1");
+    longer.add(OTHER, 1);
+    cluster.assertFailure(longer.stage(), InvalidRequestException.class);
+    cluster.assertFailure(longer.commit(), InvalidRequestException.class);
+    assertThat(stagedSteps).containsOnlyKeys(0, 1, 2);
+
+    // A handler that stages twice continues where its interrupted attempt ended.
+    Transaction repeat = addOne(client.resume(ID, 2), "citation/1");
+    CompletableFuture<?> overlapping = repeat.stage();
+    repeat.add(OTHER, 1);
+    cluster.getResult(CompletableFuture.allOf(overlapping, repeat.stage()));
+    assertThat(stagedSteps).containsOnlyKeys(0, 1, 2, 3);
+  }
+
+  @Test
+  void refusesReadWhoseSnapshotIncludesTheOwnCommit() {
+    Transaction staged = beginSave();
+    cluster.getResult(staged.stage());
+    Transaction resumed = cluster.getResult(client.resume(ID, 2));
+    Transaction repeated = client.begin(ID);
+    repeated.add(NOTE, 1);
+    for (Transaction transaction : List.of(staged, resumed, repeated)) {
+      commitTimestamp = 7;
+      cluster.assertFailure(
+          transaction.readUnvalidated(List.of(NOTE)), AlreadyCommittedException.class);
+      cluster.assertFailure(transaction.scan("note/1", ""), AlreadyCommittedException.class);
+      commitTimestamp = 8;
+      assertThat(cluster.getResult(transaction.readUnvalidated(List.of(NOTE)))).hasSize(1);
+    }
+  }
+
+  @Test
+  void ordersChecksByKeyWhicheverReadCompletesFirst() {
+    Transaction transaction = client.begin();
+    cluster.getResult(transaction.read(OTHER));
+    cluster.getResult(transaction.read(NOTE));
+    transaction.add(Steps.key("citation/1", ""), 1);
+    assertThat(commitAndGetSteps(transaction))
+        .endsWith(Steps.check(NOTE, VERSION), Steps.check(OTHER, VERSION));
   }
 
   @Test
@@ -232,6 +282,10 @@ class TransactionTest {
   private Response handleRequest(Request request) {
     if (request.hasCommit()) {
       return commitResponses.isEmpty() ? COMMITTED : commitResponses.remove();
+    }
+    if (request.hasInspect() && commitTimestamp != 0) {
+      return FakeCluster.createResponse(
+          COMMITTED.getOutcome().toBuilder().setCommitTimestamp(commitTimestamp));
     }
     if (request.hasInspect()) {
       return FakeCluster.createResponse(

@@ -1,0 +1,9 @@
+# W25: a retry that fell back to `commit` applied both sets of writes
+
+- **Found by** an earlier review by a model, and reproduced by an independent tester, a model.
+- **How it showed.** After `AmbiguousResumeException` from `stage`, a handler called `resume(id)` again, wrote a new random partition and committed. Two attachments were stored.
+- **Cause.** The commit was refused only for a write to the partition of an earlier, inferred one.
+- **Fix.** `commit` now refuses every new write that `stage` refuses.
+- **Still open (KB9).** Clients of 0.1.0 and 0.2.0 stage one step per request, last step first. In history A, a handler stages an add at index 1; its longer retry stages the add at index 2, and is refused at index 1. In history B, a handler stages the add at index 1, the *next* handler stages an equal add at index 2, and a late retry of the first is refused at index 1. The node receives the same requests in both, and must apply one add in A and two in B. Aborting after the refusal would break the promise that a refused request changes nothing, and refusing such requests would stop those clients from saving. Later clients send one request, and are not affected.
+- **Tests.** `TransactionTest.refusesToCommitAWriteThatAnEarlierResumeMayHaveStaged` and its TypeScript counterpart, both of which had asserted the bug. `StagingRepeatTest` has the expected failure.
+- **Cost.** A deliberate last write, after writes staged under `resume(id)`, needs the step count.

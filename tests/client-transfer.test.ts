@@ -6,6 +6,7 @@ import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { CedartxClient, generateId } from "../clients/typescript/src/index.js";
+import { waitUntil } from "./cluster.js";
 
 const KEYS = [{ partition: "note/7" }];
 const READ_RESULT = { snapshot: "1", records: [] };
@@ -66,5 +67,65 @@ test("a commit of 8 MiB that takes 5 s to arrive is sent once", async (context) 
   await new CedartxClient({ endpoints }).commit(generateId(), [
     { op: "append", partition: "note/7", value: "x".repeat(8 << 20) },
   ]);
+  assert.equal(sendCount, 1);
+});
+
+test("a node that answers only probes gets no requests until it serves again", async (context) => {
+  let [partitioned, readCount] = [true, 0];
+  const answerRead: RequestListener = (_, response) => response.end(JSON.stringify(READ_RESULT));
+  const endpoints = [
+    ...(await startNode(context, answerRead)),
+    ...(await startNode(context, (request, response) => {
+      if (request.method === "POST") readCount++;
+      if (!partitioned) answerRead(request, response);
+    })),
+  ];
+  const client = new CedartxClient({ endpoints, timeoutMillis: 60_000 });
+  const reads: Promise<unknown>[] = [];
+  const sendReads = async () => {
+    readCount = 0;
+    for (let count = 0; count < 10; count++) {
+      reads.push(client.read(KEYS));
+      await sleep(50);
+    }
+    return readCount;
+  };
+  // Below the resend after a third of the timeout.
+  const deadlineMillis = performance.now() + 15_000;
+  const checkDeadline = () => {
+    assert.ok(
+      performance.now() < deadlineMillis,
+      "the client still waits for the partitioned node",
+    );
+  };
+  while ((await sendReads()) === 0) checkDeadline();
+  while ((await sendReads()) > 0) checkDeadline();
+  await Promise.all(reads);
+  checkDeadline();
+
+  partitioned = false;
+  await waitUntil("the node gets requests", async () => (await sendReads()) > 0);
+  await Promise.all(reads);
+});
+
+test("a probe that needs three round trips of 400 ms aborts no request", async (context) => {
+  let sendCount = 0;
+  const endpoints = await startNode(context, (_, response) => {
+    sendCount++;
+    setTimeout(() => response.end(JSON.stringify(READ_RESULT)), 1500);
+  });
+  let probeCount = 0;
+  const client = new CedartxClient({
+    endpoints,
+    timeoutMillis: 30_000,
+    fetch: async (url, request) => {
+      if ((url as string).endsWith("/livez"))
+        await sleep(probeCount++ === 0 ? 400 : 1200, undefined, {
+          signal: request?.signal ?? undefined,
+        });
+      return fetch(url, request);
+    },
+  });
+  await client.read(KEYS);
   assert.equal(sendCount, 1);
 });

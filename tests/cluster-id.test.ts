@@ -3,9 +3,11 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { CedartxClient, generateId, type Key } from "../clients/typescript/src/index.js";
-import { createKey } from "./cluster.js";
+import { createKey, waitUntil } from "./cluster.js";
 import { runCedartx } from "./commands.js";
+import { expectFailure } from "./known-bug.js";
 import { findBasePort } from "./ports.js";
 
 /** Starts a cluster of one node, without TLS. */
@@ -83,4 +85,54 @@ test("another cluster on the same address refuses the requests of a running clie
   await assertWrongCluster(addOne(client, key), intended.origin, "restore");
   await assertWrongCluster(client.read([key]), intended.origin, "restore");
   assert.deepEqual(await readCounters(key), [1, 0]);
+});
+
+/** Returns a client for which the intended cluster is down until connect is called. */
+function createClientWithLateEndpoint() {
+  let reachable = false;
+  const client = new CedartxClient({
+    endpoints,
+    fetch: (url, request) =>
+      reachable || (url as string).startsWith(foreign.origin)
+        ? fetch(url, request)
+        : Promise.reject(new TypeError("connection refused")),
+  });
+  return { client, connect: () => (reachable = true) };
+}
+
+test("a client stops for good once a late endpoint names another cluster", async () => {
+  const [{ client, connect }, key] = [createClientWithLateEndpoint(), createKey()];
+  await client.read([key]);
+  connect();
+  await waitUntil("the client fails", () =>
+    client.read([key]).then(
+      () => false,
+      () => true,
+    ),
+  );
+  await assertWrongCluster(addOne(client, key), "mix clusters");
+  assert.deepEqual(await readCounters(key), [0, 0]);
+});
+
+test("a client commits nothing to a foreign cluster while its own is down", async (context) => {
+  const key = createKey();
+  await Promise.allSettled([addOne(createClientWithLateEndpoint().client, key)]);
+  const [, foreignCounter] = await readCounters(key);
+  expectFailure(context, "W26", /foreign commit/, () => {
+    assert.equal(foreignCounter, 0, "foreign commit");
+  });
+});
+
+test("a minority of the endpoints does not decide while the others are slow", async () => {
+  const key = createKey();
+  const client = new CedartxClient({
+    endpoints: [...endpoints, intended.origin.replace("127.0.0.1", "localhost")],
+    timeoutMillis: 60_000,
+    fetch: async (url, request) => {
+      if (!(url as string).startsWith(foreign.origin)) await sleep(1500);
+      return fetch(url, request);
+    },
+  });
+  await assertWrongCluster(addOne(client, key), "mix clusters");
+  assert.deepEqual(await readCounters(key), [0, 0]);
 });

@@ -10,7 +10,12 @@ export const CLUSTER_ID_HEADER = "cedartx-cluster-id";
 export class ClusterBinding {
   /** The endpoints that have neither answered nor failed. */
   readonly #pendingOrigins: Set<string>;
+  /** The endpoints that have never named a cluster. Empty with the option clusterId. */
+  readonly #uncheckedOrigins: Set<string>;
   readonly #maxWaitMillis: number;
+  /** Applies while the endpoints that have answered are a minority, and more likely to be foreign. */
+  readonly #minorityWaitMillis: number;
+  #checkedCount = 0;
   #clusterId: string | undefined;
   #source = "the clusterId option";
   #firstAnswerMillis = 0;
@@ -18,7 +23,14 @@ export class ClusterBinding {
   /** Once set, it stays: the cluster that remains reachable need not be the intended one. */
   #mixedEndpointsMessage: string | undefined;
 
-  constructor(origins: readonly string[], clusterId: string | undefined, maxWaitMillis: number) {
+  constructor(
+    origins: readonly string[],
+    clusterId: string | undefined,
+    maxWaitMillis: number,
+    minorityWaitMillis: number,
+  ) {
+    this.#uncheckedOrigins = new Set(clusterId === undefined ? origins : []);
+    this.#minorityWaitMillis = minorityWaitMillis;
     this.#pendingOrigins = new Set(origins);
     this.#clusterId = clusterId;
     this.#bound = clusterId !== undefined;
@@ -27,13 +39,15 @@ export class ClusterBinding {
 
   /** Returns the error to report if reportedId, which origin has sent, is another cluster's. */
   recordClusterId(origin: string, reportedId: string): RefusalError | undefined {
+    const isFirstAnswer = this.#uncheckedOrigins.delete(origin);
+    if (isFirstAnswer) this.#checkedCount++;
     if (this.#clusterId === undefined) {
       this.#clusterId = reportedId;
       this.#source = origin;
       this.#firstAnswerMillis = performance.now();
     }
     if (reportedId === this.#clusterId) return undefined;
-    if (!this.#bound) {
+    if (isFirstAnswer) {
       this.#mixedEndpointsMessage = `the endpoints mix clusters: ${this.#source} belongs to cluster ${this.#clusterId}, and ${origin} to cluster ${reportedId}; list the nodes of only one cluster`;
     }
     return new RefusalError(
@@ -51,10 +65,14 @@ export class ClusterBinding {
   tryBind(): string | undefined {
     if (this.#mixedEndpointsMessage !== undefined)
       throw new RefusalError("WRONG_CLUSTER", this.#mixedEndpointsMessage);
+    const waitMillis =
+      this.#pendingOrigins.size > this.#checkedCount
+        ? this.#minorityWaitMillis
+        : this.#maxWaitMillis;
     this.#bound ||=
       this.#clusterId !== undefined &&
       (this.#pendingOrigins.size === 0 ||
-        performance.now() - this.#firstAnswerMillis >= this.#maxWaitMillis);
+        performance.now() - this.#firstAnswerMillis >= waitMillis);
     return this.#bound ? this.#clusterId : undefined;
   }
 }

@@ -3,6 +3,7 @@ import { drawDelayMillis } from "./backoff.js";
 import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
 import type { Endpoint, HttpReply } from "./endpoint.js";
 import { convertToUnknownOutcome, RefusalError } from "./errors.js";
+import { generateId } from "./ids.js";
 import { formatBody } from "./request-body.js";
 
 const INITIAL_BACKOFF_MILLIS = 25;
@@ -18,6 +19,9 @@ const TRANSFER_BYTES_PER_MILLI = 1000;
 const MIN_LARGE_BODY_BYTES = 64 << 10;
 const MAX_REPORTED_FAILURE_COUNT = 3;
 const MAX_QUOTED_LENGTH = 200;
+const STALL_CHECK_INTERVAL_MILLIS = 200;
+const STALL_QUERY_INTERVAL_MILLIS = 1000;
+const STALL_QUERY_TIMEOUT_MILLIS = 5000;
 const WRONG_CLUSTER_STATUS = 412;
 const ANSWER_STATUSES: unknown[] = ["COMMITTED", "ABORTED", "OPEN", "NOT_FOUND"];
 
@@ -89,10 +93,18 @@ export class Dispatcher {
     let overloadCount = 0;
     let endpoint: Endpoint | undefined;
     for (let retryCount = 0; ; retryCount++) {
-      endpoint = await this.#waitForEndpoint(endpoint, deadlineMillis - marginMillis);
-      const result = endpoint
-        ? await this.#sendOnce(endpoint, request, body, deadlineMillis, marginMillis)
-        : { refusal: this.#createUnavailableError(), inDoubt: false };
+      let result: SendResult;
+      try {
+        endpoint = await this.#waitForEndpoint(endpoint, deadlineMillis - marginMillis);
+        result = endpoint
+          ? await this.#sendOnce(endpoint, request, body, deadlineMillis, marginMillis)
+          : { refusal: this.#createUnavailableError(), inDoubt: false };
+      } catch (error) {
+        // The endpoints can turn out to mix clusters after an unanswered send.
+        throw inDoubtId !== undefined && error instanceof RefusalError
+          ? convertToUnknownOutcome(inDoubtId, error)
+          : error;
+      }
       if ("answer" in result) return result.answer;
 
       const { refusal } = result;
@@ -121,7 +133,7 @@ export class Dispatcher {
   }
 
   /**
-   * Returns the next available endpoint after previous, or undefined if none is by deadlineMillis. A slow endpoint is
+   * Returns the next available endpoint after previous, or undefined if none is by deadlineMillis. A slow or stalled endpoint is
    * chosen only if no other is available, or only previous is, which has just failed.
    */
   async #waitForEndpoint(
@@ -141,8 +153,16 @@ export class Dispatcher {
         this.#binding.tryBind() === undefined
           ? undefined
           : (candidates.find(
-              (endpoint) => endpoint.available && !endpoint.slow && endpoint !== previous,
-            ) ?? candidates.find((endpoint) => endpoint.available));
+              (endpoint) =>
+                endpoint.available && !endpoint.slow && !endpoint.stalled && endpoint !== previous,
+            ) ??
+            candidates.find((endpoint) => endpoint.available && !endpoint.stalled) ??
+            candidates.find((endpoint) => endpoint.available));
+      if (available) {
+        candidates
+          .filter((other) => other.available && other.stalled && other !== available)
+          .forEach((other) => void this.#sendStallQuery(other));
+      }
       if (available || performance.now() >= deadlineMillis) return available;
       if (candidates.every((endpoint) => endpoint.clusterError)) return undefined;
       await sleep(AVAILABILITY_POLL_MILLIS);
@@ -162,10 +182,7 @@ export class Dispatcher {
       Math.min(MAX_SERVER_TIMEOUT_MILLIS, Math.floor(remainingMillis - marginMillis)),
     );
     const query = new URLSearchParams({ ...request.query, timeout_millis: String(serverMillis) });
-    const headers = {
-      ...this.#options.headers,
-      [CLUSTER_ID_HEADER]: this.#binding.tryBind() ?? "",
-    };
+    const headers = this.#createHeaders();
     const controller = new AbortController();
     const deadlineTimer = setTimeout(() => {
       controller.abort();
@@ -183,24 +200,64 @@ export class Dispatcher {
       const transferMillis = largeBodyBytes && this.#uploadBytes / TRANSFER_BYTES_PER_MILLI;
       resendTimer = setTimeout(abortForResend, transferMillis);
     }, resendDelayMillis);
+    // A node that is cut off from its peers answers probes, and serves nothing.
+    let progressMillis = performance.now();
+    const stallCheck = setInterval(() => {
+      const limitMillis = Math.min(
+        endpoint.getAnswerTimeoutMillis(),
+        this.#options.timeoutMillis / 2,
+      );
+      const stallMillis = Math.max(progressMillis, endpoint.lastServedMillis) + limitMillis;
+      if (largeBodyBytes > 0 || performance.now() < stallMillis) return;
+      endpoint.stalled = true;
+      if (this.#endpoints.some((other) => other.lastServedMillis > stallMillis)) controller.abort();
+    }, STALL_CHECK_INTERVAL_MILLIS);
     const response = await endpoint.sendRequest(
       `${request.path}?${query.toString()}`,
       { method: request.method, headers, body },
       controller,
       () => {
+        progressMillis = performance.now();
         clearTimeout(resendTimer);
         resendTimer = setTimeout(abortForResend, resendDelayMillis);
       },
     );
     clearTimeout(deadlineTimer);
+    clearInterval(stallCheck);
     clearTimeout(resendTimer);
     this.#uploadBytes -= largeBodyBytes;
     if (!response) return { refusal: this.#createUnavailableError(), inDoubt: true };
     // Only a node's reply proves anything, and a proxy's may have the same form.
-    if (response.clusterId === headers[CLUSTER_ID_HEADER]) return classifyResponse(response);
+    if (response.clusterId === headers[CLUSTER_ID_HEADER]) {
+      const result = classifyResponse(response);
+      if ("answer" in result) endpoint.recordServed();
+      return result;
+    }
     return response.clusterId !== null && endpoint.clusterError
       ? { refusal: endpoint.clusterError, inDoubt: response.code !== WRONG_CLUSTER_STATUS }
       : createUnansweredResult(response);
+  }
+
+  /** Inspects an unused ID, which only a leader can answer and which changes nothing. */
+  async #sendStallQuery(endpoint: Endpoint): Promise<void> {
+    if (performance.now() < endpoint.nextStallQueryMillis) return;
+    endpoint.nextStallQueryMillis = performance.now() + STALL_QUERY_INTERVAL_MILLIS;
+    const controller = new AbortController();
+    const timer = setTimeout(() => {
+      controller.abort();
+    }, STALL_QUERY_TIMEOUT_MILLIS).unref();
+    const response = await endpoint.sendRequest(
+      `/v1/transactions/${generateId()}?timeout_millis=${STALL_QUERY_INTERVAL_MILLIS}`,
+      { headers: this.#createHeaders() },
+      controller,
+      () => undefined,
+    );
+    clearTimeout(timer);
+    if (response?.clusterId && "answer" in classifyResponse(response)) endpoint.recordServed();
+  }
+
+  #createHeaders() {
+    return { ...this.#options.headers, [CLUSTER_ID_HEADER]: this.#binding.tryBind() ?? "" };
   }
 
   #acquireResend(): boolean {

@@ -5,6 +5,8 @@ const SLOW_RESOURCE_HEADER = "cedartx-slow-resource";
 const PROBE_INTERVAL_MILLIS = 200;
 export const PROBE_TIMEOUT_MILLIS = 600;
 const CONNECT_TIMEOUT_MILLIS = 5000;
+/** TCP, TLS and the request. */
+const CONNECT_ROUND_TRIP_COUNT = 3;
 
 export interface HttpReply {
   code: number;
@@ -22,6 +24,11 @@ export class Endpoint {
   available = false;
   /** True while the node reports that it is far slower than its peers. */
   slow = false;
+  /** True from a request's long wait, during which the node served none, until it serves one. */
+  stalled = false;
+  /** When the node last answered a request that needs a leader. */
+  lastServedMillis = 0;
+  nextStallQueryMillis = 0;
   lastFailure = "no response";
   /** Set if the last node that answered here belongs to another cluster. */
   clusterError: RefusalError | undefined;
@@ -30,6 +37,8 @@ export class Endpoint {
   readonly #fetch: typeof fetch;
   readonly #sends = new Set<AbortController>();
   #lastResponseMillis = 0;
+  /** The shortest exchange since the last failure, which bounds the round-trip time. */
+  #minExchangeMillis = CONNECT_TIMEOUT_MILLIS;
   #nextProbeMillis = 0;
   #probe: Promise<void> | undefined;
 
@@ -65,6 +74,19 @@ export class Endpoint {
     }
   }
 
+  /** Returns how long a running node may take to answer, on a new connection with TLS. */
+  getAnswerTimeoutMillis(): number {
+    return Math.min(
+      CONNECT_TIMEOUT_MILLIS,
+      PROBE_TIMEOUT_MILLIS + CONNECT_ROUND_TRIP_COUNT * this.#minExchangeMillis,
+    );
+  }
+
+  recordServed(): void {
+    this.stalled = false;
+    this.lastServedMillis = performance.now();
+  }
+
   /** Updates available. Concurrent callers share one probe, and probes are rate-limited. */
   sendProbe(): Promise<void> {
     if (!this.#probe && performance.now() >= this.#nextProbeMillis) {
@@ -77,7 +99,7 @@ export class Endpoint {
   async #checkLiveness(): Promise<void> {
     const startMillis = performance.now();
     const controller = new AbortController();
-    const timeoutMillis = this.available ? PROBE_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS;
+    const timeoutMillis = this.available ? this.getAnswerTimeoutMillis() : CONNECT_TIMEOUT_MILLIS;
     const timer = setTimeout(() => {
       controller.abort(new Error(`no response within ${timeoutMillis} ms`));
     }, timeoutMillis).unref();
@@ -86,8 +108,7 @@ export class Endpoint {
     } catch (error) {
       // After a pause of this process, responses may be waiting unread: silence then proves nothing.
       const paused =
-        this.available &&
-        performance.now() - startMillis > PROBE_TIMEOUT_MILLIS + PROBE_INTERVAL_MILLIS;
+        this.available && performance.now() - startMillis > timeoutMillis + PROBE_INTERVAL_MILLIS;
       if (!paused && this.#lastResponseMillis < startMillis) {
         this.#recordFailure(error);
         this.#sends.forEach((send) => {
@@ -105,12 +126,14 @@ export class Endpoint {
     signal: AbortSignal,
     onProgress: () => void,
   ): Promise<HttpReply> {
+    const startMillis = performance.now();
     const response = await this.#fetch(this.#origin + path, {
       ...init,
       signal,
       redirect: "manual",
     });
     const clusterId = response.headers.get(CLUSTER_ID_HEADER);
+    this.#minExchangeMillis = Math.min(this.#minExchangeMillis, performance.now() - startMillis);
     const text = await readBody(response, signal, () => {
       if (clusterId === null) return;
       this.#lastResponseMillis = performance.now();
@@ -137,6 +160,7 @@ export class Endpoint {
     this.#binding.recordProbeEnd(this.#origin);
     const cause = error instanceof Error ? (error.cause ?? error) : error;
     this.available = false;
+    this.#minExchangeMillis = CONNECT_TIMEOUT_MILLIS;
     this.lastFailure = `${this.#origin}: ${String(cause)}`;
   }
 }

@@ -11,6 +11,8 @@ final class Call {
   /** A probe queues behind a large request, which is allowed to travel at 10 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
+  private static final int MIN_LARGE_REQUEST_BYTES = 64 << 10;
+
   final ByteString serializedRequest;
   private final boolean decidesOutcome;
 
@@ -54,9 +56,25 @@ final class Call {
     deadlineNanos = nowNanos + timeoutNanos;
   }
 
-  /** Returns the time since the latest send, less the time that its transfer may take. */
+  boolean isLarge() {
+    return serializedRequest.size() >= MIN_LARGE_REQUEST_BYTES;
+  }
+
+  /** Returns the time since the latest send, less the time that its transfers may have taken. */
   long getWaitedNanos(long nowNanos) {
-    return nowNanos - sentNanos - transferNanos;
+    long startNanos = sentNanos + transferNanos;
+    if (node != null) {
+      startNanos = Math.max(startNanos, node.downloadNanos);
+      if (isLarge() && node.uploadNanos > sentNanos) {
+        startNanos =
+            Math.max(
+                startNanos,
+                node.uploadNanos
+                    + FailureDetector.PROBE_INTERVAL_NANOS
+                    + FailureDetector.PROBE_TIMEOUT_NANOS);
+      }
+    }
+    return nowNanos - startNanos;
   }
 
   /** Stops waiting for the latest send, which may still take effect. */

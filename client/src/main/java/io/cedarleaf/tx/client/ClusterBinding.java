@@ -2,6 +2,7 @@ package io.cedarleaf.tx.client;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ final class ClusterBinding {
   /** The configured endpoints that have neither answered nor failed. */
   private final Set<String> pendingEndpoints = new HashSet<>();
 
+  /** The configured endpoints that have never named a cluster. Empty with the option clusterId. */
+  private final Set<String> uncheckedEndpoints = new LinkedHashSet<>();
+
   /** The endpoints beyond one burst of probes, which would only delay the first call. */
   private final int unprobedCount;
 
@@ -25,6 +29,7 @@ final class ClusterBinding {
   private volatile @Nullable String clusterId;
   private String source = "the clusterId option";
   private long firstAnswerNanos;
+  private int checkedCount;
   private boolean bound;
 
   /** Once set, it stays: the cluster that remains reachable need not be the intended one. */
@@ -35,6 +40,9 @@ final class ClusterBinding {
     unprobedCount = Math.max(0, pendingEndpoints.size() - FailureDetector.MAX_SEARCH_PROBE_BURST);
     clusterId = options.clusterId();
     bound = clusterId != null;
+    if (!bound) {
+      uncheckedEndpoints.addAll(options.endpoints());
+    }
   }
 
   /** Returns null before the first answer. Thread-safe. */
@@ -42,8 +50,15 @@ final class ClusterBinding {
     return clusterId;
   }
 
-  /** Returns whether reportedId, which endpoint has sent, is the client's cluster. */
-  boolean recordClusterId(String endpoint, String reportedId, long nowNanos) {
+  /**
+   * Returns whether reportedId, which endpoint has sent, is the client's cluster. isMember tells
+   * whether that cluster lists endpoint, so that another cluster there has only reused the address.
+   */
+  boolean recordClusterId(String endpoint, boolean isMember, String reportedId, long nowNanos) {
+    boolean isFirstAnswer = uncheckedEndpoints.remove(endpoint);
+    if (isFirstAnswer) {
+      checkedCount++;
+    }
     if (clusterId == null) {
       clusterId = reportedId;
       source = endpoint;
@@ -54,7 +69,7 @@ final class ClusterBinding {
       return true;
     }
     foreignIds.put(endpoint, reportedId);
-    if (!bound) {
+    if (isFirstAnswer && !(bound && isMember)) {
       mixedEndpointsError =
           "the endpoints mix clusters: %s belongs to cluster %s, and %s to cluster %s; list the nodes of only one cluster"
               .formatted(source, clusterId, endpoint, reportedId);
@@ -65,6 +80,17 @@ final class ClusterBinding {
   /** Stops waiting for endpoint, which has answered or failed. */
   void recordProbeEnd(String endpoint) {
     pendingEndpoints.remove(endpoint);
+  }
+
+  /** Returns each endpoint that has yet to name its cluster in turn, or null if there is none. */
+  @Nullable String chooseUncheckedEndpoint() {
+    if (uncheckedEndpoints.isEmpty() || checkedCount >= FailureDetector.MAX_SEARCH_PROBE_BURST) {
+      return null;
+    }
+    String endpoint = uncheckedEndpoints.iterator().next();
+    uncheckedEndpoints.remove(endpoint);
+    uncheckedEndpoints.add(endpoint);
+    return endpoint;
   }
 
   @Nullable String getMixedEndpointsError() {
@@ -78,7 +104,11 @@ final class ClusterBinding {
   /** Binds the client if the wait for its endpoints has ended. Returns whether call may be sent. */
   boolean tryBind(Call call, long nowNanos) {
     if (!bound && clusterId != null && mixedEndpointsError == null) {
-      long waitNanos = Math.min(FailureDetector.PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
+      // The endpoints that have answered are more likely to be foreign if they are a minority.
+      long waitNanos =
+          pendingEndpoints.size() - unprobedCount > checkedCount
+              ? call.timeoutNanos / 3
+              : Math.min(FailureDetector.PROBE_TIMEOUT_NANOS, call.timeoutNanos / 3);
       bound = pendingEndpoints.size() <= unprobedCount || nowNanos - firstAnswerNanos >= waitNanos;
     }
     return bound;

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher implements Transport.Listener {
   private static final long TICK_NANOS = 25_000_000;
   private static final long MAX_REPLY_MARGIN_NANOS = 250_000_000;
+  private static final long STALL_QUERY_INTERVAL_NANOS = 1_000_000_000;
   private static final long INITIAL_BACKOFF_NANOS = 25_000_000;
 
   /**
@@ -66,13 +67,16 @@ final class Dispatcher implements Transport.Listener {
   private long nowNanos;
   private long lastTickNanos;
   private boolean tickScheduled;
+  private boolean idleRefreshStarted;
   private boolean closed;
 
   Dispatcher(ClientOptions options, ClientEnvironment environment) {
     this.options = options;
     this.environment = environment;
     startNanos = environment.clock().getNanoTime();
-    router = new Router(options.endpoints(), this::sendProbe, environment.random());
+    router =
+        new Router(
+            options.endpoints(), this::sendProbe, this::sendStallQuery, environment.random());
     hotSlots = new HotSlots(environment.clock());
     limiter = new LoadLimiter(options);
     outbox = new Outbox(environment);
@@ -166,6 +170,16 @@ final class Dispatcher implements Transport.Listener {
   }
 
   @Override
+  public void onPartialResponse(String endpoint) {
+    detector.recordDownload(router.getNode(endpoint), readClock());
+  }
+
+  @Override
+  public void onSeparateProbeAnswer(String endpoint) {
+    router.getNode(endpoint).uploadNanos = readClock();
+  }
+
+  @Override
   public void onDisconnected(String endpoint, String cause) {
     nowNanos = readClock();
     Node node = router.getNode(endpoint);
@@ -239,6 +253,28 @@ final class Dispatcher implements Transport.Listener {
     }
     outbox.flush();
     scheduleTick();
+    if (!idleRefreshStarted) {
+      idleRefreshStarted = true;
+      scheduleIdleRefresh();
+    }
+  }
+
+  private void scheduleIdleRefresh() {
+    environment
+        .scheduler()
+        .schedule(FailureDetector.IDLE_REFRESH_INTERVAL_NANOS, this::runIdleRefresh);
+  }
+
+  private void runIdleRefresh() {
+    if (closed) {
+      return;
+    }
+    if (calls.isEmpty()) {
+      nowNanos = readClock();
+      detector.refreshIdleMap(nowNanos);
+      outbox.flush();
+    }
+    scheduleIdleRefresh();
   }
 
   private void startCall(Call call) {
@@ -277,6 +313,10 @@ final class Dispatcher implements Transport.Listener {
     for (Call call : calls.values()) {
       if (tickOnTime && call.inFlight && call.node != null) {
         detector.checkLiveness(call.node, call.sentNanos, nowNanos);
+        if (call.isLarge()) {
+          detector.checkUpload(call.node, nowNanos);
+        }
+        router.checkStall(call, call.node, nowNanos);
         checkProgress(call);
       }
     }
@@ -427,6 +467,14 @@ final class Dispatcher implements Transport.Listener {
 
   private void sendProbe(Node node) {
     detector.sendProbe(node, nowNanos);
+  }
+
+  /** The answer shows that node reaches a leader again. */
+  private void sendStallQuery(Node node, Route route) {
+    if (nowNanos >= node.nextStallQueryNanos) {
+      node.nextStallQueryNanos = nowNanos + STALL_QUERY_INTERVAL_NANOS;
+      outbox.addRequest(node, route.startLeaderQuery(nowNanos).toByteString());
+    }
   }
 
   private void failClosed(Call call) {

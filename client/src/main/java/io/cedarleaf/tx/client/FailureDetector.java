@@ -30,6 +30,7 @@ final class FailureDetector {
 
   static final int MAX_SEARCH_PROBE_BURST = 100;
   private static final long MAP_REFRESH_INTERVAL_NANOS = 1_000_000_000;
+  static final long IDLE_REFRESH_INTERVAL_NANOS = 10_000_000_000L;
 
   private final Router router;
   private final ClusterBinding binding;
@@ -58,7 +59,9 @@ final class FailureDetector {
     for (Response response : responses) {
       if (response.hasClusterMap()) {
         ClusterMap map = response.getClusterMap();
-        node.verified = binding.recordClusterId(node.endpoint, map.getClusterId(), nowNanos);
+        node.verified =
+            binding.recordClusterId(
+                node.endpoint, router.isMember(node), map.getClusterId(), nowNanos);
         if (node.verified) {
           router.updateMap(map);
           router.updateLeaders(response.getLeadersList());
@@ -72,6 +75,24 @@ final class FailureDetector {
     node.accessDenied = false;
     node.silent = false;
     node.lastResponseNanos = nowNanos;
+  }
+
+  /** Takes note that a part of a large response has arrived. A probe's answer queues behind it. */
+  void recordDownload(Node node, long nowNanos) {
+    node.available = node.verified;
+    node.silent = false;
+    node.lastResponseNanos = nowNanos;
+    node.downloadNanos = nowNanos;
+  }
+
+  /** Checks the node of a large request, behind which a probe on the same connection may queue. */
+  void checkUpload(Node node, long nowNanos) {
+    if (node.silent
+        && nowNanos - node.silentSinceNanos >= PROBE_INTERVAL_NANOS / 2
+        && nowNanos >= node.nextUploadProbeNanos) {
+      node.nextUploadProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+      transport.sendSeparateProbe(node.endpoint);
+    }
   }
 
   void recordDisconnect(Node node, String cause, long nowNanos) {
@@ -106,7 +127,8 @@ final class FailureDetector {
     node.nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
     if (node.silent
         && !node.available
-        && nowNanos - node.silentSinceNanos >= RECONNECT_TIMEOUT_NANOS) {
+        && nowNanos - Math.max(node.silentSinceNanos, node.uploadNanos)
+            >= RECONNECT_TIMEOUT_NANOS) {
       // The peer of a half-open connection never answers, even after it has restarted.
       transport.disconnect(node.endpoint);
       node.verified = false;
@@ -128,6 +150,22 @@ final class FailureDetector {
     if (nowNanos - mapRequestNanos >= MAP_REFRESH_INTERVAL_NANOS) {
       mapRequestNanos = nowNanos;
       requestMap(node);
+      String uncheckedEndpoint = binding.chooseUncheckedEndpoint();
+      if (uncheckedEndpoint != null) {
+        sendProbe(router.getNode(uncheckedEndpoint), nowNanos);
+      }
+    }
+  }
+
+  /** Does for an idle client what {@link #refreshMap} does for a busy one. */
+  void refreshIdleMap(long nowNanos) {
+    if (nowNanos - mapRequestNanos >= IDLE_REFRESH_INTERVAL_NANOS) {
+      router.resetSearch();
+      Node node = router.chooseNodeForRoute(null, null);
+      if (node != null) {
+        checkLiveness(node, mapRequestNanos, nowNanos);
+      }
+      router.resetSearch();
     }
   }
 

@@ -2,15 +2,22 @@ package io.cedarleaf.tx.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.FutureCallback;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -22,6 +29,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One ExecuteStream call per node. Network threads hand over whole batches to the scheduler. */
 final class GrpcTransport implements Transport {
@@ -41,6 +50,17 @@ final class GrpcTransport implements Transport {
 
   /** A fixed window turns off the pings with which gRPC tunes it, each of which is two packets. */
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+
+  /** A message that takes longer than this to arrive is reported in parts, at this interval. */
+  private static final long PROGRESS_INTERVAL_NANOS = 50_000_000;
+
+  private static final long SEPARATE_PROBE_TIMEOUT_SECONDS = 5;
+
+  /** No map is newer, so the answer is small. */
+  private static final Request SEPARATE_PROBE =
+      Request.newBuilder()
+          .setGetClusterMap(ClusterMapRequest.newBuilder().setKnownVersion(Long.MAX_VALUE))
+          .build();
 
   private final Scheduler scheduler;
   private final Credentials credentials;
@@ -99,7 +119,8 @@ final class GrpcTransport implements Transport {
     if (connection == null) {
       try {
         connection = new Connection(endpoint);
-      } catch (IllegalArgumentException | IllegalStateException exception) {
+      } catch (Throwable exception) {
+        // The application's suppliers of credentials can throw anything.
         scheduler.schedule(
             0,
             () -> listener.onDisconnected(endpoint, "cannot connect: " + exception.getMessage()));
@@ -113,11 +134,20 @@ final class GrpcTransport implements Transport {
   }
 
   @Override
+  public void sendSeparateProbe(String endpoint) {
+    Connection connection = connections.get(endpoint);
+    if (connection != null) {
+      connection.sendSeparateProbe();
+    }
+  }
+
+  @Override
   public void disconnect(String endpoint) {
     Connection connection = connections.remove(endpoint);
     if (connection != null) {
       totalQueuedBytes -= connection.queuedBytes;
       connection.channel.shutdownNow();
+      connection.closeProbeChannel();
     }
   }
 
@@ -135,16 +165,83 @@ final class GrpcTransport implements Transport {
     private long queuedBytes;
     private long receivedCount;
 
+    /** Open from a separate probe until the next response on channel. */
+    private @Nullable ManagedChannel probeChannel;
+
     Connection(String endpoint) {
       this.endpoint = endpoint;
       channel = createChannel(endpoint, credentials);
-      call = channel.newCall(CedartxGrpc.getExecuteStreamMethod(), CallOptions.DEFAULT);
+      var tracerFactory =
+          new ClientStreamTracer.Factory() {
+            @Override
+            public ClientStreamTracer newClientStreamTracer(
+                ClientStreamTracer.StreamInfo info, Metadata headers) {
+              return new ProgressTracer();
+            }
+          };
+      call =
+          channel.newCall(
+              CedartxGrpc.getExecuteStreamMethod(),
+              CallOptions.DEFAULT.withStreamTracerFactory(tracerFactory));
+    }
+
+    /** Runs on the connection's network thread. */
+    private final class ProgressTracer extends ClientStreamTracer {
+      private long nextReportNanos;
+
+      @Override
+      public void inboundMessage(int sequenceNumber) {
+        nextReportNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
+      }
+
+      @Override
+      public void inboundWireSize(long sizeBytes) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextReportNanos >= 0) {
+          nextReportNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+          scheduleIfCurrent(() -> listener.onPartialResponse(endpoint));
+        }
+      }
+    }
+
+    private void sendSeparateProbe() {
+      if (probeChannel == null) {
+        try {
+          probeChannel = createChannel(endpoint, credentials);
+        } catch (Throwable exception) {
+          return; // The credentials are unreadable at present, so the probe goes unanswered.
+        }
+      }
+      ListenableFuture<Response> answer =
+          CedartxGrpc.newFutureStub(probeChannel)
+              .withDeadlineAfter(SEPARATE_PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .execute(SEPARATE_PROBE);
+      Futures.addCallback(
+          answer,
+          new FutureCallback<Response>() {
+            @Override
+            public void onSuccess(@Nullable Response response) {
+              scheduleIfCurrent(() -> listener.onSeparateProbeAnswer(endpoint));
+            }
+
+            @Override
+            public void onFailure(Throwable failure) {}
+          },
+          MoreExecutors.directExecutor());
+    }
+
+    private void closeProbeChannel() {
+      if (probeChannel != null) {
+        probeChannel.shutdownNow();
+        probeChannel = null;
+      }
     }
 
     @Override
     public void onMessage(ResponseBatch batch) {
       scheduleIfCurrent(
           () -> {
+            closeProbeChannel();
             if (++receivedCount % RENEWAL_BATCH_COUNT == 0) {
               call.request(RENEWAL_BATCH_COUNT);
             }

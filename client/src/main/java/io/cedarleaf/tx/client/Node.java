@@ -42,6 +42,19 @@ final class Node {
   /** The outstanding calls whose first send went to this node. */
   int callCount;
 
+  /** Set if a call has waited here while the node served none. It then forwards no new call. */
+  boolean stalled;
+
+  long lastServedNanos;
+  long nextStallQueryNanos;
+
+  /** When a part of a slowly arriving response last came. */
+  long downloadNanos;
+
+  /** When the node last answered a separate probe, while its main connection was silent. */
+  long uploadNanos;
+
+  long nextUploadProbeNanos;
   long silentSinceNanos;
   long nextProbeNanos;
   long lastResponseNanos;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Route {
   /** A shard is stalled if none of its calls has been served for this long. */
-  private static final long STALL_NANOS = 500_000_000;
+  static final long STALL_NANOS = 500_000_000;
 
   private static final long QUERY_INTERVAL_NANOS = 250_000_000;
   private static final int QUERY_TIMEOUT_MILLIS = 1_000;
@@ -67,10 +67,19 @@ final class Route {
       lastServerSinceNanos = nowNanos;
     }
     lastServedNanos = nowNanos;
+    node.lastServedNanos = nowNanos;
+    node.stalled = false;
   }
 
   /** Returns whether another node has taken over the shard since call was sent. */
   boolean isOvertaken(Call call, long waitedNanos, long nowNanos) {
+    if (call.node != null
+        && call.node.stalled
+        && !replicas.isEmpty()
+        && !replicas.get(0).available) {
+      // The leader is reachable only through other nodes, which take turns in serving the shard.
+      return waitedNanos >= STALL_NANOS && call.sentNanos + STALL_NANOS < lastServedNanos;
+    }
     return waitedNanos >= STALL_NANOS
         && !replicas.isEmpty()
         && replicas.get(0).available

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Router {
   private final Map<Integer, Node> nodesById = new TreeMap<>();
   private final List<Node> configuredNodes;
   private final Consumer<Node> prober;
+  private final BiConsumer<Node, Route> stallProber;
   private ClusterMap map = ClusterMap.getDefaultInstance();
 
   private final List<Route> routes = new ArrayList<>();
@@ -37,10 +39,18 @@ final class Router {
   /** Set when a search found no available node, so that a backlog does not repeat it per call. */
   private boolean exhausted;
 
-  /** prober is given each unavailable node that would otherwise have been chosen. */
-  Router(List<String> endpoints, Consumer<Node> prober, RandomGenerator random) {
+  /**
+   * prober is given each unavailable node that would otherwise have been chosen, and stallProber
+   * each stalled one.
+   */
+  Router(
+      List<String> endpoints,
+      Consumer<Node> prober,
+      BiConsumer<Node, Route> stallProber,
+      RandomGenerator random) {
     rowSelector = random.nextInt(Integer.MAX_VALUE);
     this.prober = prober;
+    this.stallProber = stallProber;
     configuredNodes = endpoints.stream().map(this::getNode).toList();
   }
 
@@ -58,6 +68,10 @@ final class Router {
 
   int getEndpointCount() {
     return nodesByEndpoint.size();
+  }
+
+  boolean isMember(Node node) {
+    return node.equals(nodesById.get(node.id));
   }
 
   int getMemberCount() {
@@ -158,13 +172,25 @@ final class Router {
       // Only full rows have a node in every column.
       int row = rowSelector % Math.max(1, grid.getNodeCount() / grid.getColumnCount());
       Node entry = nodesById.get(grid.getNodeId(row, grid.getColumn(leaderId)));
-      if (entry != null && entry.available) {
+      if (entry != null && !entry.available) {
+        prober.accept(entry);
+      } else if (entry != null && !entry.stalled) {
         return entry;
       } else if (entry != null) {
-        prober.accept(entry);
+        stallProber.accept(entry, route);
       }
     }
     return chooseNode(call, null);
+  }
+
+  /**
+   * Checks node, at which call waits. A node that is cut off from its peers still answers probes.
+   */
+  void checkStall(Call call, Node node, long nowNanos) {
+    long limitNanos = Math.min(Route.STALL_NANOS, call.timeoutNanos / 2);
+    node.stalled |=
+        call.getWaitedNanos(nowNanos) >= limitNanos
+            && nowNanos - node.lastServedNanos >= limitNanos;
   }
 
   /** Takes note that node served call, by forwarding it if hasHint is set. */
@@ -200,14 +226,21 @@ final class Router {
 
   /** Returns the best available node other than excluded, or null if there is none. */
   @Nullable Node chooseNode(Call call, @Nullable Node excluded) {
+    return chooseNodeForRoute(getRoute(call), excluded);
+  }
+
+  /** Like chooseNode. Without a route, any node will do. */
+  @Nullable Node chooseNodeForRoute(@Nullable Route route, @Nullable Node excluded) {
     if (exhausted) {
       return null;
     }
-    Route route = getRoute(call);
     Node node = route == null ? null : findAvailable(route.replicas, 0, excluded, prober);
     if (node == null) {
       rotation = (rotation + 1) & Integer.MAX_VALUE;
       node = findAvailable(configuredNodes, rotation, excluded, prober);
+      if (node != null && node.stalled && route != null) {
+        node = replaceStalledEndpoint(node, route, excluded);
+      }
     }
     if (node == null) {
       // Any member can forward the call, so the others need a probe only if none is available.
@@ -218,6 +251,19 @@ final class Router {
     }
     exhausted = node == null && (excluded == null || !excluded.available);
     return node;
+  }
+
+  /** Returns a configured endpoint that still serves, or stalledNode if there is none. */
+  private Node replaceStalledEndpoint(Node stalledNode, Route route, @Nullable Node excluded) {
+    List<Node> candidates =
+        configuredNodes.stream()
+            .filter(node -> node.available && !node.stalled && !node.equals(excluded))
+            .toList();
+    if (candidates.isEmpty()) {
+      return stalledNode;
+    }
+    stallProber.accept(stalledNode, route);
+    return candidates.get(rotation % candidates.size());
   }
 
   private static @Nullable Node findAvailable(

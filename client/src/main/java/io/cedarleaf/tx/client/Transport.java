@@ -17,6 +17,12 @@ public interface Transport {
   interface Listener {
     void onResponses(String endpoint, List<Response> responses);
 
+    /** A part of a message has arrived whose transfer is slow. */
+    default void onPartialResponse(String endpoint) {}
+
+    /** The node has answered {@link Transport#sendSeparateProbe}. */
+    default void onSeparateProbeAnswer(String endpoint) {}
+
     /** The connection broke or could not be made. Requests sent on it may still take effect. */
     void onDisconnected(String endpoint, String cause);
 
@@ -46,6 +52,9 @@ public interface Transport {
     }
     send(endpoint, parsedRequests);
   }
+
+  /** Asks whether the node runs, on a path that does not queue behind the requests sent so far. */
+  default void sendSeparateProbe(String endpoint) {}
 
   /** Discards the connection to endpoint, if any, without telling the listener. */
   default void disconnect(String endpoint) {}

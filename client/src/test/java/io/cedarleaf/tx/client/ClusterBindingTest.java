@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.client.FakeCluster.Send;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,64 @@ class ClusterBindingTest {
     var commit = cluster.createClient(MIXED_OPTIONS).commit(ID, STEPS);
     cluster.advanceMillis(650);
     assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void failsForGoodOnceALateEndpointNamesAnotherCluster() {
+    cluster.silentEndpoints.add("other:1");
+    CedartxClient client = cluster.createClient(MIXED_OPTIONS);
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.silentEndpoints.clear();
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.assertFailure(client.commit(ID, STEPS), WrongClusterException.class);
+  }
+
+  @Test
+  void waitsLongerWhileOnlyAMinorityHasAnswered() {
+    cluster.silentEndpoints.addAll(MEMBERS);
+    var options = ClientOptions.create(List.of("other:1", "n:0", "n:1"));
+    var commit = cluster.createClient(options).commit(ID, STEPS);
+    cluster.advanceMillis(3_000);
+    assertThat(cluster.sends).isEmpty();
+    cluster.silentEndpoints.clear();
+    cluster.assertFailure(commit, WrongClusterException.class);
+  }
+
+  @Test
+  void servesThroughAMinorityIfTheOthersStaySilent() {
+    cluster.silentEndpoints.addAll(List.of("n:0", "n:1"));
+    cluster.getResult(cluster.createClient(ClientOptions.create(MEMBERS)).commit(ID, STEPS));
+    assertThat(cluster.sends).extracting(Send::endpoint).containsExactly("n:2");
+  }
+
+  @Test
+  void sendsNothingToAForeignClusterWhileItsOwnIsDown() {
+    cluster.silentEndpoints.addAll(MEMBERS);
+    var commit = cluster.createClient(MIXED_OPTIONS).commit(ID, STEPS);
+    cluster.advanceMillis(40_000);
+    assertThat(commit).isDone();
+    KnownBug.expectFailure("W26", "other:1", () -> assertThat(cluster.sends).isEmpty());
+  }
+
+  @Test
+  void avoidsAReusedAddressThatAnswersBeforeAnEndpoint() {
+    cluster.clusterIds.put("n:0", "id-b");
+    cluster.silentEndpoints.add("n:2");
+    var commit =
+        cluster.createClient(ClientOptions.create(List.of("n:1", "n:2"))).commit(ID, STEPS);
+    cluster.advanceMillis(1_000);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void avoidsAMembersAddressThatIsReusedAfterTheStart() {
+    cluster.silentEndpoints.add("n:0");
+    CedartxClient client = createBoundClient();
+    cluster.silentEndpoints.clear();
+    replaceNode("n:0");
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.getResult(client.commit(ID, STEPS));
+    assertThat(cluster.sends).extracting(Send::endpoint).hasSize(2).doesNotContain("n:0");
   }
 
   @Test

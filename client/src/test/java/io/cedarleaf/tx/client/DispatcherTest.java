@@ -6,6 +6,8 @@ import static io.cedarleaf.tx.client.FakeCluster.STEPS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
@@ -14,6 +16,7 @@ import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.FakeCluster.Send;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -158,6 +161,105 @@ class DispatcherTest {
     cluster.silentEndpoints.addAll(List.of("seed:1", "n:0", "n:1", "n:2"));
     cluster.getResult(client.commit(ID, STEPS));
     assertThat(cluster.sends).extracting(Send::endpoint).endsWith("n:3");
+  }
+
+  @Test
+  void learnsOfNewMemberWhileIdle() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> COMMITTED;
+    cluster.getResult(client.commit(ID, STEPS));
+    cluster.mapResponse = createGridMapResponse(4);
+    cluster.advanceMillis(20_000);
+
+    cluster.silentEndpoints.addAll(List.of("seed:1", "n:0", "n:1", "n:2"));
+    var commit = client.commit(ID, STEPS);
+    cluster.advanceMillis(10_000);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void waitsForAResponseWhileItsPartsArrive() {
+    var commit = cluster.createConnectedClient().commit(ID, STEPS);
+    cluster.silentEndpoints.add("n:0");
+    for (int count = 0; count < 80; count++) {
+      cluster.advanceMillis(100);
+      cluster.listener.onPartialResponse("n:0");
+    }
+    assertThat(cluster.sends).hasSize(1);
+
+    cluster.handler = request -> COMMITTED;
+    cluster.advanceMillis(1_000);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void waitsForALargeRequestWhileItsNodeAnswersSeparateProbes() {
+    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[1 << 20])));
+    var commit = cluster.createConnectedClient().commit(ID, steps);
+    cluster.silentEndpoints.add("n:0");
+    cluster.answersSeparateProbes = true;
+    cluster.advanceMillis(8_000);
+    assertThat(cluster.sends).hasSize(1);
+    assertThat(cluster.disconnectCount).isZero();
+
+    cluster.answersSeparateProbes = false;
+    cluster.handler = request -> COMMITTED;
+    cluster.advanceMillis(1_000);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void bypassesAnEntryNodeUntilItReachesALeaderAgain() {
+    cluster.mapResponse = createGridMapResponse(16);
+    var options = ClientOptions.create(List.of("seed:1")).withTimeout(Duration.ofMillis(500));
+    var client = cluster.createClient(options);
+    Response paced = COMMITTED.toBuilder().setBatchDelayMicros(10_000).build();
+    cluster.handler = request -> paced;
+    String entry = Iterables.getLast(sendCommits(client));
+    assertThat(entry).isNotIn("n:0", "seed:1");
+
+    cluster.handler =
+        request -> Iterables.getLast(cluster.sends).endpoint().equals(entry) ? null : paced;
+    sendCommits(client);
+    assertThat(sendCommits(client)).containsOnly("n:0");
+
+    cluster.handler = request -> paced;
+    cluster.answersLeaderQueries = true;
+    cluster.leaderQueryHint = LeaderHint.newBuilder().setNodeId(0).build();
+    assertThat(sendCommits(client)).endsWith(entry);
+  }
+
+  @Test
+  void bypassesAConfiguredEndpointThatServesNothing() {
+    cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "n:2"));
+    var client = cluster.createClient(ClientOptions.create(List.of("nat:0", "nat:1", "nat:2")));
+    cluster.handler =
+        request -> Iterables.getLast(cluster.sends).endpoint().equals("nat:0") ? null : COMMITTED;
+    List<String> endpoints = sendCommits(client);
+    assertThat(endpoints)
+        .contains("nat:0")
+        .filteredOn(endpoint -> !endpoint.equals("nat:0"))
+        .hasSize(100);
+    assertThat(sendCommits(client)).containsOnly("nat:1", "nat:2");
+  }
+
+  /** Commits for two seconds, and returns the endpoint of each send. */
+  private List<String> sendCommits(CedartxClient client) {
+    cluster.sends.clear();
+    for (int count = 0; count < 100; count++) {
+      assertThat(client.commit(ID, STEPS)).isNotDone();
+      cluster.advanceMillis(20);
+    }
+    return cluster.sends.stream().map(Send::endpoint).toList();
+  }
+
+  private static Response createGridMapResponse(int nodeCount) {
+    Response.Builder response = FakeCluster.createMapResponse().toBuilder();
+    var map = response.getClusterMapBuilder().setVersion(2);
+    for (int nodeId = map.getNodesCount(); nodeId < nodeCount; nodeId++) {
+      map.addNodesBuilder().setNodeId(nodeId).setClientAddress("n:" + nodeId);
+    }
+    return response.build();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.LeaderHint;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Request;
@@ -55,6 +56,12 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
 
   /** Whether a node that gets a leader query answers it as the leader. */
   boolean answersLeaderQueries;
+
+  /** If set, a leader query is answered as a forwarded one. */
+  LeaderHint leaderQueryHint;
+
+  boolean answersSeparateProbes;
+  int disconnectCount;
 
   /** Returns the response to a request, or null to leave it unanswered. */
   Function<Request, Response> handler = request -> null;
@@ -125,7 +132,11 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
       if (request.hasInspect() && request.getInspect().getId().getHigh() == 0) {
         if (answersLeaderQueries) {
           var outcome = Outcome.newBuilder().setStatus(TransactionStatus.NOT_FOUND);
-          schedule(1_000_000, () -> respond(send, createResponse(outcome)));
+          Response.Builder response = createResponse(outcome).toBuilder();
+          if (leaderQueryHint != null) {
+            response.setLeaderHint(leaderQueryHint);
+          }
+          schedule(1_000_000, () -> respond(send, response.build()));
         }
         continue;
       }
@@ -140,6 +151,18 @@ final class FakeCluster implements Transport, Scheduler, ClientClock {
         }
       }
     }
+  }
+
+  @Override
+  public void sendSeparateProbe(String endpoint) {
+    if (answersSeparateProbes) {
+      schedule(1_000_000, () -> listener.onSeparateProbeAnswer(endpoint));
+    }
+  }
+
+  @Override
+  public void disconnect(String endpoint) {
+    disconnectCount++;
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
@@ -24,12 +25,18 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +100,72 @@ class GrpcTransportTest {
   }
 
   @Test
+  void endsCallsAtTheirTimeoutWhileACredentialsSupplierThrows() {
+    var supplierFails = new AtomicBoolean();
+    Supplier<String> authority =
+        () -> {
+          if (supplierFails.get()) {
+            throw new UncheckedIOException("secret store is down", new IOException());
+          }
+          return "BEGIN CERTIFICATE";
+        };
+    var options =
+        ClientOptions.create(List.of(endpoint))
+            .withCredentials(Credentials.create(authority, () -> "token"))
+            .withTimeout(Duration.ofSeconds(2));
+    supplierFails.set(true);
+    try (var failingClient = CedartxClient.connect(options)) {
+      assertThat(failingClient.getClusterMap())
+          .failsWithin(Duration.ofSeconds(30))
+          .withThrowableThat()
+          .withCauseInstanceOf(UnavailableException.class);
+    }
+  }
+
+  @Test
+  void answersSeparateProbeAndReportsPartsOfASlowResponse() throws Exception {
+    var events = new LinkedBlockingQueue<String>();
+    var scheduler = new SystemScheduler();
+    var transport = new GrpcTransport(scheduler, Credentials.NONE);
+    transport.start(
+        new Transport.Listener() {
+          @Override
+          public void onResponses(String source, List<Response> responses) {
+            events.add("response");
+          }
+
+          @Override
+          public void onPartialResponse(String source) {
+            events.add("part");
+          }
+
+          @Override
+          public void onSeparateProbeAnswer(String source) {
+            events.add("probe");
+          }
+
+          @Override
+          public void onDisconnected(String source, String cause) {
+            events.add(cause);
+          }
+        });
+    try (var proxy = new SlowProxy(server.getPort())) {
+      Request read = Request.newBuilder().setRead(ReadRequest.getDefaultInstance()).build();
+      scheduler.schedule(0, () -> transport.send(proxy.getEndpoint(), List.of(read)));
+      assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("part");
+      scheduler.schedule(0, () -> transport.sendSeparateProbe(proxy.getEndpoint()));
+      String event;
+      do {
+        event = events.poll(30, TimeUnit.SECONDS);
+      } while ("part".equals(event));
+      assertThat(event).isEqualTo("probe");
+    } finally {
+      scheduler.schedule(0, transport::close);
+      scheduler.close();
+    }
+  }
+
+  @Test
   void callsAdminService() {
     assertThat(client.getNodeStatus(endpoint).getNodeId()).isEqualTo(4);
     assertThatThrownBy(() -> client.trustDisk(endpoint))
@@ -108,6 +181,12 @@ class GrpcTransportTest {
 
   private final class CommitService extends CedartxGrpc.CedartxImplBase {
     @Override
+    public void execute(Request request, StreamObserver<Response> output) {
+      output.onNext(Response.getDefaultInstance());
+      output.onCompleted();
+    }
+
+    @Override
     public StreamObserver<RequestBatch> executeStream(StreamObserver<ResponseBatch> output) {
       return new StreamObserver<>() {
         @Override
@@ -117,6 +196,11 @@ class GrpcTransportTest {
             var response = Response.newBuilder().setRequestId(request.getRequestId());
             if (request.hasGetClusterMap()) {
               response.setClusterMap(ClusterMap.getDefaultInstance());
+            } else if (request.hasRead()) {
+              response
+                  .getReadResultBuilder()
+                  .addRecordsBuilder()
+                  .setValue(ByteString.copyFrom(new byte[8 << 20]));
             } else if (failingCommitCount.getAndDecrement() > 0) {
               output.onError(Status.UNAVAILABLE.asException());
               return;

@@ -1,0 +1,8 @@
+# H11: the Java client kept forwarding through a partitioned node
+
+- **Found by** independent testers of large clusters and of the clients, both models.
+- **How it showed.** With one zone of 24 nodes cut off, 16% to 46% of the saves with a timeout of 500 ms committed. A client that reaches only its configured endpoints had the same fault.
+- **Cause.** An entry node or endpoint was chosen whenever it answered probes.
+- **Fix.** A node is *stalled* once a call has waited there for 500 ms, or half its timeout, while it served none. It forwards no new call until it answers a leader query, which it gets once a second. A fixed penalty time would have lost calls at each expiry.
+- **Tests.** `DispatcherTest.bypassesAnEntryNodeUntilItReachesALeaderAgain` and `bypassesAConfiguredEndpointThatServesNothing`.
+- **Cost.** Calls go directly to their leaders meanwhile, in more packets.

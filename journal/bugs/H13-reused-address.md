@@ -1,0 +1,8 @@
+# H13: a foreign node at a member's address disabled a new Java client
+
+- **Found by** an independent tester of the clients, a model; the idle client (KB22) by an earlier review.
+- **How it showed.** The client failed every request with "the endpoints mix clusters", naming an address that was no endpoint. Separately, an idle client learned of no new member.
+- **Cause.** Before the binding, any address could report a mix. The map was refreshed only after answered calls.
+- **Fix.** Only a configured endpoint can report a mix. A client that has been used asks one node for the map every 10 s while idle.
+- **Tests.** `ClusterBindingTest.avoidsAReusedAddressThatAnswersBeforeAnEndpoint` and `DispatcherTest.learnsOfNewMemberWhileIdle`.
+- **Cost.** One small request per idle client every 10 s.

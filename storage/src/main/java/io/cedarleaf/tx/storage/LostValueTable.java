@@ -7,13 +7,17 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
+import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -24,8 +28,11 @@ public final class LostValueTable {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int MAX_PAGE_ROW_COUNT = 256;
 
-  /** The readable values among some requested rows, which it covers up to lastRowKey. */
-  public record ValuePage(ByteString chunk, ByteString lastRowKey) {}
+  /** Each search for missing rows reads the log, so it covers more of them. */
+  private static final int MAX_MISSING_BYTES = 4 << 20;
+
+  /** The key of a data row, and the length and CRC-32C of the value that it has lost. */
+  public record LostRow(ByteString key, int length, int checksum) {}
 
   /** Runs a range load, and drops its callback if the group's rows are deleted meanwhile. */
   interface Loader {
@@ -37,7 +44,12 @@ public final class LostValueTable {
   private final Loader loader;
   private List<Key> keys = List.of();
   private long loadCount;
-  private boolean hasRestoredValues;
+
+  /** How many values restoreValues has written, and how many of them are durable. */
+  private long writtenCount;
+
+  private long flushedCount;
+  private boolean flushing;
 
   LostValueTable(GroupKeys groupKeys, AsyncStore store, Loader loader) {
     this.groupKeys = groupKeys;
@@ -55,39 +67,67 @@ public final class LostValueTable {
     changeRows(
         () ->
             store.getBlobs().discardDamagedBlobs(groupKeys.group(), groupKeys::createLostValueKey),
+        () -> {},
         () -> store.flush(callback));
   }
 
-  /** Loads the next keys of lost rows after previousRowKey. An empty list ends. */
-  public void loadRowKeys(ByteString previousRowKey, Consumer<List<ByteString>> callback) {
-    loader.loadRange(view -> readRowKeys(view, previousRowKey), callback);
+  /** Loads the next lost rows after previousRowKey. An empty list ends. */
+  public void loadRows(ByteString previousRowKey, Consumer<List<LostRow>> callback) {
+    loader.loadRange(view -> readRows(view, previousRowKey), callback);
   }
 
   /**
-   * Reads a peer's lost rows, of which there must be at least one. Works on a damaged store too.
+   * Reads the first of a peer's lost rows, of which there must be at least one. If some are missing
+   * here, passes each state row to stateRowSearch, on a background thread. Works on a damaged store
+   * too.
    */
-  public void loadIntactValues(List<ByteString> rowKeys, Consumer<ValuePage> callback) {
-    loader.loadRange(view -> readIntactValues(view, rowKeys), callback);
+  public void loadIntactValues(
+      List<LostRow> rows,
+      BiConsumer<StateRow, ValueSearch> stateRowSearch,
+      Consumer<ValueSearch> callback) {
+    store.loadRange(
+        view -> {
+          ValueSearch search = readIntactValues(view, rows);
+          try {
+            if (search.hasMissingRows()) {
+              new MetadataReader(groupKeys, view)
+                  .readStateRows()
+                  .forEach(row -> stateRowSearch.accept(row, search));
+            }
+          } catch (DamageException damage) {
+            recordDamage(damage, search);
+          }
+          return search;
+        },
+        callback);
   }
 
   /** Stores each value of a peer's chunk whose row is lost here, and has the same checksum. */
   public void restoreValues(ByteString chunk, Runnable callback) {
     List<RowChunk.Row> rows = GroupExport.parseChunk(groupKeys.group(), chunk);
-    hasRestoredValues |= !rows.isEmpty();
     changeRows(
         () ->
             rows.forEach(
                 row -> store.getBlobs().restoreBlob(checkRowKey(row.getKey()), row.getValue())),
+        () -> writtenCount += rows.size(),
         callback);
   }
 
-  /** Runs callback once the values restored so far are durable. No log entry could replay them. */
-  public void flushRestoredValues(Runnable callback) {
-    if (hasRestoredValues) {
-      store.flush(callback);
-    } else {
-      callback.run();
+  /**
+   * Returns whether the values restored so far are durable, and otherwise starts a flush. No log
+   * entry could replay them.
+   */
+  public boolean flushRestoredValues() {
+    if (flushedCount < writtenCount && !flushing) {
+      flushing = true;
+      long count = writtenCount;
+      store.flush(
+          () -> {
+            flushing = false;
+            flushedCount = count;
+          });
     }
+    return flushedCount == writtenCount;
   }
 
   /** Follows the write of a value or a tombstone. */
@@ -115,46 +155,67 @@ public final class LostValueTable {
     index.obsoleteRows().forEach(row -> store.openWrites().addDelete(Table.METADATA, row));
   }
 
-  /** change runs on a background thread. */
-  private void changeRows(Runnable change, Runnable callback) {
+  /** change runs on a background thread, and changeListener before the keys are loaded again. */
+  private void changeRows(Runnable change, Runnable changeListener, Runnable callback) {
     loader.loadRange(
         _ -> {
           change.run();
           return true;
         },
-        _ -> loadKeys(callback));
+        _ -> {
+          changeListener.run();
+          loadKeys(callback);
+        });
   }
 
-  private List<ByteString> readRowKeys(View view, ByteString previousRowKey) {
-    var rowKeys = new ArrayList<ByteString>();
+  private List<LostRow> readRows(View view, ByteString previousRowKey) {
+    var rows = new ArrayList<LostRow>();
     Cursor cursor = view.getCursor(Table.METADATA);
     byte[] lowerBound = previousRowKey.concat(unsafeWrap(new byte[1])).toByteArray();
     byte[] key = cursor.seek(groupKeys.createLostValueKey(lowerBound));
     for (int sizeBytes = 0;
-        key != null && sizeBytes < PAGE_BYTES && rowKeys.size() < MAX_PAGE_ROW_COUNT;
+        key != null && sizeBytes < PAGE_BYTES && rows.size() < MAX_PAGE_ROW_COUNT;
         key = cursor.next()) {
-      rowKeys.add(unsafeWrap(GroupKeys.decodeLostValueKey(key)));
-      sizeBytes += key.length;
-    }
-    return rowKeys;
-  }
-
-  private ValuePage readIntactValues(View view, List<ByteString> rowKeys) {
-    RowChunk.Builder chunk = GroupExport.createChunk();
-    int rowCount = 0;
-    for (int sizeBytes = 0; rowCount < rowKeys.size() && sizeBytes < PAGE_BYTES; rowCount++) {
-      ByteString rowKey = rowKeys.get(rowCount);
-      try {
-        byte[] value = view.getValue(Table.DATA, checkRowKey(rowKey));
-        if (value != null) {
-          chunk.addRows(RowChunk.Row.newBuilder().setKey(rowKey).setValue(unsafeWrap(value)));
-          sizeBytes += value.length;
-        }
-      } catch (DamageException damage) {
-        // This replica has no copy either.
+      byte[] rowKey = GroupKeys.decodeLostValueKey(key);
+      Cursor data = view.getCursor(Table.DATA);
+      if (Arrays.equals(data.seek(rowKey), rowKey)) {
+        ValueChecksum value = data.getValueChecksum();
+        rows.add(new LostRow(unsafeWrap(rowKey), value.length(), value.checksum()));
+        sizeBytes += key.length;
       }
     }
-    return new ValuePage(chunk.build().toByteString(), rowKeys.get(rowCount - 1));
+    return rows;
+  }
+
+  private ValueSearch readIntactValues(View view, List<LostRow> rows) {
+    var search = new ValueSearch();
+    long intactBytes = 0;
+    long missingBytes = 0;
+    for (LostRow row : rows) {
+      byte[] value = null;
+      try {
+        value = view.getValue(Table.DATA, checkRowKey(row.key()));
+      } catch (DamageException damage) {
+        recordDamage(damage, search);
+      }
+      if (value == null) {
+        search.addMissingRow(row);
+        missingBytes += row.length();
+      } else {
+        search.addIntactRow(row, value);
+        intactBytes += value.length;
+      }
+      if (intactBytes >= PAGE_BYTES || missingBytes >= MAX_MISSING_BYTES) {
+        break;
+      }
+    }
+    return search;
+  }
+
+  private static void recordDamage(DamageException damage, ValueSearch search) {
+    if (damage.isReadError()) {
+      search.reportFailedRead();
+    }
   }
 
   private byte[] checkRowKey(ByteString rowKey) {

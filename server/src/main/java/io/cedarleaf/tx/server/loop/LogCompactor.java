@@ -154,7 +154,9 @@ final class LogCompactor {
     if (!ignoresHolds) {
       index = Math.min(index, replica.getRetention().getHeldIndex(context.getNowNanos()));
     }
-    if (replica.isRunning() && replica.getRetention().advanceTruncatedIndex(index)) {
+    if (replica.isRunning()
+        && replica.getSalvager().mayReleaseEntries()
+        && replica.getRetention().advanceTruncatedIndex(index)) {
       replica.getRaft().compactLog(index);
       disk.getLog().releaseEntries(replica.getGroup(), index);
       replica.markRaftChanged();

@@ -68,9 +68,17 @@ final class MoveExecutor {
     } else if (membership.getLearnerIdsCount() > 0
         || !move.getTargetNodeIdsList().containsAll(membership.getDemotedIdsList())) {
       removeFormerVoters(replica, move);
-    } else if (raft.getAppliedMetadata().getMembership().equals(membership)) {
+    } else if (raft.getAppliedMetadata().getMembership().equals(membership)
+        && mayDeleteFormerReplicas(replica, move)) {
       sendResult(replica, move);
     }
+  }
+
+  /** The result makes the other nodes delete their replicas, whether they are running or not. */
+  private boolean mayDeleteFormerReplicas(ReplicaDriver replica, Move move) {
+    List<Integer> nodeIds = Sharding.getReplicaNodes(context.getMap(), replica.getGroup());
+    return subtractIds(nodeIds, move.getTargetNodeIdsList()).stream()
+        .allMatch(replica.getSalvager()::mayReplaceRows);
   }
 
   private void promoteLearner(ReplicaDriver replica, Move move, List<Integer> learnerIds) {

@@ -95,7 +95,13 @@ final class ReplicaDriver implements ReplicatedLog {
     checkpointIndex = checkpoint.getIndex();
     io = new ReplicaIo(this, context, disk, host);
     health = new ReplicaHealth(this, context, disk);
-    salvager = new ValueSalvager(group, context, host.getOutbox(), store.getLostValues());
+    salvager =
+        new ValueSalvager(
+            group,
+            context,
+            host.getOutbox(),
+            store.getLostValues(),
+            new ValueFinder(this, disk.getLog()));
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
   }

@@ -179,18 +179,8 @@ final class SnapshotSender {
     private void startVerification() {
       lastStatusNanos = context.getNowNanos();
       if (verification == null) {
-        ReplicaStore store = request.replica().getStore();
-        ReplicaStore.Export rows = store.openExport();
-        verification = rows;
-        // The target is about to erase its rows, which may be the source of a restored value.
-        store
-            .getLostValues()
-            .flushRestoredValues(
-                () -> {
-                  if (transfers.contains(this) && request.isCurrent()) {
-                    verifyChunks(rows, 0);
-                  }
-                });
+        verification = request.replica().getStore().openExport();
+        verifyChunks(verification, 0);
       }
     }
 

@@ -1,19 +1,26 @@
 package io.cedarleaf.tx.server.loop;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.server.proto.ValueReply;
 import io.cedarleaf.tx.server.proto.ValueRequest;
 import io.cedarleaf.tx.storage.LostValueTable;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks each peer, again and again, for intact copies of one replica's lost values, and answers such
- * requests. A pass covers all lost rows, one page at a time.
+ * requests. A pass covers all lost rows, one page at a time. The replica counts as its own peer,
+ * since its log may hold a copy.
  */
 final class ValueSalvager {
+  private static final Logger logger = LoggerFactory.getLogger(ValueSalvager.class);
   private static final long REPLY_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long PASS_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -22,6 +29,11 @@ final class ValueSalvager {
     ByteString lastRowKey = ByteString.EMPTY;
     long nextRequestNanos;
     boolean finished;
+    boolean inconclusive;
+
+    boolean hasTakenAllCopies() {
+      return finished && !inconclusive;
+    }
 
     Pass(long id, long nowNanos) {
       this.id = id;
@@ -35,7 +47,18 @@ final class ValueSalvager {
   private final LostValueTable lostValues;
   private final Map<Integer, Pass> passesByPeer = new TreeMap<>();
 
-  ValueSalvager(int group, LoopContext context, Outbox outbox, LostValueTable lostValues) {
+  private final ValueFinder finder;
+
+  /** The peers whose request is being answered. They repeat it while a search is slow. */
+  private final Set<Integer> waitingPeerIds = new TreeSet<>();
+
+  ValueSalvager(
+      int group,
+      LoopContext context,
+      Outbox outbox,
+      LostValueTable lostValues,
+      ValueFinder finder) {
+    this.finder = finder;
     this.group = group;
     this.context = context;
     this.outbox = outbox;
@@ -47,10 +70,19 @@ final class ValueSalvager {
     passesByPeer.remove(peerId);
   }
 
-  /** Returns false while the peer may hold the last copy of a value that is lost here. */
+  /**
+   * Returns false while the rows or the log of the peer may hold the last durable copy of a value
+   * that was lost here.
+   */
   boolean mayReplaceRows(int peerId) {
     Pass pass = passesByPeer.get(peerId);
-    return lostValues.getKeys().isEmpty() || (pass != null && pass.finished);
+    return (lostValues.getKeys().isEmpty() || (pass != null && pass.hasTakenAllCopies()))
+        && lostValues.flushRestoredValues();
+  }
+
+  /** Like mayReplaceRows, for this replica's own log. */
+  boolean mayReleaseEntries() {
+    return mayReplaceRows(context.getNodeId());
   }
 
   void tick(ReplicaDriver replica) {
@@ -58,10 +90,15 @@ final class ValueSalvager {
       passesByPeer.clear();
       return;
     }
+    // A former member keeps its replica until its move has ended.
+    var peerIds = new TreeSet<>(Sharding.getReplicaNodes(context.getMap(), group));
+    replica.getMemberIds().forEach(peerIds::add);
     long nowNanos = context.getNowNanos();
-    for (int peerId : replica.getMemberIds()) {
+    for (int peerId : peerIds) {
       Pass pass = passesByPeer.get(peerId);
-      if (peerId == context.getNodeId() || (pass != null && nowNanos - pass.nextRequestNanos < 0)) {
+      if (pass != null
+          && (nowNanos - pass.nextRequestNanos < 0
+              || (peerId == context.getNodeId() && pass.hasTakenAllCopies()))) {
         continue;
       }
       if (pass == null || pass.finished) {
@@ -74,7 +111,7 @@ final class ValueSalvager {
 
   /** Returns false if message is neither a request nor a reply. */
   boolean tryReceive(int peerId, SnapshotMessage message) {
-    if (message.getValueRequest().getRowKeysCount() > 0) {
+    if (message.getValueRequest().getRowsCount() > 0) {
       answerRequest(peerId, message);
     } else if (message.hasValueReply()) {
       receiveReply(peerId, message);
@@ -84,27 +121,55 @@ final class ValueSalvager {
 
   private void requestPage(int peerId, Pass pass) {
     pass.nextRequestNanos = context.getNowNanos() + REPLY_TIMEOUT_NANOS;
-    lostValues.loadRowKeys(
+    lostValues.loadRows(
         pass.lastRowKey,
-        rowKeys -> {
-          if (rowKeys.isEmpty()) {
-            pass.finished = true;
-            pass.nextRequestNanos = context.getNowNanos() + PASS_INTERVAL_NANOS;
-          } else {
-            var request = ValueRequest.newBuilder().addAllRowKeys(rowKeys);
-            outbox.send(peerId, createMessage(pass.id).setValueRequest(request).build());
+        rows -> {
+          if (rows.isEmpty()) {
+            finishPass(peerId, pass);
+            return;
           }
+          var request = ValueRequest.newBuilder();
+          rows.forEach(
+              row ->
+                  request
+                      .addRowsBuilder()
+                      .setKey(row.key())
+                      .setLength(row.length())
+                      .setChecksum(row.checksum()));
+          sendMessage(peerId, createMessage(pass.id).setValueRequest(request).build());
         });
   }
 
+  private void finishPass(int peerId, Pass pass) {
+    pass.finished = true;
+    pass.nextRequestNanos = context.getNowNanos() + PASS_INTERVAL_NANOS;
+    if (pass.inconclusive) {
+      logger.warn(
+          "Node {} cannot read what may be the last copy of a lost value of group {}. Its replica is"
+              + " not replaced until it can, or until the lost keys are overwritten",
+          peerId,
+          group);
+    }
+  }
+
   private void answerRequest(int peerId, SnapshotMessage request) {
-    lostValues.loadIntactValues(
-        request.getValueRequest().getRowKeysList(),
-        page -> {
-          var reply =
-              ValueReply.newBuilder().setChunk(page.chunk()).setLastRowKey(page.lastRowKey());
-          outbox.send(peerId, createMessage(request.getTransferId()).setValueReply(reply).build());
-        });
+    if (waitingPeerIds.add(peerId)) {
+      finder.findValues(
+          request.getValueRequest(),
+          reply -> {
+            waitingPeerIds.remove(peerId);
+            sendMessage(
+                peerId, createMessage(request.getTransferId()).setValueReply(reply).build());
+          });
+    }
+  }
+
+  private void sendMessage(int peerId, SnapshotMessage message) {
+    if (peerId == context.getNodeId()) {
+      tryReceive(peerId, message);
+    } else {
+      outbox.send(peerId, message);
+    }
   }
 
   private void receiveReply(int peerId, SnapshotMessage message) {
@@ -121,6 +186,7 @@ final class ValueSalvager {
                   .compare(reply.getLastRowKey(), pass.lastRowKey)
               > 0) {
             pass.lastRowKey = reply.getLastRowKey();
+            pass.inconclusive |= reply.getInconclusive();
             requestPage(peerId, pass);
           }
         });

@@ -173,7 +173,9 @@ final class BlobFile {
     } catch (EOFException error) {
       throw new CorruptBlobException(number, "ends before offset=" + (offset + target.limit()));
     } catch (UnreadableRangeException error) {
-      throw new CorruptBlobException(number, "is unreadable: " + error.getMessage());
+      var damage = new CorruptBlobException(number, "is unreadable: " + error.getMessage());
+      damage.initCause(error);
+      throw damage;
     }
     return target.flip();
   }

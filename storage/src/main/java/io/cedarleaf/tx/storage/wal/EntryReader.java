@@ -8,6 +8,7 @@ import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
+import io.cedarleaf.tx.storage.wal.WriteAheadLog.EntryPage;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,10 +41,33 @@ final class EntryReader {
   void readEntries(
       int group, long firstIndex, long lastIndex, long maxBytes, Consumer<List<Entry>> callback) {
     List<Location> locations = selectLocations(group, firstIndex, lastIndex, maxBytes);
+    startRead(locations, EntryReader::readLocations, callback);
+  }
+
+  /** See {@link WriteAheadLog#scanEntries}. */
+  void scanEntries(int group, long minIndex, long maxBytes, Consumer<EntryPage> callback) {
+    List<Location> retained = index.getLocations(group);
+    if (retained.isEmpty() || retained.getLast().index() < minIndex) {
+      environment.execute(() -> callback.accept(new EntryPage(List.of(), 0, false)));
+      return;
+    }
+    long firstIndex = Math.max(minIndex, retained.getFirst().index());
+    startRead(
+        selectLocations(group, firstIndex, retained.getLast().index(), maxBytes),
+        EntryReader::readIntactEntries,
+        callback);
+  }
+
+  private interface LocationReader<T> {
+    T readLocations(List<Location> locations) throws IOException;
+  }
+
+  private <T> void startRead(
+      List<Location> locations, LocationReader<T> reader, Consumer<T> callback) {
     locations.forEach(location -> location.segment().referenceCount++);
     BackgroundTasks.Task read =
         () -> {
-          List<Entry> entries = readLocations(locations);
+          T entries = reader.readLocations(locations);
           environment.execute(
               () -> {
                 locations.forEach(location -> location.segment().referenceCount--);
@@ -91,7 +115,31 @@ final class EntryReader {
     return entries;
   }
 
+  private static EntryPage readIntactEntries(List<Location> locations) throws IOException {
+    var entries = new ArrayList<Entry>(locations.size());
+    boolean readFailed = false;
+    for (Location location : locations) {
+      try {
+        Entry entry = location.isDamaged() ? null : readRecord(location);
+        if (entry != null) {
+          entries.add(entry);
+        }
+      } catch (UnreadableRangeException error) {
+        readFailed = true;
+      }
+    }
+    return new EntryPage(entries, locations.getLast().index(), readFailed);
+  }
+
   private static @Nullable Entry readEntry(Location location) throws IOException {
+    try {
+      return readRecord(location);
+    } catch (UnreadableRangeException damage) {
+      return null;
+    }
+  }
+
+  private static @Nullable Entry readRecord(Location location) throws IOException {
     try {
       var bytes = ByteBuffer.allocate(location.sizeBytes());
       location.segment().getFile().read(location.position(), bytes);
@@ -100,7 +148,7 @@ final class EntryReader {
         return null;
       }
       return record.hasCopiedEntry() ? record.getCopiedEntry() : record.getEntry();
-    } catch (EOFException | UnreadableRangeException damage) {
+    } catch (EOFException damage) {
       return null;
     }
   }

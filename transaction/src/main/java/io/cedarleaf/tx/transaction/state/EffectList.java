@@ -4,6 +4,7 @@ import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.storage.ValueSearch;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordDecoder;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
@@ -91,6 +92,13 @@ public final class EffectList {
         case CHECK, CHECK_RANGE -> {}
         case NULL_VAL -> throw new VerifyException("an effect has no type");
       }
+    }
+  }
+
+  /** Offers search the value of each remaining effect. */
+  void offerValues(ValueSearch search) {
+    while (next()) {
+      search.offerValue(key, wrapValue(ValueSlice.NO_LOG_POSITION));
     }
   }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.ValueSearch;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.ResolveCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
@@ -111,6 +112,15 @@ public final class IntentTable {
     rows.remove(idHigh, idLow);
     pool.releaseBuffer(row);
     return timestamp != 0;
+  }
+
+  /** Offers search the values of stored, if it is the checkpoint's row of an intent. */
+  static void searchStoredRow(StateRow stored, ValueSearch search) {
+    if (stored.table() == STATE_TABLE) {
+      var row = new UnsafeBuffer(stored.value().toByteArray());
+      int offset = EFFECTS_OFFSET - LOG_INDEX_OFFSET;
+      new EffectList().wrap(row, offset, row.capacity() - offset).offerValues(search);
+    }
   }
 
   /** Points the views at row, and returns its log index. */

@@ -1,0 +1,245 @@
+package io.cedarleaf.tx.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes 0 and 1 give up a value of shard 0, of which node 2 has the last copy. */
+class LastCopyTest extends ScriptedTest {
+  private static final Duration FLUSH_TIME = Duration.ofSeconds(33);
+  private static final Duration SALVAGE_TIME = Duration.ofSeconds(25);
+
+  /** Its value is intact on nodes 0 and 1, and its damage makes node 2 need a snapshot. */
+  private static final String OTHER_ITEM = "other";
+
+  private static final String ITEM = "last";
+
+  @Test
+  void endsAMoveOnlyAfterTheRemovedReplicaHasBeenAskedForLostValues() throws IOException {
+    MoveSettings settings =
+        MoveSettings.newBuilder()
+            .setRebuildDelayMillis(3_600_000)
+            .setMaxMoveCount(4)
+            .setBytesPerSecond(1 << 20)
+            .build();
+    cluster = new SimulatedCluster(ClusterConfig.create(3, 1).withMoves(1, settings), 1);
+    client = cluster.createClient();
+    cluster.waitUntilReady();
+    writeBothValues();
+    damageBothValues();
+    acceptLossWithoutLastCopy();
+
+    var operator = new SimulatedOperator(cluster);
+    operator.joinSpareNodes();
+    cluster.runFor(Duration.ofSeconds(5));
+    operator.decommissionNode(2);
+    cluster.runFor(SALVAGE_TIME);
+    assertThat(cluster.getNode(3).getReplicaStatuses().getFirst().getVoterIdsList())
+        .containsExactlyInAnyOrder(0, 1, 3);
+
+    cluster.getNode(2).start();
+    assertValueReturns();
+    assertThat(Sharding.getReplicaNodes(cluster.getMap(), 0)).containsExactlyInAnyOrder(0, 1, 3);
+  }
+
+  /** Shard 0 writes the value from a commit record, or from an intent if it is a participant. */
+  @ParameterizedTest(name = "homeShard={0}")
+  @ValueSource(ints = {0, 1})
+  void salvagesAValueThatADamagedReplicaHasOnlyInItsLog(int homeShard) throws IOException {
+    startCluster(3, 2);
+    writeValue(homeShard, ITEM);
+    cluster.runFor(SECOND);
+    cluster.getNode(2).kill();
+    cluster.runFor(FLUSH_TIME);
+    damageValue(0, ITEM);
+    damageValue(1, ITEM);
+    acceptLossWithoutLastCopy();
+    startLastNodeDamaged();
+    assertValueReturns();
+  }
+
+  @Test
+  void salvagesAValueThatADamagedReplicaHasOnlyAsAnIntent() throws IOException {
+    // Only the scrubber finds the damage of a cached value.
+    LoopOptions options = LoopOptions.DEFAULT.withScrub(new ScrubOptions(SECOND, 1 << 20, 1 << 10));
+    startCluster(ClusterConfig.create(3, 2).withOptions(options));
+    MessageRule rule =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(
+                    TransactionMessage.class,
+                    message ->
+                        message.hasType(MessageType.RESOLVE)
+                            || message.hasType(MessageType.SETTLE)));
+    writeValue(/* homeShard= */ 1, ITEM);
+    cluster.runFor(FLUSH_TIME);
+    cluster.getNode(2).kill();
+    // The checkpoint has the intent, and the log's copy is of no use.
+    damageValue(cluster.getNode(2).getDisk().logs().getFirst(), ITEM);
+    rule.stop();
+    cluster.runFor(FLUSH_TIME);
+    damageValue(0, ITEM);
+    damageValue(1, ITEM);
+    acceptLossWithoutLastCopy();
+    startLastNodeDamaged();
+    assertValueReturns();
+  }
+
+  /** A log entry's blob is a copy, and the nodes keep their Raft entries for node 2. */
+  @Test
+  void salvagesAValueFromItsOwnLog() throws IOException {
+    startCluster(3, 1);
+    cluster.getNode(2).kill();
+    ByteString value = ByteString.copyFromUtf8(createValue(ITEM));
+    assertCommitted(execute(createCommit(0, Steps.append(getKey(0, ITEM), value))));
+    cluster.runFor(FLUSH_TIME);
+    assertThat(damageValue(getBlobFiles(0), ITEM)).isOne();
+    damageValue(1, ITEM);
+    acceptLoss();
+    cluster.runFor(SALVAGE_TIME);
+
+    assertThat(readValue().getReadResult().getRecordsList())
+        .extracting(keyRecord -> keyRecord.getEntries(0).getValue())
+        .containsExactly(value);
+  }
+
+  @Test
+  void keepsAReplicaWhoseCopyCannotBeReadAtTheMoment() throws IOException {
+    startCluster(3, 1);
+    writeBothValues();
+    damageBothValues();
+    acceptLossWithoutLastCopy();
+
+    // The start must be able to read the log, whose segments are also the blob files.
+    MessageRule rule =
+        cluster.getNetwork().dropMessages(Envelope.matching(SnapshotMessage.class, _ -> true));
+    startLastNodeDamaged();
+    cluster.waitUntil(
+        "node 2 has loaded", () -> !cluster.getNode(2).getReplicaStatuses().isEmpty());
+    MemoryDirectory files = getBlobFiles(2);
+    files.listFiles().forEach(name -> files.failReads(name, 0, Long.MAX_VALUE));
+    rule.stop();
+    cluster.runFor(SALVAGE_TIME);
+    assertThat(readValue().getRefusal().getCode()).isEqualTo(RefusalCode.VALUE_LOST);
+    files.clearReadFaults();
+    assertValueReturns();
+  }
+
+  private void writeBothValues() {
+    writeValue(0, OTHER_ITEM);
+    writeValue(0, ITEM);
+    cluster.runFor(FLUSH_TIME);
+    cluster.getNode(2).kill();
+  }
+
+  private void writeValue(int homeShard, String item) {
+    ByteString value = ByteString.copyFromUtf8(createValue(item));
+    assertCommitted(
+        execute(createCommit(homeShard, Steps.put(getKey(0, item), value, Versions.ANY))));
+  }
+
+  private void damageBothValues() throws IOException {
+    damageValue(2, OTHER_ITEM);
+    damageValue(0, ITEM);
+    damageValue(1, ITEM);
+  }
+
+  /** A replica that starts damaged applies no entry. */
+  private void startLastNodeDamaged() throws IOException {
+    MemoryDirectory marks = cluster.getNode(2).getDisk().marks();
+    marks.openFile("0.damaged");
+    marks.sync();
+    cluster.getNode(2).start();
+  }
+
+  private void acceptLossWithoutLastCopy() {
+    acceptLoss();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(readValue().getRefusal().getCode()).isEqualTo(RefusalCode.VALUE_LOST);
+  }
+
+  private void acceptLoss() {
+    var _ = cluster.sendRequest(0, createValueRead());
+    List<SimulatedNode> nodes = List.of(cluster.getNode(0), cluster.getNode(1));
+    cluster.waitUntil(
+        "both replicas are damaged",
+        () ->
+            nodes.stream()
+                .map(node -> node.getReplicaStatuses().getFirst())
+                .allMatch(
+                    status -> !status.getDamage().isEmpty() && status.getBlockedByDataLoss()));
+    nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
+  }
+
+  private void assertValueReturns() {
+    cluster.runFor(SALVAGE_TIME);
+    Response response = readValue();
+    assertThat(response.getRefusal().getMessage()).isEmpty();
+    assertThat(response.getReadResult().getRecords(0).getValue().toStringUtf8())
+        .isEqualTo(createValue(ITEM));
+  }
+
+  private Response readValue() {
+    return execute(createValueRead());
+  }
+
+  private Request createValueRead() {
+    return Request.newBuilder().setRead(ReadRequest.newBuilder().addKeys(getKey(0, ITEM))).build();
+  }
+
+  private MemoryDirectory getBlobFiles(int nodeId) {
+    return (MemoryDirectory)
+        cluster.getNode(nodeId).getDisk().stores().getFirst().getBlobOptions().directory();
+  }
+
+  /** Damages each copy in the node's blob files and its log. */
+  private void damageValue(int nodeId, String item) throws IOException {
+    assertThat(damageValue(getBlobFiles(nodeId), item)).as("copies of %s", item).isPositive();
+    damageValue(cluster.getNode(nodeId).getDisk().logs().getFirst(), item);
+  }
+
+  /** Returns the number of files that held the value. */
+  private static int damageValue(MemoryDirectory directory, String item) throws IOException {
+    int damagedCount = 0;
+    for (String name : directory.listFiles()) {
+      LogFile file = directory.openFile(name);
+      byte[] content = new byte[(int) file.getSize()];
+      file.read(0, ByteBuffer.wrap(content));
+      int offset = new String(content, ISO_8859_1).indexOf(createValue(item));
+      if (offset >= 0) {
+        file.write(offset + 100, ByteBuffer.allocate(1));
+        file.sync();
+        damagedCount++;
+      }
+    }
+    return damagedCount;
+  }
+
+  private static String createValue(String item) {
+    return "<value of %s>".formatted(item).repeat(300);
+  }
+}

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.raft.proto.ControlMessage;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
+import io.cedarleaf.tx.raft.proto.VoteRefusal;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -77,6 +78,9 @@ final class Elector {
 
   /** Ends the wait for the leader if that is nodeId. See {@link RaftReplica#reportNodeDown}. */
   void handleNodeDown(int nodeId, int successorIndex) {
+    if (election != null) {
+      election.handleNodeDown(nodeId);
+    }
     if (nodeId != leaderId || nodeId == state.nodeId) {
       return;
     }
@@ -97,7 +101,8 @@ final class Elector {
     if (election != null && !state.isHardStateDurable()) {
       // The requests have not left yet, so the timeout has not begun.
       deadlineTick++;
-    } else if (state.nowTick >= deadlineTick) {
+    } else if (state.nowTick >= deadlineTick
+        && (election == null || !election.isWonUnlessRefused())) {
       startPreVote();
     } else if (election != null && heartbeatDue) {
       election.requestVotes();
@@ -141,6 +146,32 @@ final class Elector {
     }
   }
 
+  void handleRefusal(VoteRefusal refusal) {
+    if (election != null) {
+      election.handleRefusal(refusal);
+    }
+  }
+
+  /** Answers a candidate that does not need this replica's vote, if it may lack a commit. */
+  void refuseOutdatedCandidate(RaftMessage message) {
+    VoteRequest request = message.getControl().getVoteRequest();
+    // A replica that cannot lead must not block the group for entries that may be uncommitted.
+    LogPosition requiredPosition =
+        state.lacksCommittedEntry(request.getLastPosition())
+            ? state.committedPosition
+            : state.log.getPosition(
+                canCampaign() ? state.log.getLastIndex() : state.log.getCommitIndex());
+    if (request.getTargetNonce() == Memberships.VACANT
+        && RaftLog.comparePositions(request.getLastPosition(), requiredPosition) < 0) {
+      var refusal =
+          VoteRefusal.newBuilder()
+              .setRequestNonce(message.getNonce())
+              .setMissingPosition(requiredPosition);
+      state.queueMessage(
+          message.getSourceId(), ControlMessage.newBuilder().setVoteRefusal(refusal));
+    }
+  }
+
   /** Moves from a won pre-vote to the vote. Returns the election once that is won too. */
   @Nullable Election advanceElection() {
     if (election == null || !election.isWon()) {
@@ -169,7 +200,7 @@ final class Elector {
         && !request.getControl().getVoteRequest().getTransfer();
   }
 
-  /** Handles a request of the current term. A refusal is not answered. */
+  /** Handles a request of the current term, and answers only if it grants it. */
   void handleVoteRequest(RaftMessage message) {
     VoteRequest request = message.getControl().getVoteRequest();
     state.voter.observeVoteRequest(request);
@@ -236,7 +267,7 @@ final class Elector {
 
   private void startVote(Election vote) {
     leaderId = RaftReplica.NO_NODE;
-    state.setTerm(state.getTerm() + 1);
+    state.setTerm(vote.chooseTerm(state.getTerm()));
     state.recordVote(state.nodeId, state.nonce);
     state.mayBeNamed = true;
     election = vote;

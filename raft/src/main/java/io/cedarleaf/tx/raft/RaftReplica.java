@@ -96,13 +96,18 @@ public final class RaftReplica {
     }
     boolean isNewProcess = state.peerHistory.recordMessage(message);
     boolean stale = message.getTerm() < getTerm();
-    if (!stale && message.getControl().hasVoteRequest() && elector.isDisruptive(message)) {
-      return;
+    if (!stale && message.getControl().hasVoteRequest()) {
+      elector.refuseOutdatedCandidate(message);
+      if (elector.isDisruptive(message)) {
+        return;
+      }
     }
     boolean isNewTerm = message.getTerm() > getTerm();
     observeTerm(message.getTerm());
     if (message.getControl().hasStartNotice()) {
       handleStartNotice(message.getSourceId(), isNewProcess);
+    } else if (message.getControl().hasVoteRefusal()) {
+      elector.handleRefusal(message.getControl().getVoteRefusal());
     } else if (isNewTerm
         && !hasKnownLeader
         && message.hasControl()
@@ -146,6 +151,7 @@ public final class RaftReplica {
    */
   public void reportNodeDown(int nodeId, int successorIndex) {
     elector.handleNodeDown(nodeId, successorIndex);
+    advanceRole();
   }
 
   /** Reports that the write with writeId and all earlier writes are durable. */
@@ -474,7 +480,7 @@ public final class RaftReplica {
       }
       case VOTE_GRANT -> elector.handleGrant(message);
       case TIMEOUT_NOW -> elector.handleTimeoutNow(message.getControl().getTimeoutNow());
-      case START_NOTICE, SUPERSEDED_NOTICE, PRESENCE_PROBE, BODY_NOT_SET -> {}
+      case START_NOTICE, VOTE_REFUSAL, SUPERSEDED_NOTICE, PRESENCE_PROBE, BODY_NOT_SET -> {}
     }
   }
 

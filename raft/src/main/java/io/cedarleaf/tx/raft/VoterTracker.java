@@ -109,7 +109,9 @@ final class VoterTracker {
     boolean isListed = Memberships.getMemberIds(electionMembership).contains(nodeId);
     // A leader may have refilled that entry since, without the later ones.
     boolean hasPredecessor = state instanceof Added && namedNonce != nonce;
-    if ((knowsMembership && !isListed) || hasPredecessor) {
+    boolean isOldCopy =
+        namedNonce != nonce && log.compareWith(request.getAcknowledgedPosition()) < 0;
+    if ((knowsMembership && !isListed) || hasPredecessor || isOldCopy) {
       markLost();
     }
   }

@@ -48,6 +48,18 @@ final class ModelCheckTest {
     assertThat(countStates(new Scope(3, 3, faults, false, 6))).isGreaterThan(30);
   }
 
+  @Test
+  void losesNoCommitThatARunningReplicaHolds() {
+    List<Step> prefix =
+        List.of(
+            new Step(Fault.STOP, 2, 0),
+            new Step(Fault.WAIT_FOR_DEMOTION, 0, 0),
+            new Step(Fault.COPY_DISK, 1, 0));
+    var faults =
+        EnumSet.of(Fault.STOP, Fault.START, Fault.TRUST, Fault.ROLL_BACK_BESIDE_CURRENT_LOG);
+    assertThat(countStates(new Scope(3, 3, faults, false, 7), prefix)).isGreaterThan(100);
+  }
+
   /** The properties raft.model.* widen the scope. */
   @Test
   void losesNoCommitThroughAnyFaults() {

@@ -35,7 +35,7 @@ final class ModelFingerprint {
   }
 
   private String describeInOrder(List<Integer> nodeIds) {
-    var text = new StringBuilder().append(world.hasOpenTrust);
+    var text = new StringBuilder().append(world.hasOpenTrust).append(world.needsCurrentLog);
     boolean firstSide = world.cluster.partitionedNodes.contains(nodes.get(nodeIds.getFirst()));
     for (int nodeId : nodeIds) {
       text.append("\n").append(world.wipedIds.contains(nodeId)).append(world.outdatedId == nodeId);

@@ -37,7 +37,12 @@ final class ModelWorld {
     /** Like CLONE, while another node has an empty disk. */
     CLONE_BESIDE_EMPTY_DISK,
     /** Restarts it without its lost mark. */
-    DELETE_MARK
+    DELETE_MARK,
+    /**
+     * Like ROLL_BACK, also after a trust, while another node runs with every commit. Until it has
+     * recovered, nodes only start.
+     */
+    ROLL_BACK_BESIDE_CURRENT_LOG
   }
 
   /**
@@ -72,6 +77,9 @@ final class ModelWorld {
   /** A disk was trusted, and not all nodes have recovered since. */
   boolean hasOpenTrust;
 
+  /** outdatedId was rolled back on the condition that a node with every commit keeps running. */
+  boolean needsCurrentLog;
+
   FakeDisk diskCopy;
   int diskCopyId = RaftReplica.NO_NODE;
 
@@ -94,6 +102,9 @@ final class ModelWorld {
   }
 
   boolean isEnabled(Fault fault, TestNode node) {
+    if (needsCurrentLog && fault != Fault.START) {
+      return false;
+    }
     boolean isOnlyLoss = outdatedId == RaftReplica.NO_NODE || outdatedId == node.id;
     boolean mayBeOutdated =
         isOnlyLoss && !hasOpenTrust && Set.of(node.id).containsAll(wipedIds) && !hasClone(node);
@@ -106,6 +117,12 @@ final class ModelWorld {
       case ROLL_BACK -> mayBeOutdated && diskCopyId == node.id;
       case CLONE -> mayBeOutdated && node.isRunning();
       case DELETE_MARK -> node.disk.markedLost;
+      case ROLL_BACK_BESIDE_CURRENT_LOG ->
+          diskCopyId == node.id
+              && outdatedId == RaftReplica.NO_NODE
+              && wipedIds.isEmpty()
+              && cluster.partitionedNodes.isEmpty()
+              && cluster.nodes.stream().anyMatch(other -> other.id != node.id && isCurrent(other));
       case SWITCH_ADMISSION_LOSS -> uninformedIds.contains(node.id) || wipedIds.contains(node.id);
       case CLONE_BESIDE_EMPTY_DISK ->
           outdatedId == RaftReplica.NO_NODE
@@ -180,7 +197,8 @@ final class ModelWorld {
         diskCopy = node.disk.createCopy();
         diskCopyId = node.id;
       }
-      case ROLL_BACK -> {
+      case ROLL_BACK, ROLL_BACK_BESIDE_CURRENT_LOG -> {
+        needsCurrentLog = fault == Fault.ROLL_BACK_BESIDE_CURRENT_LOG;
         outdatedId = node.id;
         node.restartWith(diskCopy.createCopy());
       }
@@ -242,6 +260,7 @@ final class ModelWorld {
     wipedIds.removeIf(this::hasRecovered);
     if (outdatedId != RaftReplica.NO_NODE && hasRecovered(outdatedId)) {
       outdatedId = RaftReplica.NO_NODE;
+      needsCurrentLog = false;
     }
     if (cluster.nodes.stream().allMatch(node -> hasRecovered(node.id))
         && cluster.nodes.stream().map(node -> node.disk.getLastIndex()).distinct().count() == 1) {
@@ -255,6 +274,10 @@ final class ModelWorld {
         && node.isRunning()
         && !node.replica.isRecovering()
         && (nodeId != outdatedId || node.replica.getAppliedIndex() >= recoveryIndex);
+  }
+
+  private boolean isCurrent(TestNode node) {
+    return node.isRunning() && node.replica.getCommitIndex() == cluster.checker.getCommitIndex();
   }
 
   private boolean isHealthy() {

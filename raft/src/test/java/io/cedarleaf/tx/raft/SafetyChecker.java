@@ -36,6 +36,14 @@ final class SafetyChecker {
     return commits.size();
   }
 
+  /** Permits the loss of the entries above index, as an operator can. */
+  void forgetHistoryAbove(long index) {
+    commits.subList(Math.min(commits.size(), (int) index), commits.size()).clear();
+    stateHashes.keySet().removeIf(appliedIndex -> appliedIndex > index);
+    writtenEntries.keySet().removeIf(position -> position.index() > index);
+    leadersByTerm.clear();
+  }
+
   /** The timestamp oracle's rule: the named processes without a higher term confirm a leader. */
   void checkTermQuorum(RaftReplica leader, List<TestNode> nodes) {
     long confirmingCount =

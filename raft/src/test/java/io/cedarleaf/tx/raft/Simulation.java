@@ -25,7 +25,9 @@ final class Simulation {
     /** Demotes voters, and trusts disks under the conditions that trust-disk states. */
     TRUST_AND_DEMOTION,
     /** Starts a twin from a current clone while another of three voters has an empty disk. */
-    TWIN_BESIDE_EMPTY_DISK
+    TWIN_BESIDE_EMPTY_DISK,
+    /** Demotes voters, and in the end restarts both followers of three voters from old copies. */
+    TWO_OLD_COPIES
   }
 
   private record Event(long dueTick, long order, Runnable action) {}
@@ -67,7 +69,8 @@ final class Simulation {
     boolean forcesDemotion = variant == Variant.TRUST_AND_DEMOTION;
     random = new SplittableRandom(seed);
     boolean clonesLeaders = variant == Variant.TWIN_BESIDE_EMPTY_DISK;
-    boolean hasThreeNodes = clonesLeaders;
+    boolean restoresTwoCopies = variant == Variant.TWO_OLD_COPIES;
+    boolean hasThreeNodes = clonesLeaders || restoresTwoCopies;
     changesMembership = random.nextInt(forcesDemotion ? 2 : 4) == 0 && !hasThreeNodes;
     int drawnVoterCount =
         changesMembership
@@ -75,9 +78,14 @@ final class Simulation {
             : chooseFrom(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
     int voterCount = hasThreeNodes ? 3 : drawnVoterCount;
     int nodeCount = changesMembership ? 5 : voterCount;
-    demotesVoters = (random.nextBoolean() && !forcesTrust && !clonesLeaders) || forcesDemotion;
-    marksLostDisks = (random.nextInt(forcesDemotion ? 2 : 6) == 0 && !forcesTrust) || clonesLeaders;
-    startsTwins = !marksLostDisks && random.nextBoolean() && !forcesTrust;
+    demotesVoters =
+        (random.nextBoolean() && !forcesTrust && !clonesLeaders)
+            || forcesDemotion
+            || restoresTwoCopies;
+    marksLostDisks =
+        (random.nextInt(forcesDemotion ? 2 : 6) == 0 && !forcesTrust && !restoresTwoCopies)
+            || clonesLeaders;
+    startsTwins = !marksLostDisks && random.nextBoolean() && !forcesTrust && !restoresTwoCopies;
     maxLostDiskCount = Math.min(voterCount / 2, demotesVoters ? 1 : 2);
     lossRate = chooseFrom(List.of(0.0, 0.02, 0.2));
     lateRate = chooseFrom(List.of(0.0, 0.02, 0.2));
@@ -117,9 +125,21 @@ final class Simulation {
     }
     faulty = false;
     repairAll();
-    long faultCommitIndex = cluster.checker.getCommitIndex();
-    cluster.checker.eventCounts.put("commit under faults", faultCommitIndex);
-    for (int i = 0; !hasConverged(faultCommitIndex + 1); i++) {
+    cluster.checker.eventCounts.put("commit under faults", cluster.checker.getCommitIndex());
+    awaitConvergence();
+    if (variant == Variant.TWO_OLD_COPIES) {
+      rollBackFollowers();
+      awaitConvergence();
+    }
+    if (demotesVoters && cluster.options.demotionTicks() > cluster.options.maxElectionTicks()) {
+      checkCutLink();
+    }
+    return cluster.checker.eventCounts;
+  }
+
+  private void awaitConvergence() {
+    long index = cluster.checker.getCommitIndex() + 1;
+    for (int i = 0; !hasConverged(index); i++) {
       verify(
           i < LIVENESS_TICKS,
           "no convergence within %s ticks of healing: %s",
@@ -127,10 +147,20 @@ final class Simulation {
           cluster.nodes);
       runTick();
     }
-    if (demotesVoters && cluster.options.demotionTicks() > cluster.options.maxElectionTicks()) {
-      checkCutLink();
+  }
+
+  /** The leader holds every commit and keeps running, so none may be lost. */
+  private void rollBackFollowers() {
+    for (TestNode node : cluster.nodes) {
+      if (!node.equals(cluster.getLeader())) {
+        List<FakeDisk> copies =
+            diskCopies.get(node.id).stream()
+                .filter(copy -> !copy.markedDamaged && !copy.markedLost)
+                .toList();
+        node.restartWith(chooseFrom(copies).createCopy());
+      }
     }
-    return cluster.checker.eventCounts;
+    cluster.checker.countEvent("two old copies");
   }
 
   /** Requires that a voter which only the leader cannot reach outlasts the demotion delay. */

@@ -35,6 +35,7 @@ final class SimulationTest {
             "membership with a demoted voter",
             "superseded",
             "twin",
+            "two old copies",
             "twin beside an empty disk",
             "fetch",
             "membership change",

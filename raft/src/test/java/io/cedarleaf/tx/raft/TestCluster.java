@@ -164,6 +164,10 @@ final class TestCluster {
     for (TestNode target : findNodes(message.getTargetId())) {
       if (partitionedNodes.contains(source) == partitionedNodes.contains(target)) {
         target.runTurn(raft -> raft.receive(message));
+        if (!target.isRunning() && message.getControl().hasVoteRequest()) {
+          // The machine of a stopped process refuses the connection.
+          source.runTurn(raft -> raft.reportNodeDown(target.id, /* successorIndex= */ 0));
+        }
       }
     }
   }

@@ -1,0 +1,116 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes A and B return with a membership in which they are the only voters, and C is demoted. */
+final class OutdatedVotersTest {
+  private final TestCluster cluster = TestCluster.startCluster(3);
+  private final TestNode nodeA = cluster.getNode(0);
+  private final TestNode nodeB = cluster.getNode(1);
+  private final TestNode nodeC = cluster.getNode(2);
+  private FakeDisk oldDiskB;
+
+  @BeforeEach
+  void demoteNodeC() {
+    nodeC.stop();
+    cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 20);
+    oldDiskB = nodeB.disk.createCopy();
+  }
+
+  @Test
+  void waitForARunningNonVoterWithANewerLog() {
+    FakeDisk oldDiskA = nodeA.disk.createCopy();
+    nodeC.start();
+    long index = commitOnAllNodes();
+
+    cluster.isolateNode(nodeC.id);
+    nodeA.restartWith(oldDiskA);
+    nodeB.restartWith(oldDiskB);
+    cluster.runTicks(RaftOptions.DEFAULT.maxElectionTicks());
+    assertThat(List.of(nodeA, nodeB)).noneMatch(TestNode::isLeader);
+    cluster.healNetwork();
+    cluster.awaitConvergence(index);
+  }
+
+  @Test
+  void electNobodyWhileANonVoterRefuses() {
+    long index = commitWithTrustedNodeC();
+    cluster.blockedMessages =
+        message -> message.getSourceId() == nodeC.id && message.getControl().hasVoteRequest();
+    nodeB.restartWith(oldDiskB);
+    nodeA.start();
+    cluster.runTicks(1_000);
+    assertThat(cluster.getLeader()).isNull();
+
+    cluster.healNetwork();
+    cluster.awaitConvergence(index);
+  }
+
+  @Test
+  void electALeaderOnceANonVoterHasBeenSilent() {
+    cluster.isolateNode(nodeC.id);
+    List.of(nodeA, nodeB).forEach(node -> node.restartWith(node.disk));
+    assertThat(cluster.runUntil(() -> cluster.getLeader() != null))
+        .isLessThan(4 * RaftOptions.DEFAULT.maxElectionTicks());
+    cluster.commitValue();
+  }
+
+  /** The checkpoint of node A covers an entry that node B must have acknowledged. */
+  @Test
+  void countADiskBehindTheOthersCheckpointAsLost() {
+    cluster.commitValue();
+    nodeA.writeCheckpoint(0);
+    long index = commitWithTrustedNodeC();
+    nodeC.stop();
+    nodeB.restartWith(oldDiskB);
+    nodeA.start();
+    cluster.runTicks(500);
+    assertThat(cluster.getLeader()).isNull();
+    assertThat(nodeB.replica.isLost()).isTrue();
+
+    nodeC.start();
+    cluster.awaitConvergence(index);
+  }
+
+  /** Node C has missed several terms, so the abandoned log could pass for the newer one. */
+  @Test
+  void keepTheCommitsThatFollowAnAcceptedDataLoss() {
+    for (TestNode successor : List.of(nodeB, nodeA, nodeB, nodeA)) {
+      cluster.getLeader().runTurn(raft -> raft.transferLeadership(successor.id));
+      cluster.runTicks(20);
+    }
+    nodeA.stop();
+    nodeB.restartWith(nodeB.disk.createLost());
+    nodeC.start();
+    cluster.checker.forgetHistoryAbove(nodeC.disk.getLastIndex());
+    cluster.runTicks(200);
+    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    nodeB.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true));
+    long index = cluster.commitValue();
+    cluster.runTicks(20);
+
+    nodeA.start();
+    cluster.awaitConvergence(index);
+  }
+
+  private long commitOnAllNodes() {
+    cluster.awaitConvergence(0);
+    long index = cluster.commitValue();
+    cluster.awaitConvergence(index);
+    return index;
+  }
+
+  private long commitWithTrustedNodeC() {
+    nodeA.stop();
+    nodeC.start();
+    cluster.runTicks(300);
+    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    long index = cluster.commitValue();
+    cluster.runTicks(20);
+    return index;
+  }
+}

@@ -129,3 +129,24 @@ test("a probe that needs three round trips of 400 ms aborts no request", async (
   await client.read(KEYS);
   assert.equal(sendCount, 1);
 });
+
+test("a large commit leaves a node that answers only probes, without other traffic", async (context) => {
+  const receivers: number[] = [];
+  const startReceiver = (index: number) =>
+    startNode(context, (request, response) => {
+      if (request.method === "POST") receivers.push(index);
+      request.resume().on("end", () => {
+        if (index !== receivers[0])
+          response.end('{"status": "COMMITTED", "commit_timestamp": "1"}');
+      });
+    });
+  const endpoints = [...(await startReceiver(0)), ...(await startReceiver(1))];
+  const commit = new CedartxClient({ endpoints, timeoutMillis: 120_000 }).commit(generateId(), [
+    { op: "append", partition: "note/7", value: "x".repeat(1 << 20) },
+  ]);
+  // Below the resend after a third of the timeout.
+  assert.notEqual(
+    await Promise.race([commit, sleep(30_000, "pending", { ref: false })]),
+    "pending",
+  );
+});

@@ -3,6 +3,6 @@
 - **Found by** an independent tester of the clients, a model.
 - **How it showed.** Over a quarter of the commits ended as unknown for as long as the cut lasted.
 - **Cause.** The node answered `/livez`, and the timed resends ran out of budget.
-- **Fix.** An endpoint that serves nothing while a request waits is stalled. Its requests move once another endpoint serves, outside the budget, and it gets none until it answers an inspection of an unused ID.
-- **Tests.** "a node that answers only probes" in `tests/client-transfer.test.ts`.
-- **Cost.** A commit that waits over 600 ms at an otherwise idle endpoint may be resent, and then ends as unknown instead of refused.
+- **Fix.** An endpoint that serves nothing while a request waits is stalled. It gets no request until it answers an inspection of an unused ID. If it does not, and another endpoint does, its requests move, outside the budget. The first version exempted large bodies, which a reviewer of the fix for H4, a model, had meanwhile shown to wait out their timeout; the inspection tells a slow upload from a cut.
+- **Tests.** The two tests of a node that answers only probes in `tests/client-transfer.test.ts`.
+- **Cost.** Up to two inspections a second for each endpoint while requests stall.

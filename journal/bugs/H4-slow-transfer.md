@@ -5,4 +5,4 @@
 - **Cause.** The Java client counted only whole messages as contact, and its probe queued behind the transfer. The TypeScript client aborted each send after a third of the timeout.
 - **Fix.** Arriving bytes count as contact, and restart the resend timer. gRPC reports no upload progress, and its window updates come only every 2 MiB, so the Java client probes the node of a large request on a second connection. An assumed slow rate was rejected: it would have held 8 MiB at a paused node for most of the timeout. The TypeScript client's probes already have their own connection; its timed resend allows large bodies 1 MB/s.
 - **Tests.** `DispatcherTest.waitsForAResponseWhileItsPartsArrive` and `waitsForALargeRequestWhileItsNodeAnswersSeparateProbes`, `GrpcTransportTest`, and `tests/client-transfer.test.ts`.
-- **Cost.** If only the main connection is silently cut, a large Java request waits for its timeout. So can a large TypeScript request at a node that is cut off from its peers.
+- **Cost.** If only the main connection is silently cut, a large Java request waits for its timeout.

@@ -20,7 +20,7 @@ const MIN_LARGE_BODY_BYTES = 64 << 10;
 const MAX_REPORTED_FAILURE_COUNT = 3;
 const MAX_QUOTED_LENGTH = 200;
 const STALL_CHECK_INTERVAL_MILLIS = 200;
-const STALL_QUERY_INTERVAL_MILLIS = 1000;
+const STALL_QUERY_INTERVAL_MILLIS = 500;
 const STALL_QUERY_TIMEOUT_MILLIS = 5000;
 const WRONG_CLUSTER_STATUS = 412;
 const ANSWER_STATUSES: unknown[] = ["COMMITTED", "ABORTED", "OPEN", "NOT_FOUND"];
@@ -161,7 +161,7 @@ export class Dispatcher {
       if (available) {
         candidates
           .filter((other) => other.available && other.stalled && other !== available)
-          .forEach((other) => void this.#sendStallQuery(other));
+          .forEach((other) => void this.#sendStallQuery(other, this.#createHeaders()));
       }
       if (available || performance.now() >= deadlineMillis) return available;
       if (candidates.every((endpoint) => endpoint.clusterError)) return undefined;
@@ -208,9 +208,15 @@ export class Dispatcher {
         this.#options.timeoutMillis / 2,
       );
       const stallMillis = Math.max(progressMillis, endpoint.lastServedMillis) + limitMillis;
-      if (largeBodyBytes > 0 || performance.now() < stallMillis) return;
+      if (performance.now() < stallMillis) return;
+      // The queries tell that from a slow upload, or from a shard that is down.
       endpoint.stalled = true;
-      if (this.#endpoints.some((other) => other.lastServedMillis > stallMillis)) controller.abort();
+      const alternative = this.#endpoints.find((other) => other.available && !other.stalled);
+      if (!alternative) return;
+      void this.#sendStallQuery(endpoint, headers);
+      if (alternative.lastServedMillis < stallMillis)
+        void this.#sendStallQuery(alternative, headers);
+      else if (performance.now() >= stallMillis + limitMillis) controller.abort();
     }, STALL_CHECK_INTERVAL_MILLIS);
     const response = await endpoint.sendRequest(
       `${request.path}?${query.toString()}`,
@@ -239,7 +245,7 @@ export class Dispatcher {
   }
 
   /** Inspects an unused ID, which only a leader can answer and which changes nothing. */
-  async #sendStallQuery(endpoint: Endpoint): Promise<void> {
+  async #sendStallQuery(endpoint: Endpoint, headers: Record<string, string>): Promise<void> {
     if (performance.now() < endpoint.nextStallQueryMillis) return;
     endpoint.nextStallQueryMillis = performance.now() + STALL_QUERY_INTERVAL_MILLIS;
     const controller = new AbortController();
@@ -247,8 +253,8 @@ export class Dispatcher {
       controller.abort();
     }, STALL_QUERY_TIMEOUT_MILLIS).unref();
     const response = await endpoint.sendRequest(
-      `/v1/transactions/${generateId()}?timeout_millis=${STALL_QUERY_INTERVAL_MILLIS}`,
-      { headers: this.#createHeaders() },
+      `/v1/transactions/${generateId()}?timeout_millis=${STALL_QUERY_TIMEOUT_MILLIS}`,
+      { headers },
       controller,
       () => undefined,
     );

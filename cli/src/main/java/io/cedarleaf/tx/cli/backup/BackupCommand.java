@@ -41,6 +41,8 @@ public final class BackupCommand implements Callable<Integer> {
       description = "Omit and list the values that were damaged beyond repair, instead of failing.")
   private boolean skipsLostValues;
 
+  private final SkippedValues skippedValues = new SkippedValues();
+
   private record ShardResult(PageFile.Summary file, MaintenanceState state) {}
 
   @Override
@@ -70,9 +72,10 @@ public final class BackupCommand implements Callable<Integer> {
               connection.parallelism,
               shard -> copyShard(connection, snapshot, shard, progress));
       List<MaintenanceState> states = results.stream().map(ShardResult::state).toList();
+      SkippedValues.Summary skipped = skippedValues.createSummary();
       var manifest =
           new Manifest(
-              Manifest.FORMAT_VERSION,
+              skipped == null ? Manifest.FORMAT_VERSION : Manifest.SKIPPED_VALUES_FORMAT_VERSION,
               connection.map.getClusterId(),
               startTime.toString(),
               Long.toString(snapshot.getTimestamp()),
@@ -81,7 +84,8 @@ public final class BackupCommand implements Callable<Integer> {
                   .mapToLong(MaintenanceState::getOutcomeHorizonMillis)
                   .max()
                   .orElseThrow(),
-              results.stream().map(ShardResult::file).toList());
+              results.stream().map(ShardResult::file).toList(),
+              skipped);
       manifest.write(directory);
       return manifest;
     }
@@ -100,7 +104,10 @@ public final class BackupCommand implements Callable<Integer> {
         snapshot.readRemainingRecords(
             shard,
             consumer,
-            key -> output.getErr().println("Skipped a lost value of " + LostValues.formatKey(key)));
+            key -> {
+              skippedValues.addKey(key);
+              output.getErr().println("Skipped a lost value of " + LostValues.formatKey(key));
+            });
       } else {
         snapshot.readRecords(shard, consumer);
       }

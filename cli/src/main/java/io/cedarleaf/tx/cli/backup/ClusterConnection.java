@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceState;
 import io.cedarleaf.tx.api.proto.Refusal;
@@ -39,13 +40,21 @@ final class ClusterConnection implements AutoCloseable {
   final int parallelism;
   final Duration retryTimeout;
 
-  ClusterConnection(ClientOptions options, Duration retryTimeout, int parallelism) {
+  ClusterConnection(ClientOptions options, Duration retryTimeout, int parallelism)
+      throws InterruptedException {
     this.client = CedartxClient.connect(options);
     this.retryTimeout = retryTimeout;
     this.parallelism = parallelism;
     try {
-      this.map = client.getClusterMap().join();
-    } catch (RuntimeException exception) {
+      this.map =
+          requireAccepted(
+                  "the cluster map",
+                  execute(
+                      Request.newBuilder()
+                          .setGetClusterMap(ClusterMapRequest.getDefaultInstance())
+                          .build()))
+              .getClusterMap();
+    } catch (InterruptedException | RuntimeException exception) {
       client.close();
       throw exception;
     }

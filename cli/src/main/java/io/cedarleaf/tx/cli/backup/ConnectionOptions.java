@@ -26,7 +26,7 @@ final class ConnectionOptions {
       description = "Shards to read or write at once.")
   private int parallelism;
 
-  ClusterConnection connect() {
+  ClusterConnection connect() throws InterruptedException {
     if (parallelism < 1 || parallelism > 256) {
       throw new CommandException("--parallelism is %d; expected 1 to 256".formatted(parallelism));
     }

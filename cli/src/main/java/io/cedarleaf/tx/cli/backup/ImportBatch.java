@@ -77,7 +77,7 @@ final class ImportBatch {
 
     void addSteps(CommitRequest.Builder commit) {
       KeyRecord content = line.content();
-      if (firstEntryIndex == 0 && expectedVersion.hasTimestamp()) {
+      if (firstEntryIndex == 0 && !expectedVersion.hasAbsent()) {
         commit.addSteps(Steps.delete(getKey(), expectedVersion));
       } else if (content.getKind() != RecordKind.VALUE) {
         commit.addSteps(Steps.check(getKey(), expectedVersion));
@@ -181,11 +181,17 @@ final class ImportBatch {
             .setEntryLimit(MAX_STEP_COUNT);
     Response response = connection.execute(Request.newBuilder().setRead(read).build());
     var remaining = new ArrayList<Write>();
-    if (response.getRefusal().getCode() == RefusalCode.LIMIT_EXCEEDED && candidates.size() > 1) {
+    RefusalCode code = response.getRefusal().getCode();
+    if ((code == RefusalCode.LIMIT_EXCEEDED || code == RefusalCode.VALUE_LOST)
+        && candidates.size() > 1) {
       for (List<Write> half : Lists.partition(candidates, Math.ceilDiv(candidates.size(), 2))) {
         remaining.addAll(compareWrites(half));
       }
       return remaining;
+    }
+    if (code == RefusalCode.VALUE_LOST) {
+      Write write = resolveLostValue(candidates.getFirst().line);
+      return write == null ? List.of() : List.of(write);
     }
     ReadResult result =
         ClusterConnection.requireAccepted(describeWrites(candidates), response).getReadResult();
@@ -209,6 +215,9 @@ final class ImportBatch {
     List<ByteString> expectedEntries =
         Lists.transform(content.getEntriesList(), LogEntry::getValue);
     List<ByteString> entries = readEntries(whole, existing, snapshot, expectedEntries.size());
+    if (entries == null) {
+      return resolveLostValue(line);
+    }
     if (existing.getKind() == content.getKind()
         && existing.getValue().equals(content.getValue())
         && existing.getCounter() == content.getCounter()
@@ -223,22 +232,42 @@ final class ImportBatch {
         return new Write(line, existing.getVersion(), entries.size());
       }
     }
+    return resolveDifference(
+        line,
+        existing.getVersion(),
+        "already holds other content, from the cluster or an earlier line");
+  }
+
+  /** A read of a lost value returns no version. */
+  private @Nullable Write resolveLostValue(JsonRecords.Line line) {
+    return resolveDifference(line, Versions.ANY, "holds a value that was damaged and is lost");
+  }
+
+  private @Nullable Write resolveDifference(
+      JsonRecords.Line line, Version version, String problem) {
+    KeyRecord content = line.content();
     return switch (action) {
-      case OVERWRITE -> new Write(line, existing.getVersion(), 0);
+      case OVERWRITE -> new Write(line, version, 0);
       case SKIP -> {
         counts.skipped.increment();
         yield null;
       }
       case FAIL ->
           throw new CommandException(
-              "line %d: partition \"%s\", item \"%s\" already holds other content, from the cluster or an earlier line; pass --if-different skip or overwrite"
+              "line %d: partition \"%s\", item \"%s\" %s; pass --if-different skip or overwrite"
                   .formatted(
-                      line.number(), content.getKey().getPartition(), content.getKey().getItem()));
+                      line.number(),
+                      content.getKey().getPartition(),
+                      content.getKey().getItem(),
+                      problem));
     };
   }
 
-  /** Returns the values of a log, oldest first. Stops once there are more than maxCount. */
-  private List<ByteString> readEntries(
+  /**
+   * Returns the values of a log, oldest first, or null if one is lost. Stops once there are more
+   * than maxCount.
+   */
+  private @Nullable List<ByteString> readEntries(
       Write write, KeyRecord newestPage, long snapshot, int maxCount) throws InterruptedException {
     var values = new ArrayList<ByteString>();
     KeyRecord page = newestPage;
@@ -254,6 +283,9 @@ final class ImportBatch {
               .setCursor(page.getCursor())
               .setEntryLimit(Limits.MAX_PAGE_SIZE);
       Response response = connection.execute(Request.newBuilder().setRead(read).build());
+      if (response.getRefusal().getCode() == RefusalCode.VALUE_LOST) {
+        return null;
+      }
       page =
           ClusterConnection.requireAccepted(describeWrites(List.of(write)), response)
               .getReadResult()

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.cli.CommandException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -26,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param snapshot a decimal string, since many JSON tools round large numbers
  * @param outcomeHorizonMillis outcomes of IDs created before this Unix time may have been purged
  * @param files in shard order
+ * @param skippedValues null unless the backup omits lost values
  */
 record Manifest(
     int formatVersion,
@@ -34,8 +37,12 @@ record Manifest(
     String snapshot,
     long retentionSeconds,
     long outcomeHorizonMillis,
-    List<PageFile.Summary> files) {
+    List<PageFile.Summary> files,
+    @JsonInclude(JsonInclude.Include.NON_NULL) SkippedValues.@Nullable Summary skippedValues) {
   static final int FORMAT_VERSION = 1;
+
+  /** The version of a manifest that has skippedValues. */
+  static final int SKIPPED_VALUES_FORMAT_VERSION = 2;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String ID_FIELD = "backup_id";
@@ -64,10 +71,10 @@ record Manifest(
       if (!(tree instanceof ObjectNode object) || !version.isInt()) {
         throw new CommandException(file + " is damaged: it has no format_version");
       }
-      if (version.asInt() != FORMAT_VERSION) {
+      if (version.asInt() != FORMAT_VERSION && version.asInt() != SKIPPED_VALUES_FORMAT_VERSION) {
         throw new CommandException(
-            "%s has format_version %s; this program reads version %d"
-                .formatted(file, version, FORMAT_VERSION));
+            "%s has format_version %s; this program reads versions %d and %d"
+                .formatted(file, version, FORMAT_VERSION, SKIPPED_VALUES_FORMAT_VERSION));
       }
       String backupId = object.path(ID_FIELD).asString("");
       object.remove(ID_FIELD);
@@ -110,6 +117,9 @@ record Manifest(
           " %s %s %s %s"
               .formatted(file.sha256(), file.sizeBytes(), file.recordCount(), file.outcomeCount()));
     }
+    if (skippedValues != null) {
+      text.append(" %s %s".formatted(skippedValues.count(), skippedValues.keys()));
+    }
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32);
   }
 
@@ -133,6 +143,13 @@ record Manifest(
   }
 
   void printReport(OutputOptions output, String verb, long startNanos) {
+    if (skippedValues != null) {
+      output
+          .getErr()
+          .printf(
+              "This backup omits %d lost values or log entries. skipped_values in its %s names their keys.%n",
+              skippedValues.count(), FILE_NAME);
+    }
     var report =
         new Report(
             computeId(),

@@ -82,13 +82,15 @@ final class PinnedSnapshot implements AutoCloseable {
    */
   void readRemainingRecords(int shard, PageConsumer consumer, Consumer<Key> lostKeyListener)
       throws IOException, InterruptedException {
+    var terminator = new LogTerminator(consumer);
     readPages(
         shard,
         PageRequest.newBuilder().setSkipsLostValues(true),
         page -> {
           page.getLostKeysList().forEach(lostKeyListener);
-          consumer.acceptPage(page.toBuilder().clearLostKeys().build());
+          terminator.acceptPage(page.toBuilder().clearLostKeys().build());
         });
+    terminator.flushPage();
   }
 
   void readOutcomes(int shard, PageConsumer consumer) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -48,7 +50,7 @@ final class TrustDisksCommand implements Callable<Integer> {
     List<Integer> waitingIds =
         findStalledNodes(statuses, replica -> !TrustDiskCommand.isUntrustworthy(replica));
     if (!waitingIds.isEmpty()) {
-      printWarning(waitingIds, missingIds);
+      printWarning(waitingIds, missingIds, statuses);
       confirmation.requireConfirmation();
     }
     var result =
@@ -99,14 +101,23 @@ final class TrustDisksCommand implements Callable<Integer> {
     return String.join("\n", lines);
   }
 
-  private void printWarning(List<Integer> waitingIds, List<Integer> missingIds) {
+  private void printWarning(
+      List<Integer> waitingIds, List<Integer> missingIds, Map<Integer, NodeStatus> statuses) {
+    long emptyCount =
+        waitingIds.stream()
+            .flatMap(nodeId -> requireNonNull(statuses.get(nodeId)).getReplicasList().stream())
+            .filter(
+                replica -> replica.getRecovering() && !TrustDiskCommand.isUntrustworthy(replica))
+            .filter(replica -> replica.getLastIndex() == 0)
+            .count();
     output
         .getErr()
         .printf(
             """
             Nodes %s cannot verify that their disks are current. Nodes that do not answer: %s.
+            %d of the replicas to trust are empty.
             Starting the missing nodes ends the wait without any risk.
             %s""",
-            waitingIds, missingIds, TrustDiskCommand.RISKS);
+            waitingIds, missingIds, emptyCount, TrustDiskCommand.RISKS);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,6 +32,56 @@ class LostValueTest {
 
   @Test
   void costsOnlyTheDamagedKeys() throws Exception {
+    loseNotes();
+    checkLoss();
+    restartAllNodes();
+    checkLoss();
+
+    Reply refusedBackup = runCommand("backup", directory.resolve("refused").toString());
+    assertThat(refusedBackup.status()).isOne();
+    assertThat(refusedBackup.text()).contains("VALUE_LOST");
+    Reply backup =
+        runCommand("backup", directory.resolve("backup").toString(), "--skip-lost-values");
+    assertThat(backup.status()).isZero();
+    assertThat(backup.text()).contains("\"note/0\"", "\"note/1\"", "8 records");
+    assertThat(directory.resolve("backup/manifest.json")).content().contains("note/0", "note/1");
+    assertThat(runCommand("backup", "--verify", directory.resolve("backup").toString()).text())
+        .contains("omits 2 lost values", "8 records");
+
+    String delete =
+        "{\"op\": \"delete\", \"partition\": \"note/1\", \"expected_version\": \"any\"}";
+    assertThat(cluster.commit(0, "repair", formatPut("note/0", "new", "any"), delete).status())
+        .isEqualTo(200);
+    cluster.processes.waitUntil(status -> status.problems().isEmpty(), LocalCluster.START_TIMEOUT);
+    assertThat(cluster.readRecord(0, "note/0").path("value").asString()).isEqualTo("new");
+    assertThat(cluster.readRecord(0, "note/1").has("value")).isFalse();
+    assertThat(runCommand("backup", directory.resolve("complete").toString()).status()).isZero();
+  }
+
+  @Test
+  void importOverwritesLostValues() throws Exception {
+    loseNotes();
+    checkLoss();
+    String file =
+        Files.write(
+                directory.resolve("notes.jsonl"),
+                IntStream.range(0, NOTE_COUNT)
+                    .mapToObj(
+                        index ->
+                            "{\"partition\": \"note/%d\", \"value\": \"%s\"}"
+                                .formatted(index, createValue(index)))
+                    .toList())
+            .toString();
+
+    assertThat(runCommand("import", file).text()).contains("line 1", "is lost", "--if-different");
+    assertThat(runCommand("import", file, "--if-different=skip").text())
+        .contains("0 written, 8 already there, 2 skipped");
+    assertThat(runCommand("import", file, "--if-different=overwrite").text())
+        .contains("2 written, 8 already there");
+    assertThat(cluster.readRecord(0, "note/1").path("value").asString()).isEqualTo(createValue(1));
+  }
+
+  private void loseNotes() throws Exception {
     cluster = new TestCluster(directory.resolve("cluster"), NODE_COUNT, /* shardCount= */ 1);
     cluster.start();
     damageNotesOnAllNodes();
@@ -47,26 +98,6 @@ class LostValueTest {
               "node", "trust-disk", "--endpoints", endpoint, "--accept-data-loss", "--yes");
       assertThat(reply.status()).as(reply.text()).isZero();
     }
-    checkLoss();
-    restartAllNodes();
-    checkLoss();
-
-    Reply refusedBackup = runCommand("backup", directory.resolve("refused").toString());
-    assertThat(refusedBackup.status()).isOne();
-    assertThat(refusedBackup.text()).contains("VALUE_LOST");
-    Reply backup =
-        runCommand("backup", directory.resolve("backup").toString(), "--skip-lost-values");
-    assertThat(backup.status()).isZero();
-    assertThat(backup.text()).contains("\"note/0\"", "\"note/1\"", "8 records");
-
-    String delete =
-        "{\"op\": \"delete\", \"partition\": \"note/1\", \"expected_version\": \"any\"}";
-    assertThat(cluster.commit(0, "repair", formatPut("note/0", "new", "any"), delete).status())
-        .isEqualTo(200);
-    cluster.processes.waitUntil(status -> status.problems().isEmpty(), LocalCluster.START_TIMEOUT);
-    assertThat(cluster.readRecord(0, "note/0").path("value").asString()).isEqualTo("new");
-    assertThat(cluster.readRecord(0, "note/1").has("value")).isFalse();
-    assertThat(runCommand("backup", directory.resolve("complete").toString()).status()).isZero();
   }
 
   private void damageNotesOnAllNodes() throws Exception {

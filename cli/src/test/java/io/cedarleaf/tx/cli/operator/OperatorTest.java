@@ -98,7 +98,12 @@ class OperatorTest {
 
     Reply unconfirmed = runCommand("cluster", "trust-disks", "--endpoints", endpoint);
     assertThat(unconfirmed.status()).isNotZero();
-    assertThat(unconfirmed.text()).contains("Nodes [0, 1]", "not answer: [2]", "lost for good");
+    assertThat(unconfirmed.text())
+        .contains(
+            "Nodes [0, 1]",
+            "not answer: [2]",
+            "of the replicas to trust are empty",
+            "lost for good");
     assertThat(processes.fetchStatus().serving()).isFalse();
 
     assertThat(runCommand("cluster", "trust-disks", "--yes", "--endpoints", endpoint).status())

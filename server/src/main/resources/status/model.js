@@ -65,7 +65,7 @@ function summarizeGroup(placement, index, reports) {
 function findRole(replica, leader) {
   const { status } = replica;
   if (status.recovering && replica !== leader) return "recovering";
-  if (status.lost || status.damage || status.inconsistent) return "damaged";
+  if (status.lost || status.damage || status.quarantined) return "damaged";
   if (replica === leader) return "leader";
   const silent =
     leader?.status.silentIds.includes(replica.nodeId) || status.silentIds.includes(leader?.nodeId);

@@ -26,7 +26,7 @@ final class VoterTracker {
   private VoterState state = RECOVERING;
   // The index of the last membership that admitted this process, or 0.
   private long admissionIndex;
-  // The end of a candidate's log whose membership does not name this process.
+  // The end of a candidate's log whose membership does not admit this process.
   private LogPosition unnamedPosition = LogPosition.getDefaultInstance();
 
   VoterTracker(int nodeId, long nonce, RaftLog log) {
@@ -85,9 +85,13 @@ final class VoterTracker {
         };
   }
 
-  /** Without a leader, only a candidate can tell a demoted voter that it no longer counts. */
+  /**
+   * Without a leader, only a candidate can tell this process that it is no longer admitted, as
+   * after a demotion. An operator can then trust it.
+   */
   void observeVoteRequest(VoteRequest request) {
-    if (request.getTargetNonce() != nonce && log.compareWith(request.getLastPosition()) < 0) {
+    boolean isAdmitted = request.getTargetNonce() == nonce && !request.getRequiresAllVoters();
+    if (!isAdmitted && log.compareWith(request.getLastPosition()) < 0) {
       unnamedPosition = request.getLastPosition();
       revokeAdmission();
     }

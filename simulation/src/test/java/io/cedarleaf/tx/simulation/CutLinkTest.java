@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Response;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,31 @@ final class CutLinkTest extends ScriptedTest {
     measureSlowestSave(SECOND);
 
     assertThat(countEvents("link_detoured")).isZero();
+  }
+
+  /** Nodes 0 and 3 share no group, and lead shards that belong to different loops. */
+  @Test
+  void detoursRepliesOfEveryLoop() {
+    ClusterConfig config = ClusterConfig.create(6, 7);
+    startCluster(
+        new ClusterConfig(
+            Collections.nCopies(6, 4),
+            config.shardCount(),
+            config.replicaCount(),
+            config.options(),
+            config.networkLatency(),
+            config.diskLatency(),
+            config.spareNodeCount(),
+            config.moveSettings()));
+    for (int cutCount = 0; cutCount < 5; cutCount++) {
+      Runnable healLink = cluster.getNetwork().cutLink(0, 3);
+      long startNanos = getNowNanos();
+      assertCommitted(execute(createCommit(0, Steps.add(getKey(3, "counter"), 1))));
+      // The first reply is lost, and its call is resent after a timeout.
+      assertThat(getNowNanos() - startNanos).isLessThan(Duration.ofSeconds(2).toNanos());
+      healLink.run();
+      cluster.runFor(Duration.ofSeconds(3));
+    }
   }
 
   private long countEvents(String name) {

@@ -1,9 +1,7 @@
 package io.cedarleaf.tx.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
@@ -19,11 +17,6 @@ import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
-import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
-import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
-import io.cedarleaf.tx.storage.kv.MemoryStore;
-import io.cedarleaf.tx.storage.kv.Table;
-import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import java.util.List;
 import java.util.function.Predicate;
@@ -406,21 +399,6 @@ class ReplicaComparisonTest extends ScriptedTest {
 
   /** Changes a row while its node is down, as no checksum would notice. */
   private void overwriteStoredNote(int nodeId, int rowIndex, String value) {
-    SimulatedNode node = cluster.getNode(nodeId);
-    node.kill();
-    NodeDisk disk = node.copyDisk();
-    MemoryStore store = disk.stores().getFirst();
-    try (View view = store.openSnapshot(Ints.toByteArray(1))) {
-      Cursor cursor = view.getCursor(Table.DATA);
-      byte[] key = cursor.seek(Ints.toByteArray(0));
-      for (int index = 0; index < rowIndex; index++) {
-        key = cursor.next();
-      }
-      store.write(
-          new WriteBatch().addPut(Table.DATA, requireNonNull(key), ByteString.copyFromUtf8(value)));
-    }
-    store.flush();
-    node.replaceDisk(disk);
-    node.start();
+    StoredRows.overwriteRow(cluster.getNode(nodeId), rowIndex, value);
   }
 }

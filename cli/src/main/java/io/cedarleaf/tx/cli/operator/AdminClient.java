@@ -31,6 +31,7 @@ import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ public final class AdminClient {
 
   /** With more, requests could time out while they wait for this process's CPU. */
   private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
+
+  private static final String ADDRESS_IN_USE =
+      "is down, and %s answers at its address. Stop that one, and start this node from its own data directory.";
 
   private final Credentials credentials;
   private final boolean comparesEndpoints;
@@ -84,7 +88,7 @@ public final class AdminClient {
         return replies;
       }
       if (newerMap.getNodesList().equals(replies.map().getNodesList())) {
-        return new NodeReplies(newerMap, replies.statuses(), replies.addressUsers());
+        return new NodeReplies(newerMap, replies.statuses(), replies.failures());
       }
       replies = queryNodes(newerMap);
     }
@@ -133,11 +137,23 @@ public final class AdminClient {
       if (status.getNodeId() == node.getNodeId() || status.getMapVersion() == 0) {
         replies.statuses().put(node.getNodeId(), status);
       } else {
-        replies.addressUsers().put(node.getNodeId(), "node " + status.getNodeId());
+        replies
+            .failures()
+            .put(node.getNodeId(), ADDRESS_IN_USE.formatted("node " + status.getNodeId()));
       }
     } catch (CommandException e) {
       if (ClusterIdHeader.isFromOtherCluster(e, clusterId)) {
-        replies.addressUsers().put(node.getNodeId(), "a node of another cluster");
+        replies
+            .failures()
+            .put(node.getNodeId(), ADDRESS_IN_USE.formatted("a node of another cluster"));
+      } else if (Throwables.getCausalChain(e).stream()
+          .anyMatch(CertificateException.class::isInstance)) {
+        replies
+            .failures()
+            .put(
+                node.getNodeId(),
+                "has an expired or untrusted certificate (%s). Renew it with 'cedartx security add-node' before any restart."
+                    .formatted(Throwables.getRootCause(e).getMessage()));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.operator;
 
 import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
 import java.util.ArrayList;
@@ -37,11 +38,10 @@ final class ClusterProblems {
         case DOWN ->
             problems.add(
                 subject
-                    + Optional.ofNullable(replies.addressUsers().get(node.nodeId()))
-                        .map(
-                            "is down, and %s answers at its address. Stop that one, and start this node from its own data directory."
-                                ::formatted)
-                        .orElse("does not answer. Restart it, or check the network.")
+                    + replies
+                        .failures()
+                        .getOrDefault(
+                            node.nodeId(), "does not answer. Restart it, or check the network.")
                     + " If it is gone for good, run 'cedartx node decommission --node %d'."
                         .formatted(node.nodeId()));
         case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
@@ -87,6 +87,7 @@ final class ClusterProblems {
     }
     findVersionMismatch(statuses).ifPresent(problems::addFirst);
     problems.addAll(listLostValues(statuses));
+    findQuarantine(statuses).ifPresent(problems::add);
     List<String> cutLinks = listCutLinks(statuses);
     if (!cutLinks.isEmpty()) {
       problems.add(
@@ -99,8 +100,17 @@ final class ClusterProblems {
                       ? ", and %d more".formatted(cutLinks.size() - MAX_NODE_PROBLEM_COUNT)
                       : ""));
     }
+    Set<Integer> unreportedGroups = findUnreportedGroups(groups, statuses);
+    if (!unreportedGroups.isEmpty()) {
+      problems.add(
+          "Unknown: %s. The followers hear a leader that does not answer this command."
+              .formatted(
+                  formatGroups(
+                      unreportedGroups.stream().map(groups::get).toList(), groups.size() - 1)));
+    }
     groups.stream()
         .filter(group -> group.leaderId() == null && !group.inconsistent())
+        .filter(group -> !unreportedGroups.contains(group.group()))
         .collect(
             Collectors.groupingBy(
                 group -> explainStall(group, nodes), LinkedHashMap::new, Collectors.toList()))
@@ -161,6 +171,42 @@ final class ClusterProblems {
                 + " sets refuse each other's connections. Upgrade them; see 'Upgrading' in"
                 + " docs/deployment.md. Trust no disk until then.")
             .formatted(olderIds.size(), olderIds.stream().limit(MAX_NODE_PROBLEM_COUNT).toList()));
+  }
+
+  /** Returns the groups that may serve, although their leader has sent no status. */
+  private static Set<Integer> findUnreportedGroups(
+      List<GroupSummary> groups, Map<Integer, NodeStatus> statuses) {
+    return statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .filter(replica -> groups.get(replica.getGroup()).leaderId() == null)
+        .filter(
+            replica -> replica.getLeaderId() >= 0 && !statuses.containsKey(replica.getLeaderId()))
+        .filter(replica -> !replica.getSilentIdsList().contains(replica.getLeaderId()))
+        .map(ReplicaStatus::getGroup)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** An inconsistent group and a replica that is being repaired have problems of their own. */
+  private static Optional<String> findQuarantine(Map<Integer, NodeStatus> statuses) {
+    List<Integer> nodeIds =
+        statuses.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getValue().getReplicasList().stream()
+                        .anyMatch(
+                            r ->
+                                r.getQuarantined()
+                                    && !r.getInconsistent()
+                                    && r.getDamage().isEmpty()))
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
+    return nodeIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("Quarantined: replicas on nodes %s differ from their peers, and are repaired when the"
+                    + " comparison ends. Check the memory of those nodes. Stop no other node meanwhile.")
+                .formatted(nodeIds));
   }
 
   private static List<String> listLostValues(Map<Integer, NodeStatus> statuses) {

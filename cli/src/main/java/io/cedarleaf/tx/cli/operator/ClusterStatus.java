@@ -213,6 +213,7 @@ public record ClusterStatus(
         replica ->
             !replica.getRecovering()
                 && !isLostOrDamaged(replica)
+                && !replica.getQuarantined()
                 && leader.isPresent()
                 && replica.getLeaderId() == leaderId
                 && replica.getTerm() == status.getTerm()

@@ -10,10 +10,11 @@ import java.util.Map;
  * The replies to one status request to each node of map.
  *
  * @param statuses the nodes that answered, by ID
- * @param addressUsers for each node at whose address another one answered, a description of that
+ * @param failures for each node that failed in another way than by silence, the cause and its
+ *     remedy
  */
 record NodeReplies(
-    ClusterMap map, Map<Integer, NodeStatus> statuses, Map<Integer, String> addressUsers) {
+    ClusterMap map, Map<Integer, NodeStatus> statuses, Map<Integer, String> failures) {
   /** Returns the client addresses of the nodes whose map is newer than map, the newest first. */
   List<String> listAddressesWithNewerMap() {
     return statuses.entrySet().stream()

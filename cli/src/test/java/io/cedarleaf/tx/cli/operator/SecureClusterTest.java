@@ -245,6 +245,16 @@ class SecureClusterTest {
   }
 
   @Test
+  void statusNamesNodeWhoseCertificateIsRejected() {
+    var map =
+        cluster.processes.createAdminClient().fetchClusterMap(cluster.processes.getEndpoints());
+    var admin = new AdminClient(Credentials.load(foreignStore.resolve("clients/admin")));
+
+    assertThat(ClusterStatus.create(admin.fetchNodeReplies(map)).problems().getFirst())
+        .contains("Node 0", "expired or untrusted certificate", "security add-node");
+  }
+
+  @Test
   void backupAndMembershipCommandsNeedAdmin() {
     String endpoints = "--endpoints=" + cluster.getEndpoint(0);
     String writer = "--credentials=" + store.resolve("clients/write");

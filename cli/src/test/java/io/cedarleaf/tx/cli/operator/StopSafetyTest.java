@@ -81,6 +81,14 @@ class StopSafetyTest {
   }
 
   @Test
+  void doesNotCountQuarantinedReplica() {
+    getReplica(2).setQuarantined(true);
+
+    assertThat(listUnsafeNodeIds()).containsExactly(0, 1);
+    assertThat(createStatus().problems()).singleElement().asString().contains("Quarantined", "[2]");
+  }
+
+  @Test
   void doesNotCountReplicaThatIsSilentToTheLeader() {
     getReplica(0).addSilentIds(2);
 
@@ -102,6 +110,7 @@ class StopSafetyTest {
     nodes.remove(0);
 
     assertThat(listUnsafeNodeIds()).containsExactly(0, 1, 2);
+    assertThat(createStatus().problems()).last().asString().startsWith("Unknown: shards [0]");
   }
 
   @Test

@@ -39,6 +39,9 @@ final class ComparisonState {
   /** The round whose verdict this replica waits for. */
   @Nullable ComparisonRound answeredRound;
 
+  /** Belongs to no term until this replica, as the leader, is about to promote a learner. */
+  PromotionCheck promotionCheck = new PromotionCheck(/* term= */ -1, /* moveEpoch= */ -1);
+
   private final LoopContext context;
 
   /** The end of the last complete pass, or else the start of this replica. */

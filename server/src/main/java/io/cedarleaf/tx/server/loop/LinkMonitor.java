@@ -124,6 +124,7 @@ final class LinkMonitor {
           localFrames.sendToEachLoop(message);
         }
       }
+      case RELAYED_NODE_ID -> startOutage(outbox.getLink(message.getRelayedNodeId()));
       case LEADER_NOTICE, BODY_NOT_SET -> {}
     }
   }
@@ -241,9 +242,14 @@ final class LinkMonitor {
         probe.getLoopIndex(),
         LinkMessage.newBuilder().setAnswer(probe).build(),
         IMMEDIATE);
-    Link link = outbox.getLink(originId);
-    if (probe.getRelayNodeId() != originId && link.outage == null) {
-      // If only the direction to originId is cut, this end sees no silence.
+    if (probe.getRelayNodeId() != originId) {
+      // Any loop may owe originId a reply, and sees no silence while the requests arrive.
+      localFrames.sendToEachLoop(LinkMessage.newBuilder().setRelayedNodeId(originId).build());
+    }
+  }
+
+  private void startOutage(Link link) {
+    if (link.outage == null) {
       link.outage = new LinkOutage(context.getTaskStartNanos());
       link.nextProbeNanos = context.getTaskStartNanos();
       outbox.monitorLink(link);

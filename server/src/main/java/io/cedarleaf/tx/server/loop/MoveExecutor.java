@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.Move;
 import io.cedarleaf.tx.raft.RaftReplica;
@@ -11,17 +12,19 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.membership.MembershipEnvironment;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.MoveResult;
+import io.cedarleaf.tx.server.proto.ReplicaReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Changes the membership of the groups that this loop leads, one step at a time, until it equals
  * the target in the map: add a learner, promote it, remove a voter.
  *
- * <p>It keeps no state, so a new leader simply continues. Each step carries the move's epoch, and a
- * leader whose map is older than the epoch in its log does nothing.
+ * <p>It keeps no durable state, so a new leader simply continues. Each step carries the move's
+ * epoch, and a leader whose map is older than the epoch in its log does nothing.
  */
 final class MoveExecutor {
   private static final int STEP_INTERVAL_TICKS = 5;
@@ -83,13 +86,43 @@ final class MoveExecutor {
 
   private void promoteLearner(ReplicaDriver replica, Move move, List<Integer> learnerIds) {
     for (int learnerId : learnerIds) {
-      if (replica.getRaft().isCaughtUp(learnerId)) {
+      if (replica.getRaft().isCaughtUp(learnerId) && finishPromotionCheck(replica, move)) {
         List<Integer> voterIds = new ArrayList<>(replica.getVoterIds());
         voterIds.add(learnerId);
         proposeVoters(replica, move, voterIds);
         return;
       }
     }
+  }
+
+  /**
+   * Starts the check if necessary, and returns whether it has ended. It is skipped if a voter is
+   * down, since the group then needs the learner at once, and if two voters could not outvote a
+   * wrong one.
+   */
+  private boolean finishPromotionCheck(ReplicaDriver replica, Move move) {
+    List<Integer> voterIds = replica.getVoterIds();
+    // A lagging voter still reports, and one that has just started has yet to.
+    Predicate<Integer> isRunning =
+        id ->
+            replica.getRaft().isCaughtUp(id)
+                || replica.getPeerReports().hasCurrentReport(id, context.getNowNanos());
+    if (voterIds.stream().filter(isRunning).count() < Math.max(3, voterIds.size())) {
+      return true;
+    }
+    ComparisonState comparison = replica.getComparison();
+    if (!comparison.promotionCheck.belongsTo(replica.getTerm(), move.getEpoch())) {
+      comparison.promotionCheck = new PromotionCheck(replica.getTerm(), move.getEpoch());
+    }
+    return !comparison.promotionCheck.isPending(replica.getTerm());
+  }
+
+  /** A voter whose disk is blocked or full still answers heartbeats, but stores no entries. */
+  private static boolean isHealthy(ReplicaDriver replica, int nodeId) {
+    ReplicaReport report = replica.getPeerReports().getReport(nodeId);
+    return replica.getRaft().isCaughtUp(nodeId)
+        && !report.getSlow()
+        && report.getDiskSpace() != DiskSpace.DISK_SPACE_EXHAUSTED;
   }
 
   /** Removes an unresponsive voter at any time, but a healthy one only if all targets are too. */
@@ -102,7 +135,7 @@ final class MoveExecutor {
     Optional<Integer> removedId =
         surplusIds.stream().filter(id -> !raft.isCaughtUp(id)).findFirst();
     if (removedId.isEmpty()) {
-      if (!move.getTargetNodeIdsList().stream().allMatch(raft::isCaughtUp)) {
+      if (!move.getTargetNodeIdsList().stream().allMatch(id -> isHealthy(replica, id))) {
         return;
       }
       removedId = surplusIds.stream().filter(id -> id != context.getNodeId()).findFirst();

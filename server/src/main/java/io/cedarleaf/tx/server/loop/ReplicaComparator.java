@@ -40,6 +40,7 @@ final class ReplicaComparator {
 
   private record LedRound(
       ComparisonRound round,
+      @Nullable PromotionCheck check,
       List<Integer> voterIds,
       Map<Integer, SliceDigest> digestsByNodeId,
       Set<Integer> trustedIds,
@@ -52,6 +53,7 @@ final class ReplicaComparator {
   private @Nullable LedRound ledRound;
   private long roundCount;
   private long nextRoundNanos;
+  private long nextCheckRoundNanos;
 
   ReplicaComparator(LoopContext context, Outbox outbox, Collection<ReplicaDriver> replicas) {
     this.context = context;
@@ -59,15 +61,20 @@ final class ReplicaComparator {
     this.outbox = outbox;
     this.replicas = replicas;
     nextRoundNanos = context.getNowNanos();
+    nextCheckRoundNanos = nextRoundNanos;
   }
 
   void tick() {
     long nowNanos = context.getNowNanos();
     if (ledRound != null && nowNanos - ledRound.deadlineNanos() >= 0) {
       context.countEvent(LoopEvent.COMPARISON_TIMED_OUT);
+      if (ledRound.check() != null) {
+        ledRound.check().reportTimeout();
+      }
       ledRound = null;
     }
     ReplicaDriver next = null;
+    ReplicaDriver awaited = null;
     long dueNanos = nowNanos;
     for (ReplicaDriver replica : replicas) {
       ComparisonState state = replica.getComparison();
@@ -79,10 +86,21 @@ final class ReplicaComparator {
         next = replica;
         dueNanos = state.dueNanos;
       }
+      if (awaited == null && awaitsPass(replica)) {
+        awaited = replica;
+      }
     }
-    if (next != null && ledRound == null && nowNanos - nextRoundNanos >= 0) {
+    if (awaited != null && ledRound == null && nowNanos - nextCheckRoundNanos >= 0) {
+      startRound(awaited);
+    } else if (next != null && ledRound == null && nowNanos - nextRoundNanos >= 0) {
       startRound(next);
     }
+  }
+
+  private static boolean awaitsPass(ReplicaDriver replica) {
+    return replica.getComparison().promotionCheck.isPending(replica.getTerm())
+        && replica.isRunning()
+        && replica.getRaft().isLeader();
   }
 
   void receiveMessage(ReplicaDriver replica, int sourceId, ComparisonMessage message) {
@@ -110,9 +128,14 @@ final class ReplicaComparator {
             .setStart(state.position)
             .build();
     List<Integer> voterIds = replica.getVoterIds();
+    PromotionCheck check = awaitsPass(replica) ? state.promotionCheck : null;
+    if (check != null) {
+      check.reportRoundStarted(round);
+    }
     ledRound =
         new LedRound(
             round,
+            check,
             voterIds,
             new TreeMap<>(),
             new TreeSet<>(),
@@ -158,13 +181,25 @@ final class ReplicaComparator {
       ledRound = null;
       long delayNanos = options.getDelayNanos(reply.getDigest().getSizeBytes());
       nextRoundNanos = context.getNowNanos() + RATE_DIVISOR * delayNanos;
+      // A move waits for a check, which therefore gets the whole rate.
+      nextCheckRoundNanos = context.getNowNanos() + delayNanos;
       context.countEvent(LoopEvent.SLICE_COMPARED);
       var message =
           ComparisonMessage.newBuilder()
               .setRound(current.round())
               .setVerdict(decideVerdict(replica.getComparison(), current))
               .build();
+      if (current.check() != null) {
+        current.check().reportVerdict(message.getVerdict());
+      }
       current.voterIds().forEach(nodeId -> sendMessage(replica, nodeId, message));
+      if (endsPassWithDivergence(message.getVerdict())) {
+        replica
+            .getRaft()
+            .getMembership()
+            .getLearnerIdsList()
+            .forEach(nodeId -> sendMessage(replica, nodeId, message));
+      }
     }
   }
 
@@ -215,6 +250,12 @@ final class ReplicaComparator {
   private void applyVerdict(
       ReplicaDriver replica, ComparisonRound round, ComparisonVerdict verdict) {
     ComparisonState state = replica.getComparison();
+    if (isCurrent(replica, round)
+        && replica.isLearner(context.getNodeId())
+        && endsPassWithDivergence(verdict)) {
+      replica.getHealth().reportDamage("it may be a copy of a voter that differs from a majority");
+      return;
+    }
     if (!isCurrent(replica, round) || !Objects.equals(round, state.answeredRound)) {
       return;
     }
@@ -224,6 +265,10 @@ final class ReplicaComparator {
     if (!verdict.hasNext() && verdict.getDivergedIdsList().contains(context.getNodeId())) {
       replica.getHealth().reportDamage("its data differs from that of a majority");
     }
+  }
+
+  private static boolean endsPassWithDivergence(ComparisonVerdict verdict) {
+    return !verdict.hasNext() && verdict.getDivergedIdsCount() > 0;
   }
 
   private static boolean isCurrent(ReplicaDriver replica, ComparisonRound round) {

@@ -78,6 +78,7 @@ final class ReplicaHealth {
         .setLacksData(raft.lacksData())
         .setDamage(raft.getStoreState().damage())
         .setInconsistent(isInconsistent())
+        .setQuarantined(replica.isQuarantined())
         .setComparisonAgeMillis(replica.getComparison().getPassAgeMillis())
         .setBlockedByDataLoss(isBlockedByDataLoss())
         .setLastIndex(raft.getLastIndex())

@@ -114,7 +114,9 @@ final class MembershipCommands {
         continue;
       }
       List<Integer> voterIds = Sharding.getPlacement(map, group).getNodeIdsList();
-      int replicaCount = Math.min(voterIds.size(), Placement.REPLICA_COUNT);
+      // A running move may add a replica, and no later move takes a shard's replica away.
+      int replicaCount =
+          Math.min(Sharding.getTargetNodes(map, group).size(), Placement.REPLICA_COUNT);
       if (machineCount < replicaCount) {
         return ("without node %d, %d machines have a live and active node, but %d replicas need"
                 + " %d; add or restart a node first")

@@ -188,12 +188,14 @@ final class MovePlanner {
   }
 
   /** A silent node counts until the rebuild delay ends, so a restart does not shrink the group. */
+  private int computeRetainedVoterCount() {
+    return Placement.computeMetadataVoterCount(
+        nodes, node -> node.getState() == MemberState.ACTIVE && !health.isDead(node.getNodeId()));
+  }
+
   private void shrinkMetadataGroup() {
     int group = groupCount - 1;
-    int voterCount =
-        Placement.computeMetadataVoterCount(
-            nodes,
-            node -> node.getState() == MemberState.ACTIVE && !health.isDead(node.getNodeId()));
+    int voterCount = computeRetainedVoterCount();
     List<Integer> targetIds = new ArrayList<>(getTargetIds(group));
     if (targetIds.size() <= voterCount || !canChangeTarget(group)) {
       return;
@@ -209,7 +211,11 @@ final class MovePlanner {
   }
 
   private void addMissingReplicas() {
-    int metadataVoterCount = Placement.computeMetadataVoterCount(nodes, health::isUsable);
+    // Without a silent zone the live nodes can allow more voters than shrinkMetadataGroup keeps.
+    int metadataVoterCount =
+        Math.min(
+            Placement.computeMetadataVoterCount(nodes, health::isUsable),
+            computeRetainedVoterCount());
     for (int group = 0; group < groupCount; group++) {
       int voterCount = group == groupCount - 1 ? metadataVoterCount : Placement.REPLICA_COUNT;
       if (!getPlacement(group).hasMove() && getTargetIds(group).size() < voterCount) {

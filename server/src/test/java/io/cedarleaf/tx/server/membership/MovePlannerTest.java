@@ -183,6 +183,37 @@ class MovePlannerTest {
     assertThat(applyCommand(decommission, 1)).contains("changed while the command was in transit");
   }
 
+  @Test
+  void refusesDecommissionThatTheTargetOfRunningMoveCannotAfford() {
+    createCluster(1, 4, 1);
+    joinNode(describeNode(1, 1));
+    map = planMoves();
+
+    assertThat(
+            applyCommand(MembershipCommand.newBuilder().setDecommissionNodeId(0), map.getVersion()))
+        .contains("2 replicas need 2");
+  }
+
+  @Test
+  void keepsMetadataGroupWhileTheOnlyNodeOfOneZoneIsSilent() {
+    List<String> zones = List.of("a", "a", "a", "a", "b", "c");
+    map =
+        Placement.createMap(
+            "test",
+            IntStream.range(0, zones.size())
+                .mapToObj(id -> describeNode(id, 1).toBuilder().setZone(zones.get(id)).build())
+                .toList(),
+            6);
+    settleMap();
+    var liveIds = new BitSet();
+    liveIds.set(0, zones.size() - 1);
+    var editor = new MapEditor(map);
+
+    new MovePlanner(editor, new NodeHealth(liveIds, deadIds)).planMoves();
+
+    assertThat(editor.getMap()).isEqualTo(map);
+  }
+
   private void createCluster(int nodeCount, int shardCount, int nodesPerMachine) {
     map =
         Placement.createMap(

@@ -1,0 +1,140 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Expected failures: outages although a majority is healthy. Each test ends its fault. */
+class KnownOutagesTest extends ScriptedTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final long CAPACITY_BYTES = 10L << 30;
+
+  @Test
+  void servesReadsAfterRestartBesideFollowerWithFullDisk() {
+    startCluster(3, 1);
+    MemoryDirectory disk = cluster.getNode(2).getDisk().logs().getFirst();
+    cluster.getNode(2).kill();
+    disk.setCapacityBytes(CAPACITY_BYTES);
+    disk.setForeignBytes(CAPACITY_BYTES / 100 * 99);
+    putValue("large", 20_000);
+    cluster.getNode(2).start();
+    cluster.runFor(SECOND);
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(MINUTE);
+    Response response = execute(createRead(0));
+
+    disk.setForeignBytes(0);
+    cluster.waitUntilReady();
+    expectRefusedRead("H1", response);
+  }
+
+  @Test
+  void servesReadsAfterPowerCutWhileOneNodeStaysDown() {
+    startCluster(3, 1);
+    commitAdd(0);
+
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+    cluster.runFor(MINUTE);
+    Response response = execute(createRead(0));
+
+    cluster.getNode(2).start();
+    cluster.waitUntilReady();
+    expectRefusedRead("H17", response);
+  }
+
+  @Test
+  void servesReadsIfVoterStopsBesideOutvotedReplica() {
+    LoopOptions options = LoopOptions.DEFAULT.withScrub(new ScrubOptions(SECOND, 1 << 20, 1 << 10));
+    startCluster(ClusterConfig.create(3, 1).withOptions(options));
+    for (int index = 0; index < 40; index++) {
+      putValue("note-" + index, 10);
+    }
+    cluster.runFor(options.retention().flushInterval().plus(SECOND));
+    StoredRows.overwriteRow(cluster.getNode(2), /* rowIndex= */ 0, "wrong");
+    // Node 1 stops after node 2 has been outvoted, and before the pass ends.
+    MessageRule verdicts =
+        cluster
+            .getNetwork()
+            .copyMessages(
+                Envelope.matching(
+                    ComparisonMessage.class,
+                    message -> message.getVerdict().getDivergedIdsCount() > 0));
+    assertThat(cluster.runUntil(() -> verdicts.getMatchCount() > 0, MINUTE)).isTrue();
+    verdicts.stop();
+
+    cluster.getNode(1).kill();
+    cluster.runFor(MINUTE);
+    Response response = execute(createRead(0));
+
+    cluster.getNode(1).start();
+    cluster.runFor(MINUTE);
+    expectRefusedRead("H22", response);
+  }
+
+  @Test
+  void rebuildsOnAnotherNodeIfDiskOfTheTargetIsBlocked() {
+    MoveSettings settings =
+        MoveSettings.newBuilder()
+            .setRebuildDelayMillis(2_000)
+            .setMaxMoveCount(16)
+            .setBytesPerSecond(1 << 20)
+            .build();
+    startCluster(ClusterConfig.create(6, 1).withMoves(0, settings));
+    new SimulatedOperator(cluster).waitUntilSettled();
+    List<Integer> voterIds = cluster.getMap().getShards(0).getNodeIdsList();
+    SimulatedNode deadNode = cluster.getNode(voterIds.getLast());
+    deadNode.kill();
+    assertThat(cluster.runUntil(() -> cluster.getMap().getShards(0).hasMove(), MINUTE)).isTrue();
+    SimulatedNode target =
+        cluster.getNode(cluster.getMap().getShards(0).getMove().getAddedNodeIds(0));
+
+    target.setDiskStalled(true);
+    boolean isRebuilt = cluster.runUntil(() -> !cluster.getMap().getShards(0).hasMove(), MINUTE);
+
+    target.setDiskStalled(false);
+    KnownBug.expectFailure(
+        "H15", "the rebuild ends", () -> assertThat(isRebuilt).as("the rebuild ends").isTrue());
+  }
+
+  @Test
+  void movesLeadershipOffSlowDiskBesideWeakPeer() {
+    startCluster(3, 3);
+    cluster.getNode(0).setDiskDelay(Duration.ofMillis(200));
+    cluster.getNode(1).setDiskDelay(Duration.ofMillis(80));
+    var load = new MeteredLoad(cluster, /* readsPerSave= */ 0, /* seed= */ 1);
+
+    load.runPhase(/* saveRate= */ 50, /* durationMillis= */ 20_000);
+    int leaderId = cluster.waitForLeader(0);
+
+    load.waitUntilIdle();
+    KnownBug.expectFailure(
+        "H16", "leaderId", () -> assertThat(leaderId).as("leaderId").isNotZero());
+  }
+
+  private void putValue(String item, int sizeBytes) {
+    ByteString value = ByteString.copyFrom(new byte[sizeBytes]);
+    assertCommitted(execute(createCommit(0, Steps.put(getKey(0, item), value, Versions.ANY))));
+  }
+
+  private static void expectRefusedRead(String bugId, Response response) {
+    KnownBug.expectFailure(
+        bugId,
+        "code: UNAVAILABLE",
+        () -> assertThat(response.hasReadResult()).as("%s", response).isTrue());
+  }
+}

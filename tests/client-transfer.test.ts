@@ -150,3 +150,24 @@ test("a large commit leaves a node that answers only probes, without other traff
     "pending",
   );
 });
+
+test("an upload that delays the probes by 1 s is sent once", async (context) => {
+  let sendCount = 0;
+  const endpoints = await startNode(context, (request, response) => {
+    sendCount++;
+    request.resume();
+    setTimeout(() => response.end('{"status": "COMMITTED", "commit_timestamp": "1"}'), 5000);
+  });
+  const client = new CedartxClient({
+    endpoints,
+    timeoutMillis: 30_000,
+    fetch: async (url, request) => {
+      if (sendCount > 0) await sleep(1000, undefined, { signal: request?.signal ?? undefined });
+      return fetch(url, request);
+    },
+  });
+  await client.commit(generateId(), [
+    { op: "append", partition: "note/7", value: "x".repeat(8 << 20) },
+  ]);
+  assert.equal(sendCount, 1);
+});

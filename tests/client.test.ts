@@ -361,11 +361,37 @@ test("text with an unpaired surrogate is refused, and so is an ID that a path ca
     createClient().commit(generateId(), [{ op: "append", partition, value }]),
     expectedError,
   );
-  for (const id of ["a\nb", "a\x7f", "a/../b", "a/.."])
+  for (const id of ["a\0b", "a\x7f", "a/../b", "a\\..\\b", "..;7"])
     await assert.rejects(client.getStatus(id), { code: "INVALID_ARGUMENT" });
   await assert.rejects(client.getStatus("x".repeat(10_000)), { code: "LIMIT_EXCEEDED" });
   for (const suffix of ["..b", "a/./b", "a//b", "\u0085", "\\"])
     assert.equal((await client.getStatus(partition + suffix)).status, "ABORTED");
+});
+
+test("the client refuses exactly the IDs whose path a node refuses without naming its cluster", async () => {
+  const affixes = ["", "a", ".", "/", "\\", ";", "%"];
+  const ids = [
+    ...Array.from({ length: 0xa1 }, (_, code) => `a${String.fromCharCode(code)}b`),
+    ...affixes.flatMap((prefix) =>
+      affixes.flatMap((suffix) => [`${prefix}..${suffix}b`, `a${prefix}..${suffix}`]),
+    ),
+  ];
+  const unrecordedClient = createClient();
+  const mismatches: string[] = [];
+  for (const id of ids) {
+    const reply = await fetch(
+      `https://${getAddress(0)}/v1/transactions/${encodeURIComponent(id)}/status`,
+    );
+    await reply.text();
+    const isAccepted = reply.headers.has("cedartx-cluster-id");
+    const result = await unrecordedClient.inspect(id).then(
+      ({ status }) => status,
+      (error: unknown) => String(error),
+    );
+    if (!result.includes(isAccepted ? "NOT_FOUND" : "not a valid path segment"))
+      mismatches.push(`${JSON.stringify(id)}: ${result}`);
+  }
+  assert.deepEqual(mismatches, []);
 });
 
 test("a value of 8 MiB of zero bytes commits, and a body above the limit is refused", async () => {

@@ -274,7 +274,8 @@ function formatPath(id: string): string {
   if (/\p{Surrogate}/u.test(id))
     throw new RefusalError("INVALID_ARGUMENT", `id=${JSON.stringify(id)} is not valid Unicode`);
   // URL parsing removes a dot segment, which would select another route.
-  if (/^\.?$|(^|\/)\.\.(\/|$)|[^ -~\u{80}-\u{10ffff}]/u.test(id))
+  // eslint-disable-next-line no-control-regex -- These are the characters that a node refuses.
+  if (/^\.?$|(^|[/\\])\.\.([/\\;]|$)|[\0-\b\n-\x1b\x7f]/u.test(id))
     throw new RefusalError(
       "INVALID_ARGUMENT",
       `id=${JSON.stringify(id)} is not a valid path segment`,

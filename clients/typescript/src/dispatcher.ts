@@ -17,6 +17,8 @@ const RESEND_BUDGET_PER_COMPLETION = 0.1;
 /** fetch reports no upload progress, so large bodies are allowed to travel at 1 MB/s together. */
 const TRANSFER_BYTES_PER_MILLI = 1000;
 const MIN_LARGE_BODY_BYTES = 64 << 10;
+/** The longest time for which uploads are assumed to delay another request in a router's queue. */
+const MAX_QUEUE_MILLIS = 3000;
 const MAX_REPORTED_FAILURE_COUNT = 3;
 const MAX_QUOTED_LENGTH = 200;
 const STALL_CHECK_INTERVAL_MILLIS = 200;
@@ -190,6 +192,8 @@ export class Dispatcher {
     const bodyBytes = Buffer.byteLength(body ?? "");
     const largeBodyBytes = bodyBytes >= MIN_LARGE_BODY_BYTES ? bodyBytes : 0;
     this.#uploadBytes += largeBodyBytes;
+    const queueMillis =
+      largeBodyBytes && Math.min(MAX_QUEUE_MILLIS, this.#uploadBytes / TRANSFER_BYTES_PER_MILLI);
     // A node that answers probes may still have lost the request, or be cut off from its peers.
     const resendDelayMillis = Math.max(this.#options.timeoutMillis / 3, MIN_RESEND_DELAY_MILLIS);
     const abortForResend = () => {
@@ -216,7 +220,7 @@ export class Dispatcher {
       void this.#sendStallQuery(endpoint, headers);
       if (alternative.lastServedMillis < stallMillis)
         void this.#sendStallQuery(alternative, headers);
-      else if (performance.now() >= stallMillis + limitMillis) controller.abort();
+      else if (performance.now() >= stallMillis + limitMillis + queueMillis) controller.abort();
     }, STALL_CHECK_INTERVAL_MILLIS);
     const response = await endpoint.sendRequest(
       `${request.path}?${query.toString()}`,
@@ -227,6 +231,7 @@ export class Dispatcher {
         clearTimeout(resendTimer);
         resendTimer = setTimeout(abortForResend, resendDelayMillis);
       },
+      queueMillis,
     );
     clearTimeout(deadlineTimer);
     clearInterval(stallCheck);

@@ -35,7 +35,8 @@ export class Endpoint {
   readonly #origin: string;
   readonly #binding: ClusterBinding;
   readonly #fetch: typeof fetch;
-  readonly #sends = new Set<AbortController>();
+  /** The queueMillis of each outstanding send. */
+  readonly #sends = new Map<AbortController, number>();
   #lastResponseMillis = 0;
   /** The shortest exchange since the last failure, which bounds the round-trip time. */
   #minExchangeMillis = CONNECT_TIMEOUT_MILLIS;
@@ -50,19 +51,21 @@ export class Endpoint {
 
   /**
    * Returns the reply, or undefined if the connection fails or controller aborts. Calls onProgress
-   * for each part of a node's reply.
+   * for each part of a node's reply. The send outlasts a failed probe by queueMillis, the time for
+   * which its own upload may delay a probe.
    */
   async sendRequest(
     path: string,
     init: RequestInit,
     controller: AbortController,
     onProgress: () => void,
+    queueMillis = 0,
   ): Promise<HttpReply | undefined> {
     const livenessCheck = setInterval(() => {
       if (performance.now() - this.#lastResponseMillis >= PROBE_INTERVAL_MILLIS)
         void this.sendProbe();
     }, PROBE_INTERVAL_MILLIS);
-    this.#sends.add(controller);
+    this.#sends.set(controller, queueMillis);
     try {
       return await this.#fetchText(path, init, controller.signal, onProgress);
     } catch (error) {
@@ -111,8 +114,10 @@ export class Endpoint {
         this.available && performance.now() - startMillis > timeoutMillis + PROBE_INTERVAL_MILLIS;
       if (!paused && this.#lastResponseMillis < startMillis) {
         this.#recordFailure(error);
-        this.#sends.forEach((send) => {
-          send.abort();
+        this.#sends.forEach((queueMillis, send) => {
+          setTimeout(() => {
+            if (this.#lastResponseMillis < startMillis) send.abort();
+          }, queueMillis).unref();
         });
       }
     } finally {

@@ -42,6 +42,7 @@ public final class LostValueTable {
   private final GroupKeys groupKeys;
   private final AsyncStore store;
   private final Loader loader;
+  private final UnreadableValueRestorer restorer;
   private List<Key> keys = List.of();
   private long loadCount;
 
@@ -51,7 +52,11 @@ public final class LostValueTable {
   private long flushedCount;
   private boolean flushing;
 
-  LostValueTable(GroupKeys groupKeys, AsyncStore store, Loader loader) {
+  LostValueTable(
+      GroupKeys groupKeys, AsyncStore store, StorageEnvironment environment, Loader loader) {
+    restorer =
+        new UnreadableValueRestorer(
+            groupKeys, store, environment, loader, () -> loadKeys(() -> {}));
     this.groupKeys = groupKeys;
     this.store = store;
     this.loader = loader;
@@ -152,6 +157,9 @@ public final class LostValueTable {
 
   void applyIndex(LostValueIndex index) {
     keys = index.keys();
+    if (!keys.isEmpty()) {
+      restorer.scheduleFirstPass();
+    }
     index.obsoleteRows().forEach(row -> store.openWrites().addDelete(Table.METADATA, row));
   }
 

@@ -97,7 +97,7 @@ final class VersionedStore implements ReplicaStore {
     this.environment = environment;
     this.index = new RecordIndex(indexBudget, valueCache);
     this.headLoader = new HeadLoader(index, this::readHead);
-    this.lostValues = new LostValueTable(keys, store, this::loadRange);
+    this.lostValues = new LostValueTable(keys, store, environment, this::loadRange);
     this.rowKey = new RowKeyEncoder(group);
     this.collector = new GarbageCollector(keys, store, environment);
   }

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -386,6 +387,39 @@ class BlobStoreTest extends BlobFixture {
     assertThat(FileSearch.findFilesContaining(directory, createValue(1))).isEmpty();
     assertThat(FileSearch.findFilesContaining(logDirectory, createValue(1))).isEmpty();
     assertThat(readRows()).isEqualTo(liveRows);
+  }
+
+  @Test
+  void reportsALostFileWhoseNumberWasReusedWithoutAManifest() throws IOException {
+    fillRows(4);
+    fillRows(12);
+    List<String> names = listBlobFiles();
+    directory.deleteFile("blobs.manifest");
+    directory.linkFile(names.get(1), directory, names.get(0));
+    directory.sync();
+
+    restartStore();
+
+    assertThat(store.pollDamage().get(0)).contains("lacks the blob");
+  }
+
+  @Test
+  void erasesADeadBlobOnANearlyFullDisk() throws IOException {
+    var period = Duration.ofSeconds(100);
+    store.expireFiles(0, period);
+    fillRows(1_000);
+    long deadRow = 984;
+    store.write(new WriteBatch().addDelete(Table.DATA, createKey(deadRow)));
+    store.flush();
+    directory.setCapacityBytes(getFileBytes() + disk.getBlobOptions().fileBytes() / 8);
+
+    store.expireFiles(100, period);
+    for (int flushCount = 0; flushCount < 100; flushCount++) {
+      flushAndCollect();
+    }
+
+    List<String> names = FileSearch.findFilesContaining(directory, createValue(deadRow));
+    KnownBug.expectFailure("P1", "Expecting empty", () -> assertThat(names).isEmpty());
   }
 
   private void damageIndex(String name) throws IOException {

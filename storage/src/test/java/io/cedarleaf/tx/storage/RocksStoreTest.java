@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
 
 class RocksStoreTest extends StoreContractTest {
   private static final RocksResources RESOURCES = new RocksResources(64 << 20);
@@ -31,6 +34,23 @@ class RocksStoreTest extends StoreContractTest {
   }
 
   @Test
+  void storesTheNewFormatVersionBeforeTheFirstFlush(@TempDir Path otherDirectory) throws Exception {
+    byte[] versionKey = {-1, -1, -1, -1, 0, 0, 0, 0};
+    try (var store = RocksStore.open(otherDirectory, RESOURCES)) {
+      store.write(
+          new WriteBatch().addPut(Table.METADATA, versionKey, ByteString.fromHex("00000004")));
+      store.flush();
+    }
+
+    RocksStore.open(otherDirectory, RESOURCES).close();
+
+    try (var database = RocksDB.openReadOnly(otherDirectory.toString())) {
+      assertThat(Ints.fromByteArray(database.get(versionKey)))
+          .isEqualTo(KeyValueStore.FORMAT_VERSION);
+    }
+  }
+
+  @Test
   void refusesOtherFormatVersion(@TempDir Path otherDirectory) throws IOException {
     try (var store = RocksStore.open(otherDirectory, RESOURCES)) {
       byte[] versionKey = {-1, -1, -1, -1, 0, 0, 0, 0};
@@ -39,6 +59,6 @@ class RocksStoreTest extends StoreContractTest {
       store.flush();
     }
     assertThatThrownBy(() -> RocksStore.open(otherDirectory, RESOURCES))
-        .hasMessageContaining("format version is 99; expected 5");
+        .hasMessageContaining("format version is 99; expected 6");
   }
 }

@@ -49,6 +49,9 @@ final class BlobCatalog {
       }
     } else {
       rebuildFromRows(rows, damageListener);
+      if (manifest.isEmpty()) {
+        new ReusedNumberCheck(rows, damageListener).checkFiles(files.values());
+      }
       writeManifest();
     }
   }
@@ -154,7 +157,11 @@ final class BlobCatalog {
     var scanner =
         new ReferenceScanner(
             (key, reference) -> {
-              int number = reference.fileNumber();
+              int number = reference.toOriginal().fileNumber();
+              if (reference.isLost()) {
+                reserveNumber(number);
+                return;
+              }
               long endOffset = (long) reference.offset() + reference.length();
               requiredBytesByNumber.merge(number, endOffset, Math::max);
               BlobFile file = files.get(number);

@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.storage.blob;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
 import java.util.function.UnaryOperator;
 
 /**
@@ -22,11 +24,20 @@ record BlobDiscarder(BlobStore store, UnaryOperator<byte[]> indexKeyFunction) {
   }
 
   private void checkBlob(byte[] key, BlobReference reference) {
+    if (reference.isLost()) {
+      return;
+    }
     try {
       store.readBlob(key, reference);
     } catch (DamageException damage) {
       var writes = new WriteBatch();
-      BlobStore.addLostValue(writes, key, reference.length(), reference.checksum());
+      // A failed read says nothing about the bytes, and may succeed later.
+      if (Throwables.getCausalChain(damage).stream()
+          .anyMatch(UnreadableRangeException.class::isInstance)) {
+        reference.toUnreadable().addReference(writes, key);
+      } else {
+        BlobStore.addLostValue(writes, key, reference.length(), reference.checksum());
+      }
       writes.addPut(Table.METADATA, indexKeyFunction.apply(key), ByteString.EMPTY);
       store.writeIfUnchanged(key, reference, writes);
     }

@@ -31,6 +31,9 @@ final class BlobFile {
   /** The collector has begun to copy its blobs. Guarded by the {@link BlobStore}. */
   boolean hasMovedBlobs;
 
+  /** A row has become unreadable since the collector listed the blobs, and still needs the file. */
+  volatile boolean hasNewUnreadableBlob;
+
   private final String name;
   private final LogDirectory directory;
 
@@ -173,9 +176,7 @@ final class BlobFile {
     } catch (EOFException error) {
       throw new CorruptBlobException(number, "ends before offset=" + (offset + target.limit()));
     } catch (UnreadableRangeException error) {
-      var damage = new CorruptBlobException(number, "is unreadable: " + error.getMessage());
-      damage.initCause(error);
-      throw damage;
+      throw new CorruptBlobException(number, error);
     }
     return target.flip();
   }

@@ -61,7 +61,25 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
   }
 
   boolean isLost() {
-    return getLocation() == LOST_LOCATION;
+    return fileNumber <= 0;
+  }
+
+  /**
+   * Returns whether the value is lost only because reads of its blob have failed. fileNumber is
+   * then the negated number of its file, which is kept.
+   */
+  boolean isUnreadable() {
+    return fileNumber < 0;
+  }
+
+  /** Returns the reference that replaces this one while its blob is unreadable. */
+  BlobReference toUnreadable() {
+    return new BlobReference(-fileNumber, offset, length, checksum);
+  }
+
+  /** The inverse of toUnreadable. Returns an equal reference for any other. */
+  BlobReference toOriginal() {
+    return new BlobReference(Math.abs(fileNumber), offset, length, checksum);
   }
 
   long getLocation() {

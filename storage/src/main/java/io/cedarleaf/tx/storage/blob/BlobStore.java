@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the large values of the data table in blob files, and references to them in the rows of a
@@ -207,8 +208,29 @@ public final class BlobStore implements KeyValueStore {
   /** Blocks. Stores value if the row of key is lost, and has its length and checksum. */
   public void restoreBlob(byte[] key, ByteString value) {
     int checksum = BlobReference.computeChecksum(value.asReadOnlyByteBuffer());
-    var lost = new BlobReference(/* fileNumber= */ 0, /* offset= */ 0, value.size(), checksum);
-    writeIfUnchanged(key, lost, new WriteBatch().addPut(Table.DATA, key, value));
+    BlobReference reference = readReference(key);
+    if (reference != null
+        && reference.isLost()
+        && reference.length() == value.size()
+        && reference.checksum() == checksum) {
+      writeIfUnchanged(key, reference, new WriteBatch().addPut(Table.DATA, key, value));
+    }
+  }
+
+  /**
+   * Blocks. If the row of key is lost only because reads of its blob have failed, reads that again,
+   * and stores the value. Returns false if the read still fails.
+   */
+  public boolean tryRestoreUnreadableBlob(byte[] key) throws IOException {
+    try (RetiredFiles.FilePin _ = retiredFiles.openPin()) {
+      BlobReference reference = readReference(key);
+      if (reference != null && reference.isUnreadable()) {
+        restoreBlob(key, unsafeWrap(files.readBlob(reference.toOriginal())));
+      }
+      return true;
+    } catch (CorruptBlobException stillUnreadable) {
+      return false;
+    }
   }
 
   /** Returns the cause for each group that is missing, or was reported since the previous call. */
@@ -320,12 +342,15 @@ public final class BlobStore implements KeyValueStore {
   /** Applies batch, unless the row of key no longer holds reference. */
   void writeIfUnchanged(byte[] key, BlobReference reference, WriteBatch batch) {
     synchronized (writeLock) {
-      try (View view = rows.openPrefixView()) {
-        if (!reference.equals(BlobReference.decodeRowValue(view.getValue(Table.DATA, key)))) {
-          return;
-        }
+      if (reference.equals(readReference(key))) {
+        write(batch);
       }
-      write(batch);
+    }
+  }
+
+  private @Nullable BlobReference readReference(byte[] key) {
+    try (View view = rows.openPrefixView()) {
+      return BlobReference.decodeRowValue(view.getValue(Table.DATA, key));
     }
   }
 
@@ -424,7 +449,12 @@ public final class BlobStore implements KeyValueStore {
       unchangedBlobs.remove(unsafeWrap(batch.copyKey(position)));
     }
     if (operation == Operation.PUT_REFERENCE) {
-      if (batch.getBlobLocation(position) == BlobReference.LOST_LOCATION) {
+      int fileNumber = BlobReference.getFileNumber(batch.getBlobLocation(position));
+      if (fileNumber <= 0) {
+        BlobFile retainedFile = catalog.findFile(-fileNumber);
+        if (retainedFile != null) {
+          retainedFile.hasNewUnreadableBlob = true;
+        }
         deletionFilter.addKey(computeKeyChecksum(batch, position));
       } else {
         writtenReferenceCount++;
@@ -496,7 +526,9 @@ public final class BlobStore implements KeyValueStore {
 
   /** Like readBlob, and passes reference to the listener. */
   byte[] loadBlob(byte[] key, BlobReference reference) {
-    referenceListener.accept(reference.addReference(new WriteBatch(), key));
+    if (!reference.isUnreadable()) {
+      referenceListener.accept(reference.addReference(new WriteBatch(), key));
+    }
     return readBlob(key, reference);
   }
 

@@ -46,6 +46,7 @@ final class FileRelocation {
 
   /** Precedes the first step. Returns the size of the blobs that isMarked does not rule out. */
   long listBlobs(BlobIndexReader index, LongPredicate isMarked) throws IOException {
+    file.hasNewUnreadableBlob = false;
     var blobs = new ArrayList<IndexedBlob>();
     try {
       file.readIndex(index);
@@ -91,7 +92,7 @@ final class FileRelocation {
 
   /** If so, rows may still refer to the file. */
   boolean hasFoundDamage() {
-    return hasFoundDamage;
+    return hasFoundDamage || file.hasNewUnreadableBlob;
   }
 
   private List<IndexedBlob> selectLiveBlobs(List<IndexedBlob> blobs) {
@@ -100,7 +101,9 @@ final class FileRelocation {
       for (IndexedBlob blob : blobs) {
         try {
           IndexedBlob liveBlob = checker.findLiveBlob(blob);
-          if (liveBlob != null) {
+          if (liveBlob != null && liveBlob.reference().isUnreadable()) {
+            hasFoundDamage = true;
+          } else if (liveBlob != null) {
             liveBlobs.add(liveBlob);
           }
         } catch (DamageException damage) {
@@ -152,9 +155,9 @@ final class FileRelocation {
     var scanner =
         new ReferenceScanner(
             (key, reference) -> {
-              if (reference.fileNumber() == file.number) {
+              if (reference.toOriginal().fileNumber() == file.number) {
                 int keyChecksum = GarbageMarks.computeKeyChecksum(key, 0, key.length);
-                blobs.add(new IndexedBlob(unsafeWrap(key), keyChecksum, reference));
+                blobs.add(new IndexedBlob(unsafeWrap(key), keyChecksum, reference.toOriginal()));
               }
             });
     try (View view = store.openRowSnapshot()) {

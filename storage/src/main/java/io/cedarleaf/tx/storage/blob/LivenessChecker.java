@@ -16,7 +16,7 @@ final class LivenessChecker implements AutoCloseable {
     rows = store.openRowView();
   }
 
-  /** Returns blob with the checksum of its row, or null if it is garbage. */
+  /** Returns blob with the reference of its row, or null if it is garbage. */
   @Nullable IndexedBlob findLiveBlob(IndexedBlob blob) {
     if (!store.mayBeDeleted(blob)) {
       return blob;
@@ -24,7 +24,8 @@ final class LivenessChecker implements AutoCloseable {
     counts.lookups.increment();
     BlobReference reference =
         BlobReference.decodeRowValue(rows.getValue(Table.DATA, blob.key().toByteArray()));
-    return reference != null && reference.getLocation() == blob.reference().getLocation()
+    return reference != null
+            && reference.toOriginal().getLocation() == blob.reference().getLocation()
         ? new IndexedBlob(blob.key(), blob.keyChecksum(), reference)
         : null;
   }

@@ -11,7 +11,10 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Reads the whole data table, and passes each row key that refers to a blob to visitor. */
+/**
+ * Reads the whole data table, and passes each row key that refers to a blob, even to an unreadable
+ * one, to visitor.
+ */
 record ReferenceScanner(BiConsumer<byte[], BlobReference> visitor) {
   /**
    * Skips the groups that store lacks, and passes each unreadable value to damageListener. After
@@ -37,7 +40,7 @@ record ReferenceScanner(BiConsumer<byte[], BlobReference> visitor) {
         damageListener.accept(new DamageException(key, new IOException(damage)));
         continue;
       }
-      if (reference != null && !reference.isLost()) {
+      if (reference != null && reference.getLocation() != BlobReference.LOST_LOCATION) {
         visitor.accept(key, reference);
       }
     }

@@ -12,8 +12,11 @@ import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the log's last bytes, which hold an acknowledged commit. */
 class LogTailTest extends ScriptedTest {
@@ -73,6 +76,41 @@ class LogTailTest extends ScriptedTest {
     cluster.getNodes().forEach(SimulatedNode::cutPower);
     cluster.getNode(0).replaceDisk(intactDisk);
     assertValueIsServed();
+  }
+
+  @ParameterizedTest(name = "isWholeSegment={0}")
+  @ValueSource(booleans = {false, true})
+  void threeReplicasServeEverythingAfterTransientReadErrors(boolean isWholeSegment)
+      throws IOException {
+    startCluster(3, 1);
+    cluster.getNode(2).kill();
+    commitValueAndCutPower();
+    List<Tail> tails = List.of(findTail(0), findTail(1));
+    for (Tail tail : tails) {
+      tail.directory().failReads(tail.name(), isWholeSegment ? 0 : tail.offset(), Long.MAX_VALUE);
+    }
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertShardIsRefused();
+      cluster.runFor(Duration.ofSeconds(130));
+      cluster.getNodes().forEach(SimulatedNode::cutPower);
+    }
+
+    tails.forEach(tail -> tail.directory().clearReadFaults());
+    assertValueIsServed();
+  }
+
+  @Test
+  void repairsOneUnreadableLogFromThePeers() throws IOException {
+    startCluster(3, 1);
+    commitValueAndCutPower();
+    Tail tail = findTail(0);
+    tail.directory().failReads(tail.name(), tail.offset(), Long.MAX_VALUE);
+
+    assertValueIsServed();
+
+    cluster.runFor(Duration.ofSeconds(130));
+    assertThat(cluster.getNode(0).getDisk().marks().listFiles()).isEmpty();
+    assertThat(tail.directory().listFiles()).doesNotContain(tail.name());
   }
 
   private void startSingleNode() {

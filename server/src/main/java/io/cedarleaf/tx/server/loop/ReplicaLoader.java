@@ -99,6 +99,9 @@ final class ReplicaLoader {
     if (isLost) {
       logger.warn("The replica of group {} has lost data, and waits for its peers", group);
       context.countEvent(LoopEvent.REPLICA_LOST);
+    }
+    // The log keeps the evidence of a read error, so that a later start can find it ended.
+    if (isLost && !(hasLostData && disk.getLog().hasUnreadableBlocks())) {
       disk.getMarks().addMark(group, Kind.LOST, start);
     } else {
       start.run();

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -132,19 +133,30 @@ final class DirectFile implements LogFile {
     }
   }
 
-  /** The JDK reads into an aligned buffer of its own, and copies that to a heap buffer. */
+  /** For a heap buffer, the JDK would take a temporary one, and leak each that is not aligned. */
   private void copyBlocks(long position, ByteBuffer target) throws IOException {
-    while (target.hasRemaining()) {
-      int offset = (int) (position % BLOCK_BYTES);
-      int length = Math.min(target.remaining(), MAX_READ_BYTES - offset);
-      var blocks = ByteBuffer.allocate(Math.ceilDiv(offset + length, BLOCK_BYTES) * BLOCK_BYTES);
-      if (UnreadableRangeException.readChannel(channel, blocks, position - offset)
-          < offset + length) {
-        throw new EOFException("end of file before position " + (position + length));
+    try (var arena = Arena.ofConfined()) {
+      long spanBytes = position % BLOCK_BYTES + target.remaining();
+      ByteBuffer blocks =
+          arena
+              .allocate(roundUp((int) Math.min(spanBytes, MAX_READ_BYTES)), BLOCK_BYTES)
+              .asByteBuffer();
+      while (target.hasRemaining()) {
+        int offset = (int) (position % BLOCK_BYTES);
+        int length = Math.min(target.remaining(), MAX_READ_BYTES - offset);
+        blocks.clear().limit(roundUp(offset + length));
+        if (UnreadableRangeException.readChannel(channel, blocks, position - offset)
+            < offset + length) {
+          throw new EOFException("end of file before position " + (position + length));
+        }
+        target.put(blocks.slice(offset, length));
+        position += length;
       }
-      target.put(blocks.array(), offset, length);
-      position += length;
     }
+  }
+
+  private static int roundUp(int sizeBytes) {
+    return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
   }
 
   private void closeChannel() throws IOException {

@@ -61,6 +61,12 @@ final class LogIndex {
       }
       case RELEASED_INDEX -> releaseEntries(log, record);
       case INCOMPLETE -> log.setIncomplete(record.getIncomplete());
+      case ASSUMED_ENTRY -> {
+        LogPosition assumed = record.getAssumedEntry();
+        if (log.locations.findTerm(assumed.getIndex()) != assumed.getTerm()) {
+          log.locations.discardFrom(0);
+        }
+      }
       case REMOVED -> {
         log.locations.discardFrom(0);
         log.copies.discardFrom(0);
@@ -145,17 +151,15 @@ final class LogIndex {
     return log == null ? LogPosition.getDefaultInstance() : log.releasedPosition;
   }
 
-  /** Passes the records that restore everything but the entries. */
-  void forEachStateRecord(Consumer<LogRecord> action) {
-    for (int group : getGroups()) {
-      action.accept(createRecord(group).setHardState(getHardState(group)).build());
-      LogPosition released = getReleasedPosition(group);
-      if (released.getIndex() > 0) {
-        action.accept(createRelease(group, released.getIndex(), released.getTerm()).build());
-      }
-      if (isIncomplete(group)) {
-        action.accept(createRecord(group).setIncomplete(true).build());
-      }
+  /** Passes the records that restore everything of group but its entries. */
+  void forEachStateRecord(int group, Consumer<LogRecord> action) {
+    action.accept(createRecord(group).setHardState(getHardState(group)).build());
+    LogPosition released = getReleasedPosition(group);
+    if (released.getIndex() > 0) {
+      action.accept(createRelease(group, released.getIndex(), released.getTerm()).build());
+    }
+    if (isIncomplete(group)) {
+      action.accept(createRecord(group).setIncomplete(true).build());
     }
   }
 

@@ -91,6 +91,10 @@ final class LogRecovery {
     return List.copyOf(segments);
   }
 
+  boolean hasFoundUnreadableBlocks() {
+    return reader.getUnreadableBlockCount() > 0;
+  }
+
   /** Returns the sequence of the newest recovered or missing segment, or 0. */
   long getLastSequence() {
     return Math.max(getStartedSequence(), segments.isEmpty() ? 0 : segments.getLast().sequence);

@@ -16,6 +16,7 @@ final class LogWriter {
   private final long segmentBytes;
   private final StorageEnvironment environment;
   private final LogIndex index;
+  private final DeferredLosses deferredLosses;
   private final SegmentList segments;
   private final SegmentWriter segmentWriter;
   private final FileMaintainer maintainer;
@@ -47,12 +48,14 @@ final class LogWriter {
       StorageEnvironment environment,
       BackgroundTasks backgroundTasks,
       LogIndex index,
+      DeferredLosses deferredLosses,
       SegmentList segments,
       SegmentWriter segmentWriter,
       FileMaintainer maintainer) {
     segmentBytes = options.segmentBytes();
     this.environment = environment;
     this.index = index;
+    this.deferredLosses = deferredLosses;
     this.segments = segments;
     this.segmentWriter = segmentWriter;
     this.maintainer = maintainer;
@@ -69,7 +72,10 @@ final class LogWriter {
   }
 
   void addRecord(LogRecord.Builder builder) {
-    LogRecord record = builder.build();
+    addRecord(builder.build());
+  }
+
+  void addRecord(LogRecord record) {
     Frame frame = getOpenFrame();
     index.applyRecord(record, frame.getSegment(), frame.getEndPosition());
     frame.addRecord(record);
@@ -128,7 +134,11 @@ final class LogWriter {
   private void startSegment(long minSequence) {
     segments.addSegment(minSequence, /* salt= */ environment.getNowNanos());
     startFrame();
-    index.forEachStateRecord(openFrame::addRecord);
+    for (int group : index.getGroups()) {
+      if (!deferredLosses.isDeferred(group)) {
+        index.forEachStateRecord(group, openFrame::addRecord);
+      }
+    }
   }
 
   private void startBatch() {

@@ -81,10 +81,11 @@ final class SegmentFiles {
     boolean isReused = isLastOwner && isReusable && !segment.recovered && hasSpaceForSpare();
     if (isReused) {
       ownerDirectory.moveFile(name, directory, segment.getSpareName());
-    } else if (isLastOwner) {
+    } else if (isLastOwner && !segment.recovered) {
       ownerDirectory.deleteFile(name);
     } else {
-      // The link count is no proof of the other owner, whose name may have been deleted.
+      // The link count is no proof of the other owner, whose name may have been deleted. That of
+      // a recovered segment has opened the file itself.
       ownerDirectory.unlinkFile(name);
     }
     ownerDirectory.sync();

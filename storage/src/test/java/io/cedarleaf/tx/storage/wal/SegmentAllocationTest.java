@@ -132,6 +132,29 @@ class SegmentAllocationTest {
     assertThat(content.array()).isEqualTo(data);
   }
 
+  @Test
+  void keepsTheContentOfARecoveredSegmentWhoseLinkWasDeleted(@TempDir Path storePath)
+      throws IOException {
+    appendEntries(1);
+    byte[] data = new byte[2 * SpaceReleaser.STEP_BYTES];
+    log.appendEntry(0, ++lastIndex, 1, new UnsafeBuffer(data), 0, data.length);
+    log.sync(() -> {});
+    environment.runUntilIdle();
+    log.close();
+    Path segment = listFiles(".wal").getFirst().toPath();
+    Path link = Files.createLink(storePath.resolve("link"), segment);
+    openLog();
+
+    try (var blobFile = new DiskDirectory(storePath).openFile("link")) {
+      Files.delete(link);
+      log.releaseEntries(0, lastIndex);
+      environment.runUntilIdle();
+
+      assertThat(segment).doesNotExist();
+      assertThat(blobFile.getSize()).isGreaterThan(data.length);
+    }
+  }
+
   private void appendEntries(int count) {
     for (int index = 0; index < count; index++) {
       appendEntry();

@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -17,6 +18,29 @@ static int contains_marker(ssize_t byte_count, const void *buffer, const char *m
   return byte_count > 0 && memmem(buffer, byte_count, marker, strlen(marker)) != NULL;
 }
 
+// Returns 1, once, after a scenario has created the file with this name in the working directory.
+static int consume_trigger(const char *name) { return unlink(name) == 0; }
+
+static int is_thread(const char *expected_name) {
+  char name[16] = {0};
+  prctl(PR_GET_NAME, name);
+  return strcmp(name, expected_name) == 0;
+}
+
+static int is_table_file(int descriptor) {
+  char link[64], path[4096] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".sst") != NULL;
+}
+
+int fdatasync(int descriptor) {
+  if (is_thread("rocksdb:low") && is_table_file(descriptor) && consume_trigger("fail-compaction-sync")) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return syscall(SYS_fdatasync, descriptor);
+}
+
 static ssize_t check_result(ssize_t byte_count, const void *buffer) {
   if (contains_marker(byte_count, buffer, MARKER) ||
       (contains_marker(byte_count, buffer, INTERMITTENT_MARKER) && remaining_failure_count-- > 0)) {
@@ -27,6 +51,10 @@ static ssize_t check_result(ssize_t byte_count, const void *buffer) {
 }
 
 ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
+  if (is_table_file(descriptor) && consume_trigger("fail-table-read")) {
+    errno = EIO;
+    return -1;
+  }
   return check_result(syscall(SYS_pread64, descriptor, buffer, length, offset), buffer);
 }
 

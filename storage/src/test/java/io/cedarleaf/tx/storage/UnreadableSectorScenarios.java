@@ -38,6 +38,9 @@ final class UnreadableSectorScenarios {
     TABLE_BLOCK_READ,
     TABLE_BLOCK_COMPACTION,
     TABLE_FOOTER,
+    TABLE_READ_ONCE_IN_FLUSH,
+    TABLE_READ_ONCE_IN_OPEN,
+    COMPACTION_SYNC_WITHOUT_SPACE,
     MANIFEST,
     MISSING_MANIFEST,
     BLOB,
@@ -75,6 +78,9 @@ final class UnreadableSectorScenarios {
       case TABLE_BLOCK_READ -> scenarios.checkTableBlock(/* compacts= */ false);
       case TABLE_BLOCK_COMPACTION -> scenarios.checkTableBlock(/* compacts= */ true);
       case TABLE_FOOTER -> scenarios.checkOpen(".sst", /* deletes= */ false);
+      case TABLE_READ_ONCE_IN_FLUSH -> scenarios.checkTransientRead(/* failsInOpen= */ false);
+      case TABLE_READ_ONCE_IN_OPEN -> scenarios.checkTransientRead(/* failsInOpen= */ true);
+      case COMPACTION_SYNC_WITHOUT_SPACE -> scenarios.checkFailedCompactionSync();
       case MANIFEST -> scenarios.checkOpen("MANIFEST", /* deletes= */ false);
       case MISSING_MANIFEST -> scenarios.checkOpen("MANIFEST", /* deletes= */ true);
       case BLOB -> scenarios.checkBlob();
@@ -122,6 +128,44 @@ final class UnreadableSectorScenarios {
       replaceMissingGroups(store);
     }
     assertThat(file).doesNotExist();
+  }
+
+  private void checkTransientRead(boolean failsInOpen) throws IOException {
+    fillStore();
+    Path trigger = Path.of("fail-table-read");
+    if (failsInOpen) {
+      Files.createFile(trigger);
+    }
+    try (RepairableStore store = openStore()) {
+      ByteString value = ByteString.copyFrom(createValue(0, ROW_COUNT));
+      store.write(new WriteBatch().addPut(Table.DATA, createKey(0, ROW_COUNT), value));
+      if (!failsInOpen) {
+        Files.createFile(trigger);
+      }
+      store.flush();
+    }
+    assertThat(trigger).doesNotExist();
+    try (RepairableStore store = openStore()) {
+      assertThat(readRow(store, 0, ROW_COUNT)).isEqualTo(createValue(0, ROW_COUNT));
+      GROUPS.forEach(
+          group -> assertThat(readRow(store, group, 7)).isEqualTo(createValue(group, 7)));
+    }
+  }
+
+  /** RocksDB delays and then stops writes unless it compacts, so the loop outlasts the failure. */
+  private void checkFailedCompactionSync() throws IOException {
+    Path trigger = Files.createFile(Path.of("fail-compaction-sync"));
+    try (RepairableStore store = openStore()) {
+      assertThatThrownBy(
+              () -> {
+                for (int flushCount = 0; flushCount < 100; flushCount++) {
+                  writeGroup(store, 0);
+                  store.flush();
+                }
+              })
+          .hasMessageContaining("While fdatasync");
+    }
+    assertThat(trigger).doesNotExist();
   }
 
   private void checkBlob() throws IOException {

@@ -39,6 +39,7 @@ class UnreadableSectorTest {
             UnreadableSectorScenarios.class.getName(),
             scenario.name(),
             directory.toString());
+    builder.directory(directory.toFile());
     builder.environment().put("LD_PRELOAD", getLibrary());
     runProcess(builder);
   }

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -215,8 +216,19 @@ public final class DataDirectory implements Closeable {
     return changed;
   }
 
+  /** An unreadable file counts as a damaged one. */
   private static byte[] readFileIfPresent(Path file) throws IOException {
-    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    if (!Files.exists(file)) {
+      return new byte[0];
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      try {
+        return input.readAllBytes();
+      } catch (IOException error) {
+        logger.warn("Cannot read {}: {}", file, error.toString());
+        return new byte[0];
+      }
+    }
   }
 
   private Path getLoopPath(int loopIndex) {

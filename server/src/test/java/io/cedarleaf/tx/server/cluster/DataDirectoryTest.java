@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.server.proto.NodeMetadata;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
@@ -38,6 +41,25 @@ class DataDirectoryTest {
       directory.writeMetadata(NodeMetadata.newBuilder().setLoopCount(3).build());
       for (String name : List.of("node.meta", "node.meta.copy", "node.meta")) {
         flipBit(name);
+        assertThat(directory.readMetadata().orElseThrow().getLoopCount()).isEqualTo(3);
+        assertThat(path.resolve("node.meta"))
+            .hasSameBinaryContentAs(path.resolve("node.meta.copy"));
+      }
+    }
+  }
+
+  /** A read at the start of /proc/self/mem fails with EIO. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void replacesAnUnreadableMetadataFile() throws IOException {
+    try (var directory = new DataDirectory(path)) {
+      directory.writeMetadata(NodeMetadata.newBuilder().setLoopCount(3).build());
+      for (String name : List.of("node.meta", "node.meta.copy")) {
+        Files.delete(path.resolve(name));
+        Files.createSymbolicLink(path.resolve(name), Path.of("/proc/self/mem"));
+
+        assertThatCode(directory::readMetadata).doesNotThrowAnyException();
+
         assertThat(directory.readMetadata().orElseThrow().getLoopCount()).isEqualTo(3);
         assertThat(path.resolve("node.meta"))
             .hasSameBinaryContentAs(path.resolve("node.meta.copy"));

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,27 +17,53 @@ import org.jspecify.annotations.Nullable;
  * deletes source's files below that key, and so needs little free space however large a group is.
  */
 record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean freesSource) {
-  /** Can be repeated after a crash. Neither generation may be written meanwhile. */
-  void copyGroups() throws IOException {
-    for (int group : List.copyOf(target.getMissingGroups())) {
+  /**
+   * Returns those of groups whose remaining rows can only be in a generation before source. Can be
+   * repeated after a crash. Neither generation may be written meanwhile.
+   */
+  List<Integer> copyGroups(List<Integer> groups) throws IOException {
+    var olderGroups = new ArrayList<Integer>();
+    for (int group : groups) {
       try {
-        copyGroup(group);
+        if (!source.getMissingGroups().contains(group)) {
+          copyGroup(group);
+        } else if (freesSource && (!source.isPartlyMoved(group) || copyFirstRows(group))) {
+          olderGroups.add(group);
+        }
       } catch (DamageException damage) {
         // The group stays missing.
       }
     }
+    return olderGroups;
+  }
+
+  /** Copies what an earlier repair has moved to source. Returns false if that is gone. */
+  private boolean copyFirstRows(int group) throws IOException {
+    return copyRows(group) && target.isPartlyMoved(group);
   }
 
   private void copyGroup(int group) throws IOException {
+    if (!copyRows(group)) {
+      return;
+    }
+    target.completeGroup(group);
+    if (freesSource) {
+      for (Table table : Table.values()) {
+        source.getRows().deleteFiles(table, findFirstCopiedKey(group), Ints.toByteArray(group + 1));
+      }
+    }
+  }
+
+  /** Returns false if target has lost rows of group that were moved to it. */
+  private boolean copyRows(int group) throws IOException {
     byte[] startKey = Ints.toByteArray(group);
     byte[] endKey = Ints.toByteArray(group + 1);
-    source.checkGroups(startKey, group + 1);
     Map<Table, byte[]> lastKeys = Map.of();
     if (target.isPartlyMoved(group)) {
       lastKeys = findLastKeys(startKey, endKey);
       if (lastKeys.isEmpty()) {
         // A deletion of the group was interrupted, and source no longer has the first rows.
-        return;
+        return false;
       }
     } else {
       // An interrupted copy may have left rows that source had not flushed.
@@ -48,12 +75,7 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
         lastKey = copyFile(group, table, lastKey);
       } while (lastKey != null);
     }
-    target.completeGroup(group);
-    if (freesSource) {
-      for (Table table : Table.values()) {
-        source.getRows().deleteFiles(table, findFirstCopiedKey(group), endKey);
-      }
-    }
+    return true;
   }
 
   /** Copies rows of group after previousKey. Returns the last one's key, or null without any. */

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -214,7 +215,7 @@ public final class RepairableStore implements KeyValueStore {
               .formatted(directory, availableBytes, requiredBytes));
     }
     StoreGeneration target = openGeneration();
-    new GenerationCopier(source, target, /* freesSource= */ false).copyGroups();
+    new GenerationCopier(source, target, /* freesSource= */ false).copyGroups(groups);
     current = target;
     replacedGenerations.add(source);
     mayHaveOlderFiles = true;
@@ -242,13 +243,26 @@ public final class RepairableStore implements KeyValueStore {
     return new StoreGeneration(path, RocksStore.open(path, resources));
   }
 
+  /** A generation that lacks a group has never replaced that group's rows in the ones before it. */
   private void copyPreviousGeneration() throws IOException {
-    Path path = StoreGeneration.resolveDirectory(directory, number - 1);
-    Optional<RocksStore> damaged = RocksStore.openDamaged(path, resources);
-    if (damaged.isPresent()) {
+    List<Integer> remainingGroups = List.copyOf(current.getMissingGroups());
+    for (int source = number - 1; source >= 0 && !remainingGroups.isEmpty(); source--) {
+      Path path = StoreGeneration.resolveDirectory(directory, source);
+      if (!Files.isDirectory(path)) {
+        return;
+      }
+      Optional<RocksStore> damaged = RocksStore.openDamaged(path, resources);
+      if (damaged.isEmpty()) {
+        remainingGroups =
+            remainingGroups.stream()
+                .filter(group -> StoreGeneration.hasNoRows(path, group))
+                .toList();
+        continue;
+      }
       try (RocksStore rows = damaged.get()) {
-        new GenerationCopier(new StoreGeneration(path, rows), current, /* freesSource= */ true)
-            .copyGroups();
+        remainingGroups =
+            new GenerationCopier(new StoreGeneration(path, rows), current, /* freesSource= */ true)
+                .copyGroups(remainingGroups);
       }
     }
   }

@@ -17,11 +17,13 @@ import org.rocksdb.Status;
  * Separates the RocksDB errors that mean damaged files from those that must stop the node.
  *
  * <p>A failed read and a failed write have the same status code, and the text of an errno depends
- * on the locale. So where both are possible, the files that the error names are read again.
+ * on the locale. So where both are possible, RocksDB's own words for the failed call decide, and
+ * then a second read of the files that the error names.
  */
 final class RocksErrors {
   private static final Pattern FILE_NAME =
       Pattern.compile("(?<=/)(CURRENT|IDENTITY|MANIFEST-[0-9]+|[0-9]+[.]sst)(?![\\w/])");
+  private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading)");
   private static final int PROBE_BYTES = 256 << 10;
 
   private RocksErrors() {}
@@ -47,6 +49,12 @@ final class RocksErrors {
         || namesUnreadableFile(error, directory);
   }
 
+  /** Such an error may be transient, so that a second read of the file would not reveal it. */
+  static boolean isFailedRead(Exception error) {
+    return hasCode(error, Status.Code.IOError)
+        && FAILED_READ.matcher(String.valueOf(Throwables.getRootCause(error).getMessage())).find();
+  }
+
   static UncheckedIOException wrapError(Exception error) {
     return new UncheckedIOException(new IOException("RocksDB: " + error.getMessage(), error));
   }
@@ -69,8 +77,9 @@ final class RocksErrors {
   }
 
   private static boolean namesUnreadableFile(Exception error, Path directory) {
-    return hasCode(error, Status.Code.IOError)
-        && listNamedFiles(error, directory).anyMatch(RocksErrors::hasUnreadableRange);
+    return isFailedRead(error)
+        || (hasCode(error, Status.Code.IOError)
+            && listNamedFiles(error, directory).anyMatch(RocksErrors::hasUnreadableRange));
   }
 
   private static Stream<Path> listNamedFiles(Exception error, Path directory) {

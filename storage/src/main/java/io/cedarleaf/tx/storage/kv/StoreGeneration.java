@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,12 @@ final class StoreGeneration {
             storeDirectory.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
       }
     }
+  }
+
+  /** Returns whether the generation in directory lacks group, and has not even its first rows. */
+  static boolean hasNoRows(Path directory, int group) {
+    File mark = directory.resolve(group + MISSING_SUFFIX).toFile();
+    return mark.exists() && mark.length() == 0;
   }
 
   RocksStore getRows() {

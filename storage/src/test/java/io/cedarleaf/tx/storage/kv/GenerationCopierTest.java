@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repair of a store whose table files fill 85% of its disk, and whose rows compress well. */
 class GenerationCopierTest {
@@ -58,6 +60,33 @@ class GenerationCopierTest {
     moveFirstFiles();
     try (var store = new RepairableStore(directory, RESOURCES, GROUPS)) {
       assertRowsAreIntact(store);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finishesAFirstRepairDuringASecond(boolean isPartlyMoved) throws IOException {
+    fillStore();
+    if (isPartlyMoved) {
+      moveFirstFiles();
+    }
+    StoreGeneration.createDirectory(directory, 2, GROUPS);
+    try (var store = new RepairableStore(directory, RESOURCES, GROUPS)) {
+      assertThat(store.getMissingGroups()).isEmpty();
+      assertRowsAreIntact(store);
+    }
+  }
+
+  @Test
+  void revivesNoRowsThatALaterGenerationHasReplaced() throws IOException {
+    fillStore();
+    Path replacedDirectory = StoreGeneration.resolveDirectory(directory, 1);
+    try (var rows = RocksStore.open(replacedDirectory, RESOURCES)) {
+      new StoreGeneration(replacedDirectory, rows).completeGroup(1);
+    }
+    assertThat(replacedDirectory.resolve("CURRENT").toFile().delete()).isTrue();
+    try (var store = new RepairableStore(directory, RESOURCES, GROUPS)) {
+      assertThat(store.getMissingGroups()).containsExactly(1);
     }
   }
 

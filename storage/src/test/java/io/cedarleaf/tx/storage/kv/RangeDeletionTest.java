@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 /** Deletes groups, and so whole table files, from a store with a level above the last. */
 @Timeout(60)
@@ -80,6 +84,32 @@ class RangeDeletionTest {
   }
 
   @Test
+  void compactsNoRangeDeletionBeforeItsFilesAreDeleted() throws RocksDBException {
+    // The range deletion then adds the file that triggers a compaction of level 0.
+    for (int count = 1; count < LEVEL_0_FILE_LIMIT; count++) {
+      store.write(
+          new WriteBatch()
+              .addDelete(Table.DATA, createKey(0, 1))
+              .addDelete(Table.DATA, createKey(0, ROW_COUNT - 2)));
+      store.flush();
+    }
+    List<String> earlierNames = listTableFiles();
+    var deletion =
+        new WriteBatch().addRangeDeletion(Table.DATA, Ints.toByteArray(0), Ints.toByteArray(1));
+
+    store.deleteRanges(
+        deletion,
+        () -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+          assertThat(listTableFiles()).containsAll(earlierNames);
+        });
+
+    try (View view = store.openSnapshot(Ints.toByteArray(2))) {
+      assertThat(view.getCursor(Table.DATA).seek(Ints.toByteArray(0))).isEqualTo(KEY);
+    }
+  }
+
+  @Test
   void freesTheFilesOfAGroupAtOnce() {
     deleteGroup(0);
 
@@ -103,7 +133,11 @@ class RangeDeletionTest {
   }
 
   private int countTableFiles() {
-    return directory.toFile().list((_, name) -> name.endsWith(".sst")).length;
+    return listTableFiles().size();
+  }
+
+  private List<String> listTableFiles() {
+    return List.of(directory.toFile().list((_, name) -> name.endsWith(".sst")));
   }
 
   private static byte[] createKey(int group, int row) {

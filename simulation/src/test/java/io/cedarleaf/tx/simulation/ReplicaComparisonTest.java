@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
@@ -18,7 +19,9 @@ import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,6 +197,45 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  void servesNoWrongRowBeforeItsComparison() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(0, 0, "wrong");
+
+    List<ByteString> values = readNoteThrough(0);
+
+    pause.stop();
+    assertAllReplicasBecomeCorrect();
+    KnownBug.expectFailure("W37", "wrong", () -> assertThat(values).isSubsetOf(VALUE));
+  }
+
+  @Test
+  void servesNoWrongRowAfterALostVerdictAndALeaderFailure() {
+    MessageRule pause = dropRequests();
+    replaceStoredNote(2, 0, "wrong");
+    MessageRule verdicts =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(ComparisonMessage.class, ComparisonMessage::hasVerdict));
+    pause.stop();
+    cluster.waitUntil(
+        "a mismatch is found", () -> cluster.getEventCounts().getOrDefault(MISMATCH, 0L) > 0);
+    pause = dropRequests();
+    cluster.getNode(0).kill();
+    cluster.runFor(SECOND.multipliedBy(3));
+    cluster.disableLeaderBalancing();
+    cluster.moveLeader(0, 2);
+
+    List<ByteString> values = readNoteThrough(2);
+
+    cluster.getNode(0).start();
+    verdicts.stop();
+    pause.stop();
+    assertAllReplicasBecomeCorrect();
+    KnownBug.expectFailure("W37", "wrong", () -> assertThat(values).isSubsetOf(VALUE));
+  }
+
+  @Test
   void outvotedLeaderStopsServingAtTheFirstMismatch() {
     MessageRule pause = dropRequests();
     replaceStoredNote(0, 0, "wrong");
@@ -332,6 +374,18 @@ class ReplicaComparisonTest extends ScriptedTest {
     cluster.runFor(SECOND);
     pause.stop();
     cluster.runFor(SECOND.multipliedBy(10));
+  }
+
+  /** Returns nothing for a refusal. The history does not record this read. */
+  private List<ByteString> readNoteThrough(int nodeId) {
+    var read = ReadRequest.newBuilder().addKeys(getKey(0, "note-0"));
+    var response = new CompletableFuture<Response>();
+    cluster
+        .getNode(nodeId)
+        .submitRequest(Request.newBuilder().setRead(read).build(), response::complete);
+    return cluster.waitFor(response).getReadResult().getRecordsList().stream()
+        .map(KeyRecord::getValue)
+        .toList();
   }
 
   private void assertRefusesRead() {

@@ -35,7 +35,10 @@ final class LogCompactor {
     this.replicas = replicas;
     this.options = context.getOptions().retention();
     this.lastFlushNanos = context.getNowNanos();
-    this.lastErasureNanos = lastFlushNanos;
+    // An earlier process may have ended before its interval did, so the first one is short.
+    long intervalNanos = options.erasure().logInterval().toNanos();
+    long firstDelayNanos = Math.min(intervalNanos, 2 * options.flushInterval().toNanos());
+    this.lastErasureNanos = lastFlushNanos + firstDelayNanos - intervalNanos;
   }
 
   void tick(long tickNumber) {

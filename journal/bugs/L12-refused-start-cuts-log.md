@@ -17,6 +17,9 @@ unreadable block, and retired the segment. A transient error on two nodes of thr
 sector keep a node down for good. So `DeferredLosses` keeps the segments, and holds back the records that make a group's loss final until that group
 changes. The hard state's `lost` flag is one of those records, and the replica gets no mark, so a later start that reads everything finds it intact. `LogTailTest` and `DeferredLossTest` cover that.
 
+`EntryRewriter` likewise replaced an entry with a mark of damage after one failed read. It now reads again after a minute
+(`EntryRewriterTest`). An error that lasts longer, in a group that cannot release its entries, still costs that replica the entry.
+
 Reading that path showed one more hazard. If a replica continued after a gap, and the gap later became readable, its entries were replayed
 below the newer ones, which could join two different histories. The log now records the entry on which the replica has continued, and
 discards its entries if that one is gone.

@@ -1,12 +1,10 @@
 package io.cedarleaf.tx.storage.blob;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
-import io.cedarleaf.tx.storage.wal.UnreadableRangeException;
 import java.util.function.UnaryOperator;
 
 /**
@@ -32,8 +30,7 @@ record BlobDiscarder(BlobStore store, UnaryOperator<byte[]> indexKeyFunction) {
     } catch (DamageException damage) {
       var writes = new WriteBatch();
       // A failed read says nothing about the bytes, and may succeed later.
-      if (Throwables.getCausalChain(damage).stream()
-          .anyMatch(UnreadableRangeException.class::isInstance)) {
+      if (damage.isReadError()) {
         reference.toUnreadable().addReference(writes, key);
       } else {
         BlobStore.addLostValue(writes, key, reference.length(), reference.checksum());

@@ -538,7 +538,7 @@ public final class BlobStore implements KeyValueStore {
 
   byte[] readBlob(byte[] key, BlobReference reference) {
     if (reference.isLost()) {
-      throw new LostValueException(key);
+      throw new LostValueException(key, reference.isUnreadable());
     }
     try {
       return files.readBlob(reference);

@@ -10,10 +10,18 @@ public final class LostValueException extends DamageException {
   private static final long serialVersionUID = 1;
 
   private final byte[] rowKey;
+  private final boolean isUnreadable;
 
-  public LostValueException(byte[] rowKey) {
+  public LostValueException(byte[] rowKey, boolean isUnreadable) {
     super(rowKey, new IOException("the value of a row is lost"));
     this.rowKey = rowKey.clone();
+    this.isUnreadable = isUnreadable;
+  }
+
+  /** Such a value returns once its blob is readable, so its replica may hold the last copy. */
+  @Override
+  public boolean isReadError() {
+    return isUnreadable;
   }
 
   public byte[] getRowKey() {

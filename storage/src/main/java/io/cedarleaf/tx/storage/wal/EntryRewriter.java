@@ -3,7 +3,9 @@ package io.cedarleaf.tx.storage.wal;
 import static io.cedarleaf.tx.storage.wal.LogFormat.createRecord;
 
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -15,6 +17,7 @@ import java.util.Queue;
  */
 final class EntryRewriter {
   private static final int STEP_BYTES = 1 << 20;
+  private static final long READ_RETRY_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** A group's entries when it was selected. */
   private record Range(int group, Location first, Location last) {}
@@ -22,11 +25,17 @@ final class EntryRewriter {
   private final LogIndex index;
   private final EntryReader reader;
   private final LogWriter writer;
+  private final StorageEnvironment environment;
 
   /** The first is being copied. */
   private final Queue<Range> ranges = new ArrayDeque<>();
 
-  EntryRewriter(LogIndex index, EntryReader reader, LogWriter writer) {
+  /** Whether a read of the first range has been repeated. */
+  private boolean hasRetried;
+
+  EntryRewriter(
+      LogIndex index, EntryReader reader, LogWriter writer, StorageEnvironment environment) {
+    this.environment = environment;
     this.index = index;
     this.reader = reader;
     this.writer = writer;
@@ -50,6 +59,7 @@ final class EntryRewriter {
   }
 
   private boolean startNextRange() {
+    hasRetried = false;
     ranges.removeIf(this::hasChanged);
     Range range = ranges.peek();
     if (range != null) {
@@ -64,7 +74,33 @@ final class EntryRewriter {
         firstIndex,
         range.last().index(),
         STEP_BYTES,
-        entries -> writeStep(range, firstIndex, entries));
+        entries -> {
+          if (entries.isEmpty() && !hasRetried) {
+            retryFailedRead(range, firstIndex);
+          } else {
+            writeStep(range, firstIndex, entries);
+          }
+        });
+  }
+
+  /** The copy of an unreadable entry destroys it, so a read error gets time to end. */
+  private void retryFailedRead(Range range, long firstIndex) {
+    reader.scanEntries(
+        range.group(),
+        firstIndex,
+        /* maxBytes= */ 0,
+        page -> {
+          hasRetried = true;
+          environment.schedule(
+              page.readFailed() ? READ_RETRY_DELAY_NANOS : 0,
+              () -> {
+                if (hasChanged(range)) {
+                  writeStep(range, firstIndex, List.of());
+                } else {
+                  readStep(range, firstIndex);
+                }
+              });
+        });
   }
 
   private void writeStep(Range range, long firstIndex, List<Entry> entries) {

@@ -106,6 +106,21 @@ class EntryRewriterTest {
     assertThat(readEntries(2)).isEqualTo(retainedEntries.subList(1, RETAINED_COUNT));
   }
 
+  @Test
+  void keepsAnEntryWhoseReadErrorEndsWithinAMinute() throws IOException {
+    directory.failReads(Segment.formatName(1, Segment.SUFFIX), ENTRY_BYTES / 2, ENTRY_BYTES);
+    log.rewriteOldestEntries();
+    for (int taskCount = 0; taskCount < 500 && environment.getNowNanos() == 0; taskCount++) {
+      environment.runTasks(1);
+    }
+
+    directory.clearReadFaults();
+    environment.runUntilIdle();
+
+    assertThat(log.getSizeBytes()).isLessThan(3_500_000);
+    assertThat(readEntries(1)).isEqualTo(retainedEntries);
+  }
+
   private List<Entry> readEntries(long firstIndex) {
     return environment.awaitResult(
         callback -> log.readEntries(0, firstIndex, RETAINED_COUNT, Long.MAX_VALUE, callback));

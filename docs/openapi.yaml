@@ -129,7 +129,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Answers 200 once every replica on the node has recovered and knows its leader, unless the node is slow.
+      summary: Answers 200 once the node has warmed up and has the current map, and every replica has recovered and knows its leader, unless the node is slow.
       security: []
       responses:
         '200': {$ref: '#/components/responses/Text'}
@@ -232,6 +232,7 @@ components:
       properties:
         status: {enum: [COMMITTED, ABORTED, UNKNOWN, OPEN, NOT_FOUND]}
         commit_timestamp: {$ref: '#/components/schemas/Decimal'}
+        hot_slot: {type: integer, description: A hint for choosing later IDs after an add to a hot counter.}
         reason: {enum: [CONFLICT, WRONG_KIND, UNAVAILABLE, SNAPSHOT_EXPIRED, COUNTER_OVERFLOW, REQUESTED, TIMED_OUT]}
         conflicts:
           type: array
@@ -254,7 +255,7 @@ components:
       properties:
         snapshot: {$ref: '#/components/schemas/Decimal'}
         records: {type: array, items: {$ref: '#/components/schemas/Record'}}
-        cursor: {type: string, description: Set if a scan has more records.}
+        cursor: {type: string, description: 'Set unless a scan has ended. The next page can be empty.'}
     Record:
       type: object
       required: [partition, item, kind, version]

@@ -273,7 +273,8 @@ public record ClusterStatus(
   private static NodeSummary summarizeNode(
       ClusterMap map, NodeDescriptor node, @Nullable NodeStatus status, List<GroupSummary> groups) {
     int nodeId = node.getNodeId();
-    // A replica that a move adds or removes says nothing about the state of its node.
+    // A replica that a move adds or removes says nothing about the state of its node, unless it is
+    // lost.
     Set<Integer> stayingGroups = new HashSet<>();
     int replicaCount = 0;
     for (int group = 0; group < groups.size(); group++) {
@@ -292,7 +293,8 @@ public record ClusterStatus(
       state = NodeState.DOWN;
     } else if (replicas.size() < stayingGroups.size() || status.getNodeId() != nodeId) {
       state = NodeState.STARTING;
-    } else if (replicas.stream().anyMatch(ReplicaStatus::getRecovering)) {
+    } else if (replicas.stream().anyMatch(ReplicaStatus::getRecovering)
+        || allReplicas.stream().anyMatch(ReplicaStatus::getLost)) {
       state = NodeState.RECOVERING;
     } else if ((status.getMetadataLeaderSilent() && groups.getLast().leaderId() != null)
         || groups.stream().anyMatch(group -> group.partitionedNodeIds().contains(nodeId))) {

@@ -127,6 +127,17 @@ class StopSafetyTest {
     assertThat(createStatus().getNode(1).state()).isEqualTo(NodeState.PARTITIONED);
   }
 
+  @Test
+  void showsNodeAsRecoveringWhileItsMovingReplicaIsLost() {
+    map.getShardsBuilder(SHARD)
+        .getMoveBuilder()
+        .addAllTargetNodeIds(List.of(0, 1, 3))
+        .addAddedNodeIds(3);
+    getReplica(2).setRecovering(true).setLost(true);
+
+    assertThat(createStatus().getNode(2).state()).isEqualTo(NodeState.RECOVERING);
+  }
+
   /** The first of voterIds leads. */
   private void addReplicas(int group, List<Integer> voterIds) {
     for (int nodeId : voterIds) {

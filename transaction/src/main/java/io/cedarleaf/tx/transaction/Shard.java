@@ -120,7 +120,10 @@ final class Shard implements GroupReplica {
 
   @Override
   public void handleCall(TransactionMessage message, Responder responder) {
-    if (leader != null && leader.isServing()) {
+    // A call for an earlier term may be a copy of one that this node refused before it restarted.
+    if (leader != null
+        && leader.isServing()
+        && (!responder.isWrite() || message.getTerm() >= leader.getTerm())) {
       leader.handleCall(message, responder);
     } else {
       responder.sendNotLeader(log.getLeaderId());

@@ -184,7 +184,7 @@ final class ShardLeader {
           responder.sendReply(
               Reply.newBuilder()
                   .setWatermark(validator.claims.getWatermark(call.getGetWatermark())));
-      case STAGE -> participant.stage(call.getStage().getStagesList(), responder);
+      case STAGE -> participant.stage(call.getStage(), responder);
       case DROP_STAGED_INTENTS -> {
         participant.dropStagedIntents(call.getDropStagedIntents());
         responder.sendDone();

@@ -70,7 +70,12 @@ public final class TestCluster {
       Collections.swap(nodeIds, 0, nodeIds.indexOf(getGroup(shard).getLeader().leaderId));
       currentMap.setShards(shard, GroupPlacement.newBuilder().addAllNodeIds(nodeIds));
     }
-    return addNode(currentMap.build(), options);
+    TestNode gateway = addNode(currentMap.build(), options);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      TestReplica leader = getGroup(shard).getLeader();
+      gateway.service.updateLeader(shard, leader.leaderId, leader.term);
+    }
+    return gateway;
   }
 
   List<TestNode> getNodes() {

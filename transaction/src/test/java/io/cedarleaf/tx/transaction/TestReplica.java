@@ -8,6 +8,7 @@ import io.cedarleaf.tx.storage.LoopStore;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
@@ -30,6 +31,7 @@ final class TestReplica implements ReplicatedLog {
   boolean recovering;
   boolean majorityContact = true;
 
+  DiskShortage diskShortage;
   List<Integer> voterIds;
   final ReplicaStore store;
   private final List<Runnable> heldLoads = new ArrayList<>();
@@ -135,6 +137,11 @@ final class TestReplica implements ReplicatedLog {
   @Override
   public boolean hasRecentMajorityContact() {
     return majorityContact;
+  }
+
+  @Override
+  public DiskShortage getDiskShortage() {
+    return diskShortage;
   }
 
   @Override

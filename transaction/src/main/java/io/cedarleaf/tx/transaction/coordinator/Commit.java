@@ -424,6 +424,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
         leadership.context.countEvent(Event.STEP_MISSING);
       }
       cancel();
+      request.responder.fenceCall();
       request.responder.sendResponse(refusal);
       records.markUndecided(status);
     }

@@ -134,7 +134,7 @@ public final class Coordinator {
 
   /** Returns false if the request has been answered instead. */
   private boolean startCommit(StatusRecord status, CommitRequestState request) {
-    if (request.started) {
+    if (request.started || leadership.redirectIfFenced(request.responder)) {
       return false;
     }
     if (!leadership.log.hasRecentMajorityContact()) {

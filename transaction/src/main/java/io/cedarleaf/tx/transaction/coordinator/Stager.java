@@ -72,6 +72,9 @@ public final class Stager {
           status, staging.deadlineNanos, changed -> startStaging(changed, staging));
       return;
     }
+    if (leadership.redirectIfFenced(staging.responder)) {
+      return;
+    }
     StagedTransaction open = records.findOpenRecord(status);
     try {
       selectNewSteps(open, staging);
@@ -183,7 +186,8 @@ public final class Stager {
       int shard = leadership.context.getShard(step.getStep().getKey().getPartition());
       staging.shards.set(shard);
       batches
-          .computeIfAbsent(shard, _ -> StageBatch.newBuilder())
+          .computeIfAbsent(
+              shard, _ -> StageBatch.newBuilder().setIsListed(staging.newSteps.isEmpty()))
           .addStages(
               Stage.newBuilder()
                   .setId(staging.request.getId())
@@ -222,6 +226,9 @@ public final class Stager {
       // A running commit has fixed its list of steps, and would leave these out.
       records.waitForChange(status, staging.deadlineNanos, changed -> listSteps(changed, staging));
     } else if (refusal != null || staging.newSteps.isEmpty()) {
+      if (refusal != null) {
+        staging.responder.fenceCall();
+      }
       // A deposed leader must not answer for a transaction that has since finished.
       leadership.confirmLeadership(
           refusal == null ? staging::sendDigests : () -> staging.responder.sendResponse(refusal));

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.proto.Stage;
+import io.cedarleaf.tx.transaction.proto.StageBatch;
 import io.cedarleaf.tx.transaction.proto.StagedStepQuery;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -25,6 +26,7 @@ import io.cedarleaf.tx.transaction.sbe.ValidatedReplyEncoder;
 import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
+import io.cedarleaf.tx.transaction.state.StagedTransaction;
 import io.cedarleaf.tx.transaction.state.StagingTable;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
@@ -214,7 +216,13 @@ public final class Participant {
   }
 
   /** Writes staged intents. They are part of the transaction only once its home lists them. */
-  public void stage(List<Stage> stages, Responder responder) {
+  public void stage(StageBatch batch, Responder responder) {
+    List<Stage> stages = batch.getStagesList();
+    if (batch.getIsListed() && stages.stream().allMatch(this::hasStagedIntent)) {
+      // A refusal would deny that the steps are staged.
+      responder.sendDone();
+      return;
+    }
     if (leadership.state.stagedIntents.isFull()) {
       leadership.sendRefusal(
           responder,
@@ -265,6 +273,12 @@ public final class Participant {
           leadership.stagingReservations.releaseBytes(reservedBytes);
           sendReply.run();
         });
+  }
+
+  private boolean hasStagedIntent(Stage stage) {
+    StagedTransaction staged = leadership.state.stagedIntents.get(stage.getId());
+    return staged != null
+        && staged.hasIntent(stage.getStep().getStepIndex(), stage.getStep().getDigest());
   }
 
   public void getStagedSteps(StagedStepQuery query, Responder responder) {

@@ -22,6 +22,8 @@ public final class Messenger {
   /** The caller's loop index in the header of a reply. */
   static final int NO_LOOP = -1;
 
+  final CallFence fence = new CallFence();
+
   private final LoopContext context;
   private final Environment environment;
   private final Consumer<TransactionMessage> localReceiver;
@@ -40,31 +42,54 @@ public final class Messenger {
 
   /** Returns the responder for call. term is that of the replica that handles it. */
   public Responder createResponder(int sourceNodeId, TransactionMessage call, long term) {
+    boolean isWrite =
+        call.getType() == MessageType.COMMIT || call.getCall().getRequest().hasStage();
     return new Responder(
-        this, sourceNodeId, call.getGroup(), call.getCallerLoopIndex(), call.getCallId(), term);
+        this,
+        sourceNodeId,
+        call.getGroup(),
+        call.getCallerLoopIndex(),
+        call.getCallId(),
+        term,
+        isWrite ? call.getSendNumber() : Responder.NO_SEND_NUMBER);
   }
 
   /** Sends call once, to the loop that owns group on nodeId. */
   public void sendCall(int nodeId, int group, long callId, Call call) {
+    sendCall(nodeId, group, callId, /* term= */ 0, /* sendNumber= */ (short) 0, call);
+  }
+
+  /** term is the one in which the caller expects nodeId to lead, or 0. */
+  void sendCall(int nodeId, int group, long callId, long term, short sendNumber, Call call) {
     if (isLocalCall(nodeId, group)) {
       context.deferTask(
           () -> {
             writeCallHeader(localHeader, group, callId, MessageType.CALL);
+            header.term(term).load(sendNumber);
             localReceiver.accept(localMessage.wrapLocal(localHeader, call));
           });
     } else {
       MutableDirectBuffer buffer =
           reserveCall(nodeId, group, callId, MessageType.CALL, call.getSerializedSize(), false);
+      header.term(term).load(sendNumber);
       ProtoBuffers.writeMessage(call, buffer, TransactionMessage.BODY_OFFSET);
     }
   }
 
-  void sendCommit(int nodeId, int group, long callId, EncodedCommit commit, int timeoutMillis) {
+  void sendCommit(
+      int nodeId,
+      int group,
+      long callId,
+      long term,
+      short sendNumber,
+      EncodedCommit commit,
+      int timeoutMillis) {
     if (isLocalCall(nodeId, group)) {
       commit.retain();
       context.deferTask(
           () -> {
             writeCallHeader(localHeader, group, callId, MessageType.COMMIT);
+            header.term(term).load(sendNumber);
             writeCommitCall(localHeader, commit, timeoutMillis);
             localReceiver.accept(localMessage.wrapLocal(localHeader, commit));
             commit.release();
@@ -74,6 +99,7 @@ public final class Messenger {
       int bodyLength = CommitCallEncoder.BLOCK_LENGTH + steps.capacity();
       MutableDirectBuffer buffer =
           reserveCall(nodeId, group, callId, MessageType.COMMIT, bodyLength, /* isLazy= */ false);
+      header.term(term).load(sendNumber);
       writeCommitCall(buffer, commit, timeoutMillis);
       buffer.putBytes(commitCall.limit(), steps, 0, steps.capacity());
     }

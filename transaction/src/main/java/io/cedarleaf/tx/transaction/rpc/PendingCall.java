@@ -21,10 +21,12 @@ public abstract class PendingCall {
   @Nullable PendingCall next;
   long callId;
   int targetNodeId;
+  long sentTerm;
   long sentNanos;
   int sentBytes;
   int timeoutCount;
   boolean inDoubt;
+  private byte sendCount;
 
   /** When a reply is expected at the latest. Resends do not change it. */
   long dueNanos;
@@ -59,11 +61,25 @@ public abstract class PendingCall {
     sentBytes = commit.getSteps().capacity();
     requireNonNull(route)
         .messenger
-        .sendCommit(targetNodeId, route.shard, callId, commit, timeoutMillis);
+        .sendCommit(
+            targetNodeId,
+            route.shard,
+            callId,
+            route.term,
+            allocateSendNumber(),
+            commit,
+            timeoutMillis);
   }
 
   protected final void sendCall(Call call) {
     sentBytes = call.getSerializedSize();
-    requireNonNull(route).messenger.sendCall(targetNodeId, route.shard, callId, call);
+    requireNonNull(route)
+        .messenger
+        .sendCall(targetNodeId, route.shard, callId, route.term, allocateSendNumber(), call);
+  }
+
+  /** A number that repeats costs at most a redirect. */
+  private short allocateSendNumber() {
+    return (short) Byte.toUnsignedInt(sendCount++);
   }
 }

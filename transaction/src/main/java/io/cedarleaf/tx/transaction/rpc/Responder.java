@@ -8,7 +8,32 @@ import org.agrona.MutableDirectBuffer;
 
 /** Sends the reply to one call. A call that gets no reply is resent by its {@link Router}. */
 public record Responder(
-    Messenger messenger, int nodeId, int group, int loopIndex, long callId, long term) {
+    Messenger messenger,
+    int nodeId,
+    int group,
+    int loopIndex,
+    long callId,
+    long term,
+    int sendNumber) {
+  /** The sendNumber of any call but a commit or staging request, whose sends are all alike. */
+  static final int NO_SEND_NUMBER = -1;
+
+  /** Returns whether the call is a client's commit or staging request. */
+  public boolean isWrite() {
+    return sendNumber != NO_SEND_NUMBER;
+  }
+
+  /** Must be called when the call is refused, so that no copy of a commit or staging runs later. */
+  public void fenceCall() {
+    if (isWrite()) {
+      messenger.fence.addCall(this);
+    }
+  }
+
+  public boolean isFenced() {
+    return messenger.fence.containsCall(this);
+  }
+
   public void sendReply(Reply.Builder reply) {
     messenger.sendReply(this, reply.build());
   }
@@ -33,6 +58,7 @@ public record Responder(
 
   /** States that the call was not executed. leaderId is -1 if it is unknown. */
   public void sendNotLeader(int leaderId) {
+    fenceCall();
     sendReply(Reply.newBuilder().setNotLeader(leaderId));
   }
 }

@@ -240,7 +240,8 @@ public final class Router {
     if (leaderId >= 0 && reply.getTerm() > route.term) {
       setLeader(route, leaderId, reply.getTerm());
     } else if (pending != null && refused) {
-      if (sourceNodeId == route.leaderId) {
+      // A send for an earlier term says nothing about the leader of the present one.
+      if (sourceNodeId == route.leaderId && pending.sentTerm == route.term) {
         route.serving = false;
       } else if (route.serving && pending.isActive()) {
         sendCall(route, pending);
@@ -272,6 +273,7 @@ public final class Router {
       context.countEvent(Event.CALL_RESENT);
     }
     pending.targetNodeId = route.leaderId;
+    pending.sentTerm = route.term;
     pending.sentNanos = context.getNowNanos();
     pending.send();
   }

@@ -71,13 +71,18 @@ public final class TransactionMessage {
     return header.callId();
   }
 
-  /** Returns the term of the replica that sent a reply. */
+  /** Returns the term of the replica that sent a reply, or that which a client request expects. */
   public long getTerm() {
     return header.term();
   }
 
   /** Returns the load in percent of the loop that sent a reply. */
   int getLoad() {
+    return header.load();
+  }
+
+  /** Tells a resend of a call from a copy of an earlier send. */
+  int getSendNumber() {
     return header.load();
   }
 

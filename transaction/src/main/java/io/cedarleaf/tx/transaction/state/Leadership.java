@@ -106,7 +106,21 @@ public final class Leadership {
    * stale, so its caller must get the answer from the successor.
    */
   public void sendRefusal(Responder responder, RefusalCode code, String message) {
+    responder.fenceCall();
     confirmLeadership(() -> responder.sendResponse(Messages.createRefusal(code, message)));
+  }
+
+  /**
+   * Returns whether a copy of this send may have been refused or redirected. Must precede the start
+   * of a commit or staging. A caller that still waits then continues under a new call ID.
+   */
+  public boolean redirectIfFenced(Responder responder) {
+    if (!responder.isFenced()) {
+      return false;
+    }
+    // The confirmation keeps the redirect behind the refusal.
+    confirmLeadership(() -> responder.sendNotLeader(-1));
+    return true;
   }
 
   /**

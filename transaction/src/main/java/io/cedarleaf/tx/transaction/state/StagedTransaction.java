@@ -95,6 +95,12 @@ public final class StagedTransaction {
     return step != null && step.getStepIndex() == stepIndex ? step : null;
   }
 
+  /** For a shard's list of staged intents, which may have several at one index. */
+  public boolean hasIntent(int stepIndex, ByteString digest) {
+    return sortSteps()
+        .contains(StagedStep.newBuilder().setStepIndex(stepIndex).setDigest(digest).build());
+  }
+
   int getStepCount() {
     return stepCount;
   }

@@ -41,6 +41,12 @@ public final class Intent extends Claim implements Proposer {
   /** The home was asked to send the outcome at once. */
   boolean reportedContended;
 
+  /** The last value of the {@link Settler}'s sequence at which the attempt had not committed. */
+  public long uncommittedSequence;
+
+  /** A failed validation waits to learn whether the attempt has committed. */
+  boolean blocksConflict;
+
   boolean blocksWriter;
   boolean blocksOlderWriter;
 

@@ -16,6 +16,9 @@ public final class RangeCheck {
   public final long snapshot;
   private @Nullable Conflict conflict;
 
+  /** The key of the first conflict, once the validation has retained it to report its version. */
+  public @Nullable KeyState conflictKey;
+
   public RangeCheck(EncodedKey range, long snapshot) {
     this.range = range.copy();
     this.snapshot = snapshot;

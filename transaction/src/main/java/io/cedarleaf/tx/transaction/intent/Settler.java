@@ -43,6 +43,7 @@ public final class Settler {
     // The request. A reply may answer any of its sends, so these stay the same for all.
     final List<Intent> askedIntents = new ArrayList<>();
     long readTimestamp;
+    long requestSequence;
 
     HomeQueue(int home) {
       this.home = home;
@@ -91,7 +92,7 @@ public final class Settler {
         dueQueues.add(this);
       }
       for (Intent intent : askedIntents) {
-        applyResult(intent, results.next().commitTimestamp(), readTimestamp);
+        applyResult(intent, results.next().commitTimestamp(), readTimestamp, requestSequence);
       }
       askedIntents.clear();
     }
@@ -124,6 +125,8 @@ public final class Settler {
   /** The moving average of the age at which contended intents get their resolution. */
   private long meanResolutionNanos;
 
+  private long sequence;
+
   public Settler(Leadership leadership, ClaimTable claims) {
     this.leadership = leadership;
     this.claims = claims;
@@ -143,6 +146,24 @@ public final class Settler {
     intent.blocksWriter = true;
     intent.blocksOlderWriter |= writerIsOlder;
     settleUrgently(intent);
+  }
+
+  /** Orders the starts of validations, the first reports of intents, and the requests to homes. */
+  public long allocateSequence() {
+    return ++sequence;
+  }
+
+  /**
+   * Returns whether intent may have been acknowledged before startSequence. If so, asks its home,
+   * and resumes the intent's waiters with the answer.
+   */
+  public boolean settleForConflict(Intent intent, long startSequence) {
+    if (intent.isHomeIntent || intent.unreported || intent.uncommittedSequence > startSequence) {
+      return false;
+    }
+    intent.blocksConflict = true;
+    settleUrgently(intent);
+    return true;
   }
 
   private void settleUrgently(Intent intent) {
@@ -205,6 +226,7 @@ public final class Settler {
 
   private void startRequest(HomeQueue queue) {
     queue.readTimestamp = 0;
+    queue.requestSequence = allocateSequence();
     while (!queue.waitingIntents.isEmpty() && queue.askedIntents.size() < MAX_QUERY_COUNT) {
       Intent intent = queue.waitingIntents.remove();
       if (!intent.isReleased() && !intent.resolving) {
@@ -218,7 +240,7 @@ public final class Settler {
     }
   }
 
-  private void applyResult(Intent intent, long commitTimestamp, long pushedTimestamp) {
+  private void applyResult(Intent intent, long commitTimestamp, long pushedTimestamp, long requestSequence) {
     intent.settling = false;
     if (intent.isReleased() || intent.resolving) {
       return;
@@ -230,6 +252,11 @@ public final class Settler {
       // that a newer leader of this shard has committed, and then the entry is never applied.
       proposeResolution(intent, commitTimestamp, /* isFinal= */ commitTimestamp != 0);
       return;
+    }
+    intent.uncommittedSequence = requestSequence;
+    if (intent.blocksConflict) {
+      intent.blocksConflict = false;
+      intent.resumeWaiters(leadership.context);
     }
     if (pushedTimestamp > intent.pushedTimestamp) {
       leadership.context.countEvent(Event.SETTLED_PUSHED);
@@ -287,7 +314,7 @@ public final class Settler {
       intent.resolving = true;
       intent.resolvedTimestamp = commitTimestamp;
     }
-    if (intent.blocksWriter || intent.readTimestamp > intent.pushedTimestamp) {
+    if (intent.blocksWriter || intent.blocksConflict || intent.readTimestamp > intent.pushedTimestamp) {
       leadership.proposals.flush();
     }
   }

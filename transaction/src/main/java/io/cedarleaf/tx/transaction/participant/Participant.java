@@ -187,6 +187,9 @@ public final class Participant {
   private long reportMinTimestamp(Intent intent) {
     // A recent floor spares older reads from waiting for the intent.
     leadership.raiseFloor(leadership.ticks.getNewestTick());
+    if (intent.unreported) {
+      intent.uncommittedSequence = validator.settler.allocateSequence();
+    }
     return intent.recordReport(leadership.getFloor());
   }
 

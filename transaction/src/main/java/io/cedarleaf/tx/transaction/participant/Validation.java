@@ -83,6 +83,7 @@ public final class Validation implements Waiter {
 
   private final List<Claim> blockers;
   private long deadlineNanos;
+  private long startSequence;
   private int pendingLoadCount;
   private boolean finished;
 
@@ -112,6 +113,7 @@ public final class Validation implements Waiter {
     request.assign(nextRequest);
     listener = nextListener;
     deadlineNanos = leadership.context.getDeadlineNanos(request.timeoutMillis);
+    startSequence = validator.settler.allocateSequence();
     finished = false;
     keyCount = 0;
     rangeChecks = List.of();
@@ -365,21 +367,53 @@ public final class Validation implements Waiter {
     youngest.addWaiter(this);
   }
 
+  /** Returns whether it waits for an intent on key that a client may know to be committed. */
+  private boolean waitForCurrentVersion(KeyState key) {
+    Intent awaited = null;
+    for (KeyUse use : key.getUses()) {
+      if (use.access != Access.CHECK
+          && use.claim instanceof Intent intent
+          && validator.settler.settleForConflict(intent, startSequence)) {
+        awaited = intent;
+      }
+    }
+    if (awaited != null) {
+      awaited.addWaiter(this);
+    }
+    return awaited != null;
+  }
+
+  /** Returns true if a condition has failed, also if its report has to wait. */
   private boolean failOnConflicts(boolean settled) {
     List<Conflict> conflicts = validator.scratch.conflicts;
     KeyState contendedKey = null;
+    boolean waits = false;
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);
       Conflict conflict = steps.findConflict(settled);
-      if (conflict != null) {
+      if (conflict != null && conflicts.size() < MAX_REPORTED_CONFLICTS) {
         conflicts.add(conflict);
+        waits = waits || waitForCurrentVersion(steps.key);
         contendedKey = contendedKey == null ? steps.key : contendedKey;
       }
     }
     for (RangeCheck check : rangeChecks) {
-      if (check.getConflict() != null) {
-        conflicts.add(check.getConflict());
+      Conflict found = check.getConflict();
+      if (found != null && conflicts.size() < MAX_REPORTED_CONFLICTS) {
+        if (check.conflictKey == null) {
+          check.conflictKey = loadKey(validator.keys.getKey(EncodedKey.encodeKey(found.getKey()))).key;
+        }
+        KeyState key = check.conflictKey;
+        conflicts.add(
+            Messages.createConflict(
+                key.key.decodeKey(), found.getExpectedVersion(), key.kind, key.version));
+        waits = waits || !key.loaded || waitForCurrentVersion(key);
       }
+    }
+    if (waits) {
+      conflicts.clear();
+      releaseClaim();
+      return true;
     }
     if (conflicts.isEmpty()) {
       return false;
@@ -394,7 +428,7 @@ public final class Validation implements Waiter {
     }
     Outcome abort =
         Messages.createAbort(AbortReason.ABORT_REASON_CONFLICT)
-            .addAllConflicts(Iterables.limit(conflicts, MAX_REPORTED_CONFLICTS))
+            .addAllConflicts(conflicts)
             .setPriority(request.priority)
             // Reruns that conflict on a key are queued here, so they need no backoff.
             .setRetryAfterMicros(contendedKey == null ? 0 : 1)

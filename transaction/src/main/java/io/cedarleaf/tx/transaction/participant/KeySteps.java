@@ -86,7 +86,7 @@ final class KeySteps {
       boolean fails =
           switch (step.getConditionKind()) {
             case TIMESTAMP ->
-                key.version > expected || (settled && (absent || key.version != expected));
+                key.version > expected || (settled && key.version != expected);
             case ABSENT_SINCE -> key.version > expected || (settled && !absent);
             case ABSENT -> settled && !absent;
             case ANY, KIND_NOT_SET -> false;

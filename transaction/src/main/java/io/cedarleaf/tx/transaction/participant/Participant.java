@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -241,6 +242,14 @@ public final class Participant {
       leadership.sendRefusal(
           responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
       return;
+    }
+    for (Stage stage : stages) {
+      long stepSnapshot = stage.getConditionSnapshot();
+      if (stepSnapshot != Steps.NO_SNAPSHOT && leadership.isForeignSnapshot(stepSnapshot)) {
+        leadership.sendRefusal(
+            responder, RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(stepSnapshot));
+        return;
+      }
     }
     TransactionId id = stages.getFirst().getId();
     long snapshot = stages.stream().mapToLong(Stage::getConditionSnapshot).min().orElseThrow();

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import io.cedarleaf.tx.api.Steps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -78,7 +79,7 @@ public final class Validation implements Waiter {
 
   private @Nullable RangeIndex<RangeCheck> rangeIndex;
 
-  /** The snapshot of a check_range step that another cluster has issued, or 0. */
+  /** The snapshot of a condition that another cluster has issued, or 0. */
   private long foreignSnapshot;
 
   private final List<Claim> blockers;
@@ -188,6 +189,13 @@ public final class Validation implements Waiter {
   private void loadKeys() {
     List<RangeCheck> checks = null;
     for (StepReader step = readSteps(); step.next(); ) {
+      // Staging has checked its step, or preceded the release that gave ticks their residue.
+      long snapshot = step.getConditionSnapshot();
+      if (snapshot != Steps.NO_SNAPSHOT
+          && leadership.isForeignSnapshot(snapshot)
+          && !leadership.hasStagedIntent(request.idHigh, request.idLow, step)) {
+        foreignSnapshot = snapshot;
+      }
       if (step.getOperation() == Operation.CHECK_RANGE) {
         checks = checks == null ? new ArrayList<>() : checks;
         checks.add(new RangeCheck(step.getKey(), step.getConditionSnapshot()));
@@ -223,10 +231,6 @@ public final class Validation implements Waiter {
   }
 
   private void loadRanges(List<RangeCheck> checks) {
-    for (RangeCheck check : checks) {
-      foreignSnapshot =
-          leadership.isForeignSnapshot(check.snapshot) ? check.snapshot : foreignSnapshot;
-    }
     rangeIndex = RangeCheck.createIndex(checks);
     validator.claims.getRangeChecks().add(rangeIndex);
     rangeChecks = rangeIndex.listValues();

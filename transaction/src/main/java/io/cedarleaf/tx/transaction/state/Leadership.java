@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.state;
 
+import io.cedarleaf.tx.transaction.runtime.StepReader;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -151,6 +152,13 @@ public final class Leadership {
               stored.forEach(step -> stepsByIndex.put(step.getStepIndex(), step.getStep()));
               callback.accept(stepsByIndex);
             }));
+  }
+
+  /** Returns whether this shard has a staged intent of the transaction that equals step. */
+  public boolean hasStagedIntent(long idHigh, long idLow, StepReader step) {
+    StagedTransaction staged = state.stagedIntents.get(idHigh, idLow);
+    return staged != null
+        && staged.hasIntent(step.getStepIndex(), context.digester.computeDigest(step));
   }
 
   public Outcome createExpiryAbort(long snapshot) {

@@ -1,0 +1,15 @@
+# W33: a restored cluster accepted foreign snapshots
+
+**Found by** an independent tester of the operator's tools, a model; the third clusters by an earlier review.
+
+**How it showed.** A put with an `absent@SNAPSHOT` token from the source, which had kept running, committed on the restored cluster, on a key that was written and deleted there. Also, `check_range` accepted the snapshots of 1 in 16 other clusters, of a source before 0.3.0 at that rate, and of any cluster if its own was never restored.
+
+**Cause.** Only range checks and reads compared a snapshot's residue with the cluster's.
+
+**Fix.** Every condition with a snapshot is compared, and staging refuses a foreign one.
+
+The other variants stay open, for callers that omit the header `cedartx-cluster-id`; the clients send it. Two histories give the same request, byte for byte: (1) the caller read snapshot S here; (2) it read S on another cluster whose ticks have this cluster's residue. The first must commit. Only a longer token or a required header would separate them, and either breaks every working HTTP program. The ticks of a source before 0.3.0 have every residue, so they are the same case. A cluster that was never restored could apply the residue test too, and catch 15 in 16. That was not done: it would expire the live snapshots of a cluster that is upgraded from 0.1.0 or 0.2.0, and still leave the case above.
+
+**Tests.** `RestoreTest#sourceSnapshotPassesNoAbsenceConditionAndIsNotStaged` failed before the fix. `#snapshotOfThirdClusterWithEqualResiduePassesNoCondition` is the expected failure.
+
+**Cost.** None.

@@ -1,5 +1,9 @@
 package io.cedarleaf.tx.transaction;
 
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.Steps;
 import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.check;
 import static io.cedarleaf.tx.api.Steps.delete;
@@ -208,6 +212,18 @@ class StagingTest extends Scenario {
             submit(cluster.addStaleGateway(), Request.newBuilder().setStage(otherStep))
                 .awaitCommit())
         .isEqualTo(timestamp);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOME, PARTICIPANT})
+  void stagedPutCommitsInlineBelowTheDiskReserve(int fullShard) {
+    Step write = Steps.put(KEY, NEW, Versions.ANY);
+    stage(0, write);
+    cluster.getGroup(fullShard).getLeader().diskShortage =
+        new DiskShortage(0, /* isExhausted= */ false);
+
+    startCommit(id, write, write).awaitRefusal(RefusalCode.DISK_FULL);
+    startCommit(id, write).awaitCommit();
   }
 
   @Test

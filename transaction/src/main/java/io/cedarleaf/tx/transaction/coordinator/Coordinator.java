@@ -142,12 +142,12 @@ public final class Coordinator {
       return false;
     }
     try {
+      StagedTransaction open = records.findOpenRecord(status);
       DiskShortage shortage = leadership.log.getDiskShortage();
-      if (shortage != null && !shortage.permitsCommit(readSteps(request.commit))) {
+      if (shortage != null && !shortage.permitsCommit(readSteps(request.commit), step -> open != null && open.findStep(step.getStepIndex()) != null)) {
         throw new InvalidRequestException(
             RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
       }
-      StagedTransaction open = records.findOpenRecord(status);
       StepGroups steps = groupSteps(request, open);
       if (open != null) {
         stagedValueCharges.chargeCommit(status, open.getSizeBytes());

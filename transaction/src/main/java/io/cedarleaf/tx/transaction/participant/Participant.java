@@ -142,7 +142,7 @@ public final class Participant {
       DiskShortage shortage = leadership.log.getDiskShortage();
       if (shortage != null
           && !shortage.permitsSteps(
-              new StepReader().wrap(request.steps, request.stepsOffset, request.stepsLength))) {
+              new StepReader().wrap(request.steps, request.stepsOffset, request.stepsLength), step -> leadership.hasStagedIntent(request.idHigh, request.idLow, step))) {
         leadership.sendRefusal(
             responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
         return;

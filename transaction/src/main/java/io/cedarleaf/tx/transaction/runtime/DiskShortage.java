@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import java.util.function.Predicate;
 import io.cedarleaf.tx.api.proto.Operation;
 
 /**
@@ -9,28 +10,35 @@ import io.cedarleaf.tx.api.proto.Operation;
  */
 public record DiskShortage(int nodeId, boolean isExhausted) {
   /** Adds may accompany deletes, as when the deletion of a note lowers a counter. */
-  public boolean permitsCommit(StepReader steps) {
+  public boolean permitsCommit(StepReader steps, Predicate<StepReader> isStaged) {
     boolean hasAdd = false;
     boolean hasDelete = false;
     while (steps.next()) {
-      if (!permitsStep(steps.getOperation())) {
+      Operation operation = getOperation(steps, isStaged);
+      if (!permitsStep(operation)) {
         return false;
       }
-      hasAdd |= steps.getOperation() == Operation.ADD;
-      hasDelete |=
-          steps.getOperation() == Operation.DELETE || steps.getOperation() == Operation.STAGED;
+      hasAdd |= operation == Operation.ADD;
+      hasDelete |= operation == Operation.DELETE || operation == Operation.STAGED;
     }
     return hasDelete || !hasAdd;
   }
 
   /** For a participant, which sees only a part of the transaction. */
-  public boolean permitsSteps(StepReader steps) {
+  public boolean permitsSteps(StepReader steps, Predicate<StepReader> isStaged) {
     while (steps.next()) {
-      if (!permitsStep(steps.getOperation())) {
+      if (!permitsStep(getOperation(steps, isStaged))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** A commit may list a staged step inline, which equals listing its digest. */
+  private static Operation getOperation(StepReader step, Predicate<StepReader> isStaged) {
+    return step.getOperation() == Operation.STAGED || isStaged.test(step)
+        ? Operation.STAGED
+        : step.getOperation();
   }
 
   /** A step that is staged already may commit. */

@@ -1,5 +1,8 @@
 package io.cedarleaf.tx.transaction.read;
 
+import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
+import io.cedarleaf.tx.transaction.intent.Intent;
+import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
@@ -50,6 +53,30 @@ final class KeyRead extends SnapshotRead {
   @Override
   long getMinSnapshot() {
     return getCursorSnapshot(read.cursor);
+  }
+
+  /**
+   * While a key has a write intent, no put, delete or fold of it is at or above the intent's
+   * minimum timestamp. So nothing replaces the rows that a read from just below that on needs.
+   */
+  @Override
+  boolean isRetainedByIntents() {
+    if (!read.allowStale) {
+      return false;
+    }
+    for (KeyListReader keys = listKeys(); keys.next(); ) {
+      KeyState state = reader.validator.keys.findKey(keys.getKey());
+      if (state == null || state.getUses().stream().noneMatch(this::retainsSnapshot)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean retainsSnapshot(KeyUse use) {
+    return use.access != Access.CHECK
+        && use.claim instanceof Intent intent
+        && intent.minCommitTimestamp - 1 <= getSnapshot();
   }
 
   @Override

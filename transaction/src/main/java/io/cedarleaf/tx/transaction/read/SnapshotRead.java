@@ -54,6 +54,11 @@ abstract class SnapshotRead implements TickWaiter {
     return 0;
   }
 
+  /** Returns whether intents have kept garbage collection from the records at the snapshot. */
+  boolean isRetainedByIntents() {
+    return false;
+  }
+
   /** Returns the snapshot of the page that cursor came with, or 0 for an empty cursor. */
   static long getCursorSnapshot(ByteString cursor) {
     return cursor.size() < Long.BYTES ? 0 : cursor.asReadOnlyByteBuffer().getLong();
@@ -213,7 +218,7 @@ abstract class SnapshotRead implements TickWaiter {
 
   /** Must be called after the records are read, since garbage collection may overtake a read. */
   private boolean refuseExpiredSnapshot() {
-    if (snapshot >= leadership.state.getHorizon() && !leadership.isForeignSnapshot(snapshot)) {
+    if ((snapshot >= leadership.state.getHorizon() || isRetainedByIntents()) && !leadership.isForeignSnapshot(snapshot)) {
       return false;
     }
     leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);

@@ -1,0 +1,99 @@
+package io.cedarleaf.tx.transaction;
+import io.cedarleaf.tx.testing.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Request;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.api.Versions.ofTimestamp;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.Steps.checkRange;
+import static io.cedarleaf.tx.api.Steps.check;
+import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.add;
+
+/** Reads with allow_stale while an intent's home is down for longer than a snapshot lasts. */
+class LongOutageReadTest extends Scenario {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsCounterBelowIntent(boolean changesLeader) {
+    for (int count = 0; count < 20; count++) {
+      commit(PARTICIPANT, add(KEY, 1));
+    }
+    strandIntent(add(KEY, 1_000));
+    for (int count = 0; count < 30; count++) {
+      commit(PARTICIPANT, add(KEY, 100));
+      cluster.advanceMillis(1_000);
+    }
+    if (changesLeader) {
+      participant.replaceLeader();
+    }
+
+    assertThat(startStaleRead(KEY).awaitRecord().getCounter()).isEqualTo(20);
+  }
+
+  @Test
+  void readsValueBelowIntent() {
+    commit(PARTICIPANT, put(KEY, NEW, ANY));
+    commit(PARTICIPANT, put(KEY, OLD, ANY));
+    strandIntent(put(KEY, NEW, ANY));
+    cluster.advanceMillis(30_000);
+    participant.getLeader().store.invalidateHeads();
+
+    assertThat(startStaleRead(KEY).awaitRecord().getValue()).isEqualTo(OLD);
+  }
+
+  @Test
+  void readsNoCollectedVersionOfAnotherKey() {
+    Key neighbor = createKey(PARTICIPANT, "neighbor");
+    commit(PARTICIPANT, put(neighbor, OLD, ANY));
+    strandIntent(add(KEY, 1));
+    commit(PARTICIPANT, put(neighbor, NEW, ANY));
+    cluster.advanceMillis(60_000);
+
+    Response response = startStaleRead(KEY, neighbor).awaitResponse();
+
+    if (response.hasReadResult()) {
+      assertThat(response.getReadResult().getRecords(1).getValue()).isEqualTo(OLD);
+    }
+    KnownBug.expectFailure(
+        "H6",
+        "SNAPSHOT_EXPIRED",
+        () -> assertThat(response.hasReadResult()).as("%s", response).isTrue());
+  }
+
+  private void strandIntent(Step step) {
+    home.holdCommits();
+    startCommit(id, step);
+    network.hold(TestNetwork.isTo(home.getLeader()));
+    assertThat(participant.getLeader().getStatus().getValidatedIntentCount()).isOne();
+  }
+
+  private PendingResponse startStaleRead(Key... keys) {
+    Request.Builder request = createRead(0, keys);
+    request.getReadBuilder().setAllowStale(true);
+    return submit(request);
+  }
+}

@@ -203,6 +203,7 @@
     <set name="SettleFlags" encodingType="uint8">
       <choice name="blocksWriter">0</choice>
       <choice name="blocksOlderWriter" description="A validation of an older transaction waits for the intent.">1</choice>
+      <choice name="blocksReader">2</choice>
     </set>
   </types>
 

@@ -36,6 +36,8 @@ final class TestReplica implements ReplicatedLog {
   final ReplicaStore store;
   private final List<Runnable> heldLoads = new ArrayList<>();
   private String heldLoadMethod = "";
+  private String delayedLoadMethod = "";
+  private long loadDelayMillis;
   private boolean proposalRequested;
 
   TestReplica(TestNode node, int group, List<Integer> voterIds) {
@@ -52,6 +54,20 @@ final class TestReplica implements ReplicatedLog {
    */
   void holdLoads(String methodName) {
     heldLoadMethod = methodName;
+  }
+
+  /** Loads of this ShardStore method read at once, and report delayMillis later. */
+  void delayLoads(String methodName, long delayMillis) {
+    delayedLoadMethod = methodName;
+    loadDelayMillis = delayMillis;
+  }
+
+  private void runAt(long dueNanos, Runnable task) {
+    if (node.getNowNanos() >= dueNanos) {
+      task.run();
+    } else {
+      node.schedule(0, () -> runAt(dueNanos, task));
+    }
   }
 
   void releaseLoads() {
@@ -104,6 +120,12 @@ final class TestReplica implements ReplicatedLog {
                 var callback = (Consumer<Object>) arguments[arguments.length - 1];
                 Consumer<Object> holder = result -> heldLoads.add(() -> callback.accept(result));
                 arguments[arguments.length - 1] = holder;
+              }
+              if (method.getName().equals(delayedLoadMethod)) {
+                var callback = (Consumer<Object>) arguments[arguments.length - 1];
+                long dueNanos = node.getNowNanos() + loadDelayMillis * 1_000_000;
+                Consumer<Object> delayer = result -> runAt(dueNanos, () -> callback.accept(result));
+                arguments[arguments.length - 1] = delayer;
               }
               return method.invoke(store, arguments);
             });

@@ -151,6 +151,10 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
 
   private int attemptCount;
   private long attemptStartNanos;
+
+  /** The longest time from the start of one attempt to the start of the next. */
+  private long maxAttemptNanos;
+
   private long stageStartNanos;
   private long attemptSequence;
   private int pendingReplyCount;
@@ -267,7 +271,9 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private void startAttempt() {
     leadership.context.countEvent(Event.ATTEMPT_STARTED);
     state = State.WAITING;
-    attemptCount++;
+    if (attemptCount++ > 0) {
+      maxAttemptNanos = Math.max(maxAttemptNanos, leadership.context.getNowNanos() - attemptStartNanos);
+    }
     attemptStartNanos = leadership.context.getNowNanos();
     stageStartNanos = attemptStartNanos;
     attemptSequence = shared.allocateAttemptSequence();
@@ -446,9 +452,11 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
 
   /** Ends the queried attempt if it blocks an older writer, or has blocked anyone for too long. */
   void endAttemptIfBlocking(QueriesDecoder query) {
+    if (!query.flags().blocksWriter() && !query.flags().blocksReader()) {
+      return;
+    }
     long graceNanos =
-        ATTEMPT_GRACE_NANOS
-            * attemptCount
+        Math.max(ATTEMPT_GRACE_NANOS * attemptCount, 2 * maxAttemptNanos)
             * (query.flags().blocksWriter() ? 1 : READER_GRACE_FACTOR);
     if (!isAttemptLive(query)
         || !(query.flags().blocksOlderWriter()

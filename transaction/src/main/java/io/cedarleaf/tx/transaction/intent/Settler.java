@@ -77,6 +77,7 @@ public final class Settler {
         queries
             .flags()
             .clear()
+            .blocksReader(intent.readTimestamp != 0)
             .blocksWriter(intent.blocksWriter)
             .blocksOlderWriter(intent.blocksOlderWriter);
       }

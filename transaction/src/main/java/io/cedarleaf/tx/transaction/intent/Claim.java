@@ -24,6 +24,9 @@ public class Claim {
     /** The amount that an intent adds to a counter. */
     final long delta;
 
+    /** The use of a waiting write without a condition passes the reservations after this one. */
+    public long lastReservationNumber = Long.MAX_VALUE;
+
     int index;
 
     /** The claim's next use. */

@@ -91,8 +91,10 @@ public final class ClaimTable {
     return rangeChecks;
   }
 
-  public void addKeyUse(Claim claim, KeyState key, Access access) {
-    addKeyUse(new KeyUse(claim, key, access, null, 0));
+  public KeyUse addKeyUse(Claim claim, KeyState key, Access access) {
+    var use = new KeyUse(claim, key, access, null, 0);
+    addKeyUse(use);
+    return use;
   }
 
   private void addKeyUse(KeyUse use) {

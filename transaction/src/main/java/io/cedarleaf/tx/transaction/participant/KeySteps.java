@@ -52,7 +52,7 @@ final class KeySteps {
     Access stepAccess = Access.of(step.getOperation());
     access = stepCount == 0 || access == stepAccess ? stepAccess : Access.EXCLUSIVE;
     deltaSum += step.getDelta();
-    hasCondition |= step.getConditionKind() != Version.KindCase.KIND_NOT_SET;
+    hasCondition |= step.getConditionKind() != Version.KindCase.KIND_NOT_SET && step.getConditionKind() != Version.KindCase.ANY;
     oldestSnapshot = Math.min(oldestSnapshot, step.getConditionSnapshot());
     stepOffsets = Ints.ensureCapacity(stepOffsets, stepCount + 1, stepCount);
     stepOffsets[stepCount++] = step.getOffset() - request.stepsOffset;
@@ -63,6 +63,11 @@ final class KeySteps {
     StepReader step = validator.scratch.stepReader;
     step.wrap(request.steps, request.stepsOffset + offset, request.stepsLength - offset).next();
     return step;
+  }
+
+  /** Returns whether another write of the key can make these steps conflict. */
+  boolean hasCondition() {
+    return hasCondition;
   }
 
   Access getAccess() {

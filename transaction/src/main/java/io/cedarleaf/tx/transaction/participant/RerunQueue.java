@@ -1,5 +1,9 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.Objects.requireNonNull;
+import java.util.SequencedMap;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -32,6 +36,11 @@ public final class RerunQueue {
   /** How long younger writers wait for a rerun that may never come. */
   private static final long RESERVATION_MILLIS = 50;
 
+  /** The longest reservation of a value, for a client that has shown that it needs that time. */
+  private static final long MAX_RESERVATION_MILLIS = 2_000;
+
+  private static final int MAX_MISSED_TURN_COUNT = 2_048;
+
   private static final long MAX_WAIT_MILLIS = 2_000;
 
   /**
@@ -51,13 +60,28 @@ public final class RerunQueue {
   /** Sorts after every ID, so that a reservation does not hold back its own priority. */
   private static final long RESERVATION_ID_HALF = Long.MAX_VALUE;
 
-  private record Rerun(long priority, long deadlineNanos, Runnable reportConflict) {}
+  private record Rerun(long priority, long deadlineNanos, long reservationMillis, Runnable reportConflict) {}
+
+  /** Holds back the younger writers of a key during one rerun's turn. */
+  static final class Reservation extends Claim {
+    final long number;
+
+    private Reservation(long priority, long number) {
+      super(RESERVATION_ID_HALF, RESERVATION_ID_HALF, priority);
+      this.number = number;
+    }
+  }
 
   private final class KeyQueue implements Waiter {
     final KeyState key;
     final PriorityQueue<Rerun> reruns =
         new PriorityQueue<>(Comparator.comparingLong(Rerun::priority));
-    @Nullable Claim reservation;
+    @Nullable Reservation reservation;
+
+    /** The holder of reservation, until it is told of its conflict. */
+    @Nullable Rerun unreportedRerun;
+
+    long reportNanos;
     long reservationDeadlineNanos;
     boolean waiting;
 
@@ -81,7 +105,11 @@ public final class RerunQueue {
     @Override
     public void resume() {
       waiting = false;
-      reserveNext();
+      if (unreportedRerun == null) {
+        reserveNext();
+      } else {
+        reportAfterWrites();
+      }
     }
 
     void reserveNext() {
@@ -110,14 +138,52 @@ public final class RerunQueue {
       meanTurnNanos += (turnNanos - meanTurnNanos) / MEAN_SAMPLE_COUNT;
       turnStartNanos = nowNanos;
       Rerun rerun = reruns.remove();
-      reservation = new Claim(RESERVATION_ID_HALF, RESERVATION_ID_HALF, rerun.priority());
+      reservation = new Reservation(rerun.priority(), ++reservationCount);
       claims.addKeyUse(reservation, key, Access.EXCLUSIVE);
-      reservationDeadlineNanos = leadership.context.getDeadlineNanos(RESERVATION_MILLIS);
+      reservationDeadlineNanos = leadership.context.getDeadlineNanos(rerun.reservationMillis());
       leadership.context.countEvent(Event.RERUN_RESERVED);
-      rerun.reportConflict().run();
+      unreportedRerun = rerun;
+      reportAfterWrites();
+    }
+
+    /** The writes that pass the reservation would invalidate a read that the rerun made now. */
+    void reportAfterWrites() {
+      for (KeyUse use : key.getUses()) {
+        if (use.lastReservationNumber < requireNonNull(reservation).number
+            || (use.access != Access.CHECK
+                && use.claim instanceof Intent intent
+                && !intent.isHomeIntent)) {
+          use.claim.addWaiter(this);
+          return;
+        }
+      }
+      reportConflict();
+    }
+
+    void reportConflict() {
+      Rerun rerun = requireNonNull(unreportedRerun);
+      unreportedRerun = null;
+      reportNanos = leadership.context.getNowNanos();
+      reservationDeadlineNanos = leadership.context.getDeadlineNanos(rerun.reservationMillis());
+      leadership.context.deferTask(rerun.reportConflict());
+    }
+
+    void expireReservation(Reservation expired) {
+      if (unreportedRerun != null) {
+        reportConflict();
+        return;
+      }
+      missedTurnNanosByPriority.putLast(expired.priority, reportNanos);
+      if (missedTurnNanosByPriority.size() > MAX_MISSED_TURN_COUNT) {
+        missedTurnNanosByPriority.pollFirstEntry();
+      }
+      endReservation(expired);
     }
 
     void endReservation(Claim ended) {
+      if (unreportedRerun != null) {
+        reportConflict();
+      }
       reservation = null;
       // First, so that the writers that ended holds back wake up behind the next reservation.
       leadership.context.deferTask(this::reserveNext);
@@ -129,6 +195,11 @@ public final class RerunQueue {
   private final KeyCache keys;
   private final ClaimTable claims;
   private final Map<KeyState, KeyQueue> queues = new LinkedHashMap<>();
+
+  /** For each rerun whose reservation ended before its next try, when it was told to try. */
+  private final SequencedMap<Long, Long> missedTurnNanosByPriority = new LinkedHashMap<>();
+
+  private long reservationCount;
 
   RerunQueue(Leadership leadership, KeyCache keys, ClaimTable claims) {
     this.leadership = leadership;
@@ -146,8 +217,29 @@ public final class RerunQueue {
         new Rerun(
             request.priority,
             leadership.context.getDeadlineNanos(getWaitMillis(request)),
+            computeReservationMillis(key, request.priority),
             reportConflict));
     leadership.context.deferTask(queue::reserveNext);
+  }
+
+  /**
+   * Gives a client that missed its last turn twice the time that it took. The adds and appends of a
+   * counter or log must not wait for slow clients, and nobody for one that would miss any turn.
+   */
+  private long computeReservationMillis(KeyState key, long priority) {
+    Long reportNanos = missedTurnNanosByPriority.remove(priority);
+    if (reportNanos == null || key.kind == RecordKind.COUNTER || key.kind == RecordKind.LOG) {
+      return RESERVATION_MILLIS;
+    }
+    long delayMillis = NANOSECONDS.toMillis(leadership.context.getNowNanos() - reportNanos);
+    return delayMillis > MAX_RESERVATION_MILLIS
+        ? RESERVATION_MILLIS
+        : Math.clamp(2 * delayMillis, RESERVATION_MILLIS, MAX_RESERVATION_MILLIS);
+  }
+
+  /** Returns the number of the newest reservation on this shard. */
+  long getReservationCount() {
+    return reservationCount;
   }
 
   /** Returns the answer to request's conflict on key if the queue has no room for its rerun. */
@@ -191,7 +283,7 @@ public final class RerunQueue {
     LoopContext context = leadership.context;
     for (KeyQueue queue : queues.values()) {
       if (queue.reservation != null && context.hasPassed(queue.reservationDeadlineNanos)) {
-        queue.endReservation(queue.reservation);
+        queue.expireReservation(queue.reservation);
       }
       for (Iterator<Rerun> iterator = queue.reruns.iterator(); iterator.hasNext(); ) {
         Rerun rerun = iterator.next();

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.participant;
 
+import io.cedarleaf.tx.transaction.participant.RerunQueue.Reservation;
 import io.cedarleaf.tx.api.Steps;
 import static java.util.Objects.requireNonNull;
 
@@ -85,6 +86,10 @@ public final class Validation implements Waiter {
   private final List<Claim> blockers;
   private long deadlineNanos;
   private long startSequence;
+
+  /** The newest reservation at the first wait. Later ones hold back no step without a condition. */
+  private long lastReservationNumber;
+
   private int pendingLoadCount;
   private boolean finished;
 
@@ -93,6 +98,9 @@ public final class Validation implements Waiter {
 
   /** Holds back younger transactions from the time of the first wait for another claim. */
   private @Nullable Claim claim;
+
+  /** A blocker that has reserved a key on which this transaction has a condition. */
+  private @Nullable Claim blockingReservation;
 
   Validation(Validator validator) {
     this.validator = validator;
@@ -115,6 +123,7 @@ public final class Validation implements Waiter {
     listener = nextListener;
     deadlineNanos = leadership.context.getDeadlineNanos(request.timeoutMillis);
     startSequence = validator.settler.allocateSequence();
+    lastReservationNumber = Long.MAX_VALUE;
     finished = false;
     keyCount = 0;
     rangeChecks = List.of();
@@ -293,9 +302,10 @@ public final class Validation implements Waiter {
 
   /** Collects the incompatible intents, and the incompatible claims of older transactions. */
   private void findBlockers() {
+    blockingReservation = null;
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);
-      addIncompatibleUses(steps.key, steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess());
+      addIncompatibleUses(steps.key, steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess(), steps.hasCondition());
     }
     if (validator.claims.hasRangeUses()) {
       var writtenKeys = new TreeSet<EncodedKey>();
@@ -308,17 +318,22 @@ public final class Validation implements Waiter {
     }
     if (rangeIndex != null) {
       for (KeyState key : validator.keys.findClaimedKeys(rangeIndex::containsKey)) {
-        addIncompatibleUses(key, Access.CHECK);
+        addIncompatibleUses(key, Access.CHECK, /* hasCondition= */ true);
       }
     }
   }
 
-  private void addIncompatibleUses(KeyState key, Access access) {
+  private void addIncompatibleUses(KeyState key, Access access, boolean hasCondition) {
     if (key.isCompatible(access)) {
       return;
     }
     for (KeyUse use : key.getUses()) {
-      if (!access.isCompatible(use.access)) {
+      if (use.claim instanceof Reservation reservation) {
+        if (!isOlderThan(reservation) && (hasCondition || reservation.number <= lastReservationNumber)) {
+          blockers.add(reservation);
+          blockingReservation = hasCondition ? reservation : blockingReservation;
+        }
+      } else if (!access.isCompatible(use.access)) {
         addBlocker(use.claim);
       }
     }
@@ -341,6 +356,13 @@ public final class Validation implements Waiter {
    */
   private void waitForBlockers() {
     leadership.context.countEvent(Event.VALIDATION_BLOCKED);
+    lastReservationNumber = Math.min(lastReservationNumber, validator.reruns.getReservationCount());
+    if (blockingReservation != null) {
+      // Any number of turns may follow, so no other writer may wait for this validation meanwhile.
+      releaseClaim();
+      blockingReservation.addWaiter(this);
+      return;
+    }
     for (Claim blocker : blockers) {
       if (blocker instanceof Intent intent && intent.isStuck(leadership.context)) {
         // Its home may be down for long, and adds to the key must continue meanwhile.
@@ -353,7 +375,10 @@ public final class Validation implements Waiter {
     if (claim == null) {
       var created = new Claim(request.idHigh, request.idLow, request.priority);
       for (KeySteps steps : keys.subList(0, keyCount)) {
-        validator.claims.addKeyUse(created, steps.key, steps.getAccess());
+        KeyUse use = validator.claims.addKeyUse(created, steps.key, steps.getAccess());
+        if (!steps.hasCondition()) {
+          use.lastReservationNumber = lastReservationNumber;
+        }
       }
       rangeChecks.forEach(check -> validator.claims.addRangeUse(created, check.range));
       claim = created;

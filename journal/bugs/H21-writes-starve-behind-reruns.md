@@ -1,0 +1,13 @@
+# H21: adds and blind writes starved behind the reruns of other clients
+
+**Found by** an independent tester of client histories, a model.
+
+**How it showed.** Beside 800 clients that updated one value, a put with `any` timed out in 5 of 5 tries. Beside 50 clients that checked a counter's version, 1,839 of 2,000 plain adds aborted with `UNAVAILABLE`.
+
+**Cause.** Each reservation was made before the writers that waited for the previous one resumed. A write without a condition never fails early, so it waited for the whole queue.
+
+**Fix.** Such a write passes every reservation that is made after it began to wait. So that it does not spoil each turn, the next rerun learns of its conflict only when those writes have committed, or after one reservation period. A write with a condition still waits for older reruns, since it would otherwise take their turns, but holds back nobody meanwhile.
+
+**Tests.** `RerunFairnessTest#blindWriteWaitsForOneTurnOnly` and `#addWaitsForOneTurnOnlyAlsoBehindWaitingCheck` failed before the fix.
+
+**Cost.** A turn starts later on a key that also takes writes without a condition.

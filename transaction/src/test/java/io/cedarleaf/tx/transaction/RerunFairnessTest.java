@@ -1,0 +1,135 @@
+package io.cedarleaf.tx.transaction;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import io.cedarleaf.tx.testing.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Request;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.api.Versions.ofTimestamp;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.Steps.checkRange;
+import static io.cedarleaf.tx.api.Steps.check;
+import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.add;
+
+/** Slow reruns get their turn, and writes without a condition do not wait for all turns. */
+class RerunFairnessTest extends Scenario {
+  private static final Version STALE = ofTimestamp(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {120, 1_500})
+  void slowClientUpdatesValueBesideFastOne(int delayMillis) {
+    assertThat(updateSlowly(delayMillis, /* isRivalBlind= */ false)).isTrue();
+  }
+
+  @Test
+  void slowClientUpdatesValueBesideBlindWrites() {
+    assertThat(updateSlowly(120, /* isRivalBlind= */ true)).isTrue();
+  }
+
+  @Test
+  void clientSlowerThanLongestReservationUpdatesValue() {
+    boolean hasCommitted = updateSlowly(2_500, /* isRivalBlind= */ false);
+
+    KnownBug.expectFailure(
+        "H8", "the slow client committed", () -> assertThat(hasCommitted).as("the slow client committed").isTrue());
+  }
+
+  @Test
+  void longReservationEndsIfItsClientStalls() {
+    commit(HOME, put(KEY, OLD, ABSENT));
+    startRerun(1, put(KEY, NEW, STALE)).awaitConflict();
+    cluster.advanceMillis(1_900);
+    startRerun(1, put(KEY, NEW, STALE)).awaitConflict();
+    PendingResponse younger = startCommit(HOME, put(KEY, NEW, ANY));
+
+    cluster.advanceMillis(2_020);
+
+    assertThat(younger.isDone()).isTrue();
+    younger.awaitCommit();
+  }
+
+  @Test
+  void blindWriteWaitsForOneTurnOnly() {
+    commit(HOME, put(KEY, OLD, ABSENT));
+    for (int priority = 1; priority <= 30; priority++) {
+      startRerun(priority, put(KEY, NEW, STALE));
+    }
+    PendingResponse write = startCommit(HOME, put(KEY, NEW, ANY));
+
+    cluster.advanceMillis(150);
+
+    assertThat(write.isDone()).isTrue();
+    write.awaitCommit();
+  }
+
+  @Test
+  void addWaitsForOneTurnOnlyAlsoBehindWaitingCheck() {
+    Version version = ofTimestamp(commit(HOME, add(KEY, 1)));
+    for (int priority = 1; priority <= 30; priority++) {
+      startRerun(priority, check(KEY, STALE), add(KEY, 1));
+    }
+    startRerun(31, check(KEY, version), add(KEY, 1));
+    PendingResponse write = startCommit(HOME, add(KEY, 1));
+
+    cluster.advanceMillis(150);
+
+    assertThat(write.isDone()).isTrue();
+    write.awaitCommit();
+  }
+
+  /** Returns whether a client with delayMillis between its read and commit succeeds in 6 tries. */
+  private boolean updateSlowly(int delayMillis, boolean isRivalBlind) {
+    commit(HOME, put(KEY, OLD, ABSENT));
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    PendingResponse rival = null;
+    long priority = 0;
+    for (int tryCount = 0; tryCount < 6; tryCount++) {
+      Version version = read(KEY).getVersion();
+      for (int millis = 0; millis < delayMillis; millis += 10) {
+        if (rival == null || rival.isDone()) {
+          Version expected =
+              isRivalBlind ? ANY : submit(gateway, createRead(0, KEY)).awaitRecord().getVersion();
+          rival = submit(gateway, createCommit(createId(HOME), put(KEY, OLD, expected)));
+        }
+        cluster.advanceMillis(10);
+      }
+      Outcome outcome = startRerun(priority, put(KEY, NEW, version)).awaitResponse().getOutcome();
+      if (outcome.getCommitTimestamp() != 0) {
+        return true;
+      }
+      assertThat(outcome.getReason()).isEqualTo(AbortReason.ABORT_REASON_CONFLICT);
+      priority = outcome.getPriority();
+    }
+    return false;
+  }
+
+  private PendingResponse startRerun(long priority, Step... steps) {
+    Request.Builder request = createCommit(createId(HOME), steps);
+    request.getCommitBuilder().setPriority(priority);
+    return submit(request);
+  }
+}

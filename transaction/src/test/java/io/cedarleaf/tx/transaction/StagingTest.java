@@ -1,9 +1,5 @@
 package io.cedarleaf.tx.transaction;
 
-import io.cedarleaf.tx.transaction.runtime.DiskShortage;
-import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.Versions;
-import io.cedarleaf.tx.api.Steps;
 import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.check;
 import static io.cedarleaf.tx.api.Steps.delete;
@@ -22,12 +18,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
 import java.util.Arrays;

@@ -272,7 +272,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     leadership.context.countEvent(Event.ATTEMPT_STARTED);
     state = State.WAITING;
     if (attemptCount++ > 0) {
-      maxAttemptNanos = Math.max(maxAttemptNanos, leadership.context.getNowNanos() - attemptStartNanos);
+      maxAttemptNanos =
+          Math.max(maxAttemptNanos, leadership.context.getNowNanos() - attemptStartNanos);
     }
     attemptStartNanos = leadership.context.getNowNanos();
     stageStartNanos = attemptStartNanos;

@@ -144,7 +144,10 @@ public final class Coordinator {
     try {
       StagedTransaction open = records.findOpenRecord(status);
       DiskShortage shortage = leadership.log.getDiskShortage();
-      if (shortage != null && !shortage.permitsCommit(readSteps(request.commit), step -> open != null && open.findStep(step.getStepIndex()) != null)) {
+      if (shortage != null
+          && !shortage.permitsCommit(
+              readSteps(request.commit),
+              step -> open != null && open.findStep(step.getStepIndex()) != null)) {
         throw new InvalidRequestException(
             RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
       }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
@@ -11,13 +12,16 @@ import io.cedarleaf.tx.transaction.state.Proposer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's {@link KeyState} objects for the keys in use. An evicted object serves another key.
  */
 public final class KeyCache {
+  private static final int MAX_UNSORTED_KEY_COUNT = 256;
+
   private final Leadership leadership;
   private final KeyStatePool pool;
   private final KeyTable activeKeys = new KeyTable();
@@ -27,6 +31,11 @@ public final class KeyCache {
 
   /** The counters that became unused since the last tick, and unused hot ones. */
   private final ArrayDeque<KeyState> releasedCounters = new ArrayDeque<>();
+
+  /**
+   * A copy of activeKeys. Exists only from a search of a range among many keys until few are left.
+   */
+  private @Nullable NavigableMap<EncodedKey, KeyState> sortedKeys;
 
   public KeyCache(Leadership leadership, KeyStatePool pool) {
     this.leadership = leadership;
@@ -38,16 +47,30 @@ public final class KeyCache {
     return activeKeys.findState(key, key.hashCode());
   }
 
-  /** Returns the keys that have a claim and satisfy filter, in one pass over all keys in use. */
-  public List<KeyState> findClaimedKeys(Predicate<EncodedKey> filter) {
+  /** Returns the keys in ranges that have a claim. The result is valid until a key is added. */
+  public Iterable<KeyState> findClaimedKeys(RangeIndex<?> ranges) {
+    if (sortedKeys == null && activeKeys.getSize() > MAX_UNSORTED_KEY_COUNT) {
+      var sorted = new TreeMap<EncodedKey, KeyState>();
+      activeKeys.forEachState(state -> sorted.put(state.key, state));
+      sortedKeys = sorted;
+    }
+    if (sortedKeys != null) {
+      return Iterables.filter(ranges.selectValues(sortedKeys), this::visitKey);
+    }
     List<KeyState> found = new ArrayList<>();
     activeKeys.forEachState(
         state -> {
-          if (state.getUseCount() > 0 && filter.test(state.key)) {
+          if (visitKey(state) && ranges.containsKey(state.key)) {
             found.add(state);
           }
         });
     return found;
+  }
+
+  /** Returns whether state has a claim. */
+  private boolean visitKey(KeyState state) {
+    leadership.context.countEvent(Event.RANGE_KEY_VISITED);
+    return state.getUseCount() > 0;
   }
 
   /** The caller must retain the result at once, or add a claim on it. */
@@ -65,6 +88,9 @@ public final class KeyCache {
       state.setHead(head);
     }
     activeKeys.addState(state);
+    if (sortedKeys != null) {
+      sortedKeys.put(state.key, state);
+    }
     return state;
   }
 
@@ -112,6 +138,11 @@ public final class KeyCache {
       proposeFold(state, new Total(state.version, state.getTotal()), 0);
     }
     activeKeys.removeState(state);
+    if (activeKeys.getSize() < MAX_UNSORTED_KEY_COUNT / 2) {
+      sortedKeys = null;
+    } else if (sortedKeys != null) {
+      sortedKeys.remove(state.key);
+    }
     pool.releaseState(state);
   }
 

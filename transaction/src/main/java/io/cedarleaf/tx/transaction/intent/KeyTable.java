@@ -16,6 +16,10 @@ final class KeyTable {
   private @Nullable KeyState[] buckets = new KeyState[MIN_BUCKET_COUNT];
   private int size;
 
+  int getSize() {
+    return size;
+  }
+
   /** hash must be the hashCode of key. */
   @Nullable KeyState findState(EncodedKey key, int hash) {
     KeyState state = buckets[getBucketIndex(hash)];

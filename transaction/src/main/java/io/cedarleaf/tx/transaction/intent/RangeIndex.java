@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.intent;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -7,6 +9,7 @@ import io.cedarleaf.tx.storage.EncodedKey;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.function.BiConsumer;
 
@@ -21,6 +24,14 @@ public final class RangeIndex<V> {
 
   public boolean containsKey(EncodedKey key) {
     return intervals.get(key) != null;
+  }
+
+  /** Returns a lazy view of the values in sortedMap whose keys are in a range. */
+  <T> Iterable<T> selectValues(NavigableMap<EncodedKey, T> sortedMap) {
+    return Iterables.concat(
+        Iterables.transform(
+            intervals.asMapOfRanges().keySet(),
+            interval -> Maps.subMap(sortedMap, interval).values()));
   }
 
   /** Returns the values that later ranges have not replaced everywhere, each once. */

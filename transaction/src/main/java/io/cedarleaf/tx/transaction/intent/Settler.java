@@ -241,7 +241,8 @@ public final class Settler {
     }
   }
 
-  private void applyResult(Intent intent, long commitTimestamp, long pushedTimestamp, long requestSequence) {
+  private void applyResult(
+      Intent intent, long commitTimestamp, long pushedTimestamp, long requestSequence) {
     intent.settling = false;
     if (intent.isReleased() || intent.resolving) {
       return;
@@ -315,7 +316,9 @@ public final class Settler {
       intent.resolving = true;
       intent.resolvedTimestamp = commitTimestamp;
     }
-    if (intent.blocksWriter || intent.blocksConflict || intent.readTimestamp > intent.pushedTimestamp) {
+    if (intent.blocksWriter
+        || intent.blocksConflict
+        || intent.readTimestamp > intent.pushedTimestamp) {
       leadership.proposals.flush();
     }
   }

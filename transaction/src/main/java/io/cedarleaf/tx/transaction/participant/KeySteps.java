@@ -52,7 +52,9 @@ final class KeySteps {
     Access stepAccess = Access.of(step.getOperation());
     access = stepCount == 0 || access == stepAccess ? stepAccess : Access.EXCLUSIVE;
     deltaSum += step.getDelta();
-    hasCondition |= step.getConditionKind() != Version.KindCase.KIND_NOT_SET && step.getConditionKind() != Version.KindCase.ANY;
+    hasCondition |=
+        step.getConditionKind() != Version.KindCase.KIND_NOT_SET
+            && step.getConditionKind() != Version.KindCase.ANY;
     oldestSnapshot = Math.min(oldestSnapshot, step.getConditionSnapshot());
     stepOffsets = Ints.ensureCapacity(stepOffsets, stepCount + 1, stepCount);
     stepOffsets[stepCount++] = step.getOffset() - request.stepsOffset;
@@ -90,8 +92,7 @@ final class KeySteps {
       boolean absent = key.kind == RecordKind.ABSENT;
       boolean fails =
           switch (step.getConditionKind()) {
-            case TIMESTAMP ->
-                key.version > expected || (settled && key.version != expected);
+            case TIMESTAMP -> key.version > expected || (settled && key.version != expected);
             case ABSENT_SINCE -> key.version > expected || (settled && !absent);
             case ABSENT -> settled && !absent;
             case ANY, KIND_NOT_SET -> false;

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
@@ -142,7 +142,8 @@ public final class Participant {
       DiskShortage shortage = leadership.log.getDiskShortage();
       if (shortage != null
           && !shortage.permitsSteps(
-              new StepReader().wrap(request.steps, request.stepsOffset, request.stepsLength), step -> leadership.hasStagedIntent(request.idHigh, request.idLow, step))) {
+              new StepReader().wrap(request.steps, request.stepsOffset, request.stepsLength),
+              step -> leadership.hasStagedIntent(request.idHigh, request.idLow, step))) {
         leadership.sendRefusal(
             responder, RefusalCode.DISK_FULL, shortage.describeShortage(leadership.shard));
         return;

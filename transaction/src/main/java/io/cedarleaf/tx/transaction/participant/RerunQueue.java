@@ -1,10 +1,10 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.Objects.requireNonNull;
-import java.util.SequencedMap;
-import io.cedarleaf.tx.api.proto.RecordKind;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
@@ -25,6 +25,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,8 @@ public final class RerunQueue {
   /** Sorts after every ID, so that a reservation does not hold back its own priority. */
   private static final long RESERVATION_ID_HALF = Long.MAX_VALUE;
 
-  private record Rerun(long priority, long deadlineNanos, long reservationMillis, Runnable reportConflict) {}
+  private record Rerun(
+      long priority, long deadlineNanos, long reservationMillis, Runnable reportConflict) {}
 
   /** Holds back the younger writers of a key during one rerun's turn. */
   static final class Reservation extends Claim {

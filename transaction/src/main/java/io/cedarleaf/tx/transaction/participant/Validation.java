@@ -1,11 +1,9 @@
 package io.cedarleaf.tx.transaction.participant;
 
-import io.cedarleaf.tx.transaction.participant.RerunQueue.Reservation;
-import io.cedarleaf.tx.api.Steps;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
@@ -22,6 +20,7 @@ import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.intent.RangeCheck;
 import io.cedarleaf.tx.transaction.intent.RangeIndex;
 import io.cedarleaf.tx.transaction.intent.Waiter;
+import io.cedarleaf.tx.transaction.participant.RerunQueue.Reservation;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
@@ -305,7 +304,10 @@ public final class Validation implements Waiter {
     blockingReservation = null;
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);
-      addIncompatibleUses(steps.key, steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess(), steps.hasCondition());
+      addIncompatibleUses(
+          steps.key,
+          steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess(),
+          steps.hasCondition());
     }
     if (validator.claims.hasRangeUses()) {
       var writtenKeys = new TreeSet<EncodedKey>();
@@ -317,8 +319,14 @@ public final class Validation implements Waiter {
       validator.claims.findRangeClaims(writtenKeys, this::addBlocker);
     }
     if (rangeIndex != null) {
-      for (KeyState key : validator.keys.findClaimedKeys(rangeIndex::containsKey)) {
+      for (KeyState key : validator.keys.findClaimedKeys(rangeIndex)) {
         addIncompatibleUses(key, Access.CHECK, /* hasCondition= */ true);
+        // The validation will wait for that intent alone, and a range may have thousands.
+        if (!blockers.isEmpty()
+            && blockers.getLast() instanceof Intent intent
+            && intent.isStuck(leadership.context)) {
+          return;
+        }
       }
     }
   }
@@ -329,7 +337,8 @@ public final class Validation implements Waiter {
     }
     for (KeyUse use : key.getUses()) {
       if (use.claim instanceof Reservation reservation) {
-        if (!isOlderThan(reservation) && (hasCondition || reservation.number <= lastReservationNumber)) {
+        if (!isOlderThan(reservation)
+            && (hasCondition || reservation.number <= lastReservationNumber)) {
           blockers.add(reservation);
           blockingReservation = hasCondition ? reservation : blockingReservation;
         }
@@ -430,7 +439,8 @@ public final class Validation implements Waiter {
       Conflict found = check.getConflict();
       if (found != null && conflicts.size() < MAX_REPORTED_CONFLICTS) {
         if (check.conflictKey == null) {
-          check.conflictKey = loadKey(validator.keys.getKey(EncodedKey.encodeKey(found.getKey()))).key;
+          check.conflictKey =
+              loadKey(validator.keys.getKey(EncodedKey.encodeKey(found.getKey()))).key;
         }
         KeyState key = check.conflictKey;
         conflicts.add(

@@ -1,8 +1,5 @@
 package io.cedarleaf.tx.transaction.read;
 
-import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
-import io.cedarleaf.tx.transaction.intent.Intent;
-import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
@@ -12,7 +9,10 @@ import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.index.CachedRow;
+import io.cedarleaf.tx.transaction.intent.Access;
+import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
+import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.transaction.intent.RangeIndex;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,9 @@ final class RangeRead extends SnapshotRead {
   @Override
   void findBlockers() {
     EncodedKey range = EncodedKey.encodeKey(Steps.key(scan.getPartition(), scan.getPrefix()));
-    reader.validator.keys.findClaimedKeys(range::isPrefixOf).forEach(this::waitIfBlocked);
+    var ranges = new RangeIndex<ScanRequest>();
+    ranges.putRange(range, scan);
+    reader.validator.keys.findClaimedKeys(ranges).forEach(this::waitIfBlocked);
   }
 
   @Override

@@ -218,7 +218,8 @@ abstract class SnapshotRead implements TickWaiter {
 
   /** Must be called after the records are read, since garbage collection may overtake a read. */
   private boolean refuseExpiredSnapshot() {
-    if ((snapshot >= leadership.state.getHorizon() || isRetainedByIntents()) && !leadership.isForeignSnapshot(snapshot)) {
+    if ((snapshot >= leadership.state.getHorizon() || isRetainedByIntents())
+        && !leadership.isForeignSnapshot(snapshot)) {
       return false;
     }
     leadership.context.countEvent(Event.SNAPSHOT_EXPIRED);

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
-import java.util.function.Predicate;
 import io.cedarleaf.tx.api.proto.Operation;
+import java.util.function.Predicate;
 
 /**
  * A voter of a shard whose disk is nearly full, and the writes that the shard still accepts.

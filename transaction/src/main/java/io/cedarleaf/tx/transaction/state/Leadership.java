@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction.state;
 
-import io.cedarleaf.tx.transaction.runtime.StepReader;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -14,6 +13,7 @@ import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.runtime.StepReader;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.HashMap;

@@ -1,0 +1,89 @@
+package io.cedarleaf.tx.transaction;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
+import io.cedarleaf.tx.testing.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Request;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.api.Versions.ofTimestamp;
+import static io.cedarleaf.tx.api.Versions.ABSENT;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.api.Steps.checkRange;
+import static io.cedarleaf.tx.api.Steps.check;
+import static io.cedarleaf.tx.api.Steps.delete;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Steps.append;
+import static io.cedarleaf.tx.api.Steps.add;
+
+/** Range checks and scans on a shard with thousands of stranded intents. */
+class StrandedRangeTest extends Scenario {
+  private static final int STRANDED_KEY_COUNT = 5_000;
+
+  @BeforeEach
+  void strandIntents() {
+    home.holdCommits();
+    Step[] steps =
+        IntStream.range(0, STRANDED_KEY_COUNT)
+            .mapToObj(index -> add(createKey(PARTICIPANT, "stranded/" + index), 1))
+            .toArray(Step[]::new);
+    startCommit(id, steps);
+    network.hold(TestNetwork.isTo(home.getLeader()));
+    cluster.advanceMillis(1_500);
+  }
+
+  @Test
+  void unrelatedRangeVisitsNoStrandedKey() {
+    commit(OTHER, checkRange(KEY.getPartition(), "key", takeSnapshot()));
+    startScan("key").awaitRead();
+
+    assertThat(cluster.getEventCount(Event.RANGE_KEY_VISITED)).isLessThan(10);
+  }
+
+  @Test
+  void waitingRangeCheckVisitsOneStrandedKeyPerTry() {
+    PendingResponse write = startCommit(OTHER, checkRange(KEY.getPartition(), "", takeSnapshot()));
+    cluster.advanceMillis(2_000);
+
+    assertThat(write.isDone()).isFalse();
+    assertThat(cluster.getEventCount(Event.RANGE_KEY_VISITED)).isBetween(1L, 20L);
+  }
+
+  @Test
+  void rangeFindsIntentsThatArriveAfterItsFirstSearch() {
+    holdResolutions(PARTICIPANT);
+    for (int count = 1; count <= 3; count++) {
+      long snapshot = startScan("key").awaitRead().getSnapshot();
+      commit(OTHER, add(createKey(PARTICIPANT, "key" + count), 1));
+      startCommit(OTHER, checkRange(KEY.getPartition(), "key", snapshot)).awaitConflict();
+      commit(OTHER, add(createKey(PARTICIPANT, "key"), 1));
+      assertThat(startScan("key").awaitRecord().getCounter()).isEqualTo(count);
+      cluster.advanceMillis(50);
+    }
+  }
+
+  private PendingResponse startScan(String prefix) {
+    var scan = ScanRequest.newBuilder().setPartition(KEY.getPartition()).setPrefix(prefix);
+    return submit(Request.newBuilder().setScan(scan));
+  }
+}

@@ -99,11 +99,11 @@ final class DistributedRead implements TickWaiter {
       merger = sender.createMerger(requireNonNull(nextIndexes));
     }
     merger.addResult(reply, firstIndex);
-    if (merger.exceedsResultLimit()) {
+    if (!merger.fitResultLimit(snapshot)) {
       client.finish(
           Messages.createRefusal(
               RefusalCode.LIMIT_EXCEEDED,
-              "the result exceeds the limit of %d bytes; read fewer keys or log entries"
+              "the result exceeds the limit of %d bytes; read fewer keys"
                   .formatted(Limits.MAX_RESULT_BYTES)));
     } else if (merger.isComplete()) {
       merger.sendResult(snapshot, client);

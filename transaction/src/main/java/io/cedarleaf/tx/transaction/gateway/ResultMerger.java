@@ -1,5 +1,9 @@
 package io.cedarleaf.tx.transaction.gateway;
 
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.CursorScope;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -18,9 +22,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class ResultMerger {
 
-  /** A bound on the tags, versions and cursors of a result. */
-  private static final int MAX_ENCODING_BYTES = 256 * Limits.MAX_READ_KEY_COUNT;
-
   private final BufferPool pool;
   private final int[] nextIndexes;
 
@@ -30,7 +31,15 @@ final class ResultMerger {
   private final int[] recordLengths;
 
   private int recordCount;
-  private int recordBytes;
+
+  /** The serialized size of the records as they arrived. */
+  private long recordBytes;
+
+  // Once recordBytes exceeds the limit: the records with an unpooled buffer of their own, those of
+  // them that have log entries, and their keys' and values' size.
+  private final BitSet copiedIndexes = new BitSet();
+  private final BitSet logIndexes = new BitSet();
+  private long contentBytes;
 
   /** The next byte of the result that is being added. */
   private int inputOffset;
@@ -75,26 +84,71 @@ final class ResultMerger {
   }
 
   /**
-   * Counts keys and values as a shard does. It may return true only once the result is complete.
+   * Shortens logs until the records so far fit the limit, as a shard does with its own. Returns
+   * false if the other records exceed it. Counts keys and values as a shard does.
    */
-  boolean exceedsResultLimit() {
-    if (recordBytes > Limits.MAX_RESULT_BYTES + MAX_ENCODING_BYTES) {
+  boolean fitResultLimit(long snapshot) {
+    if (recordBytes <= Limits.MAX_RESULT_BYTES) {
       return true;
     }
-    if (recordBytes <= Limits.MAX_RESULT_BYTES || !isComplete()) {
-      return false;
-    }
-    long sizeBytes = 0;
-    for (int index = 0; index < recordCount; index++) {
-      KeyRecord record =
-          ProtoBuffers.parseMessage(
-              KeyRecord.parser(), recordBuffers[index], recordOffsets[index], recordLengths[index]);
-      sizeBytes += Steps.getSizeBytes(record.getKey()) + record.getValue().size();
-      for (LogEntry entry : record.getEntriesList()) {
-        sizeBytes += entry.getValue().size() + Limits.LOG_ENTRY_OVERHEAD_BYTES;
+    for (int index = 0; index < recordBuffers.length; index++) {
+      if (recordBuffers[index] != null && !copiedIndexes.get(index)) {
+        KeyRecord record = parseRecord(index);
+        contentBytes += Steps.getSizeBytes(record.getKey()) + record.getValue().size();
+        contentBytes += record.getEntriesList().stream().mapToLong(ResultMerger::getSizeBytes).sum();
+        // A shard's buffer would keep the entries that are dropped.
+        copyRecord(index, shortenLog(record, snapshot));
       }
     }
-    return sizeBytes > Limits.MAX_RESULT_BYTES;
+    for (int index = logIndexes.length() - 1;
+        index >= 0 && contentBytes > Limits.MAX_RESULT_BYTES;
+        index = logIndexes.previousSetBit(index - 1)) {
+      copyRecord(index, shortenLog(parseRecord(index), snapshot));
+    }
+    return contentBytes <= Limits.MAX_RESULT_BYTES;
+  }
+
+  /** Drops the oldest entries of record while contentBytes exceeds the limit. */
+  private KeyRecord shortenLog(KeyRecord record, long snapshot) {
+    int droppedCount = 0;
+    while (contentBytes > Limits.MAX_RESULT_BYTES && droppedCount < record.getEntriesCount()) {
+      contentBytes -= getSizeBytes(record.getEntries(droppedCount++));
+    }
+    if (droppedCount == 0) {
+      return record;
+    }
+    // The cursor continues below the next step index, and so with the newest dropped entry.
+    LogEntry next = record.getEntries(droppedCount - 1);
+    ByteString cursor =
+        CursorScope.ofLog(EncodedKey.encodeKey(record.getKey()))
+            .encodeLogCursor(
+                snapshot,
+                next.getCommitTimestamp(),
+                next.getTransactionId().getHigh(),
+                next.getTransactionId().getLow(),
+                next.getStepIndex() + 1);
+    return record.toBuilder()
+        .clearEntries()
+        .addAllEntries(record.getEntriesList().subList(droppedCount, record.getEntriesCount()))
+        .setCursor(cursor)
+        .build();
+  }
+
+  private static long getSizeBytes(LogEntry entry) {
+    return entry.getValue().size() + Limits.LOG_ENTRY_OVERHEAD_BYTES;
+  }
+
+  private KeyRecord parseRecord(int index) {
+    return ProtoBuffers.parseInPlace(
+        KeyRecord.parser(), recordBuffers[index], recordOffsets[index], recordLengths[index]);
+  }
+
+  private void copyRecord(int index, KeyRecord record) {
+    recordBuffers[index] = new UnsafeBuffer(record.toByteArray());
+    recordOffsets[index] = 0;
+    recordLengths[index] = record.getSerializedSize();
+    copiedIndexes.set(index);
+    logIndexes.set(index, record.getEntriesCount() > 0);
   }
 
   boolean isComplete() {
@@ -117,7 +171,7 @@ final class ResultMerger {
           recordBuffers[index],
           recordOffsets[index],
           recordLengths[index]);
-      if (nextIndexes[index] < 0) {
+      if (nextIndexes[index] < 0 && !copiedIndexes.get(index)) {
         pool.releaseBuffer(recordBuffers[index]);
       }
     }

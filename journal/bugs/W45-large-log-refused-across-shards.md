@@ -1,0 +1,13 @@
+# W45: a large log and a value were refused if they were on different shards
+
+**Found by** independent testers of the transaction core and of the clients, both models.
+
+**How it showed.** A client's transaction read a log of 36 MB and a value of 100 KB, and got `LIMIT_EXCEEDED`. With both keys on one shard, it got every entry.
+
+**Cause.** Each shard shortened its logs to the whole limit of 32 MiB, and the entry node refused the sum.
+
+**Fix.** The entry node drops the oldest log entries as each part arrives, until the result fits, and gives those logs a cursor. It refuses only if keys and values alone exceed the limit.
+
+**Tests.** `LargeLogReadTest#logsOfSeveralShardsAreShortenedAndContinue` failed before the fix.
+
+**Cost.** A result above the limit is parsed and copied once more on the event loop.

@@ -51,6 +51,9 @@ final class RecordReader {
   private final @Nullable LoadCharge charge;
   private long remainingBytes = Limits.MAX_RESULT_BYTES;
 
+  /** The log entries that were loaded and did not fit. Each log of a read can have one. */
+  private long discardedBytes;
+
   RecordReader(int group, View view) {
     this(group, view, null);
   }
@@ -278,8 +281,12 @@ final class RecordReader {
     var entries = new ArrayList<LogEntry>();
     byte[] row = newestRow;
     while (row != null && recordKey.getType(row) == RecordKey.LOG_ENTRY) {
-      byte[] value = entries.size() < entryLimit ? getCursor().getValue() : null;
+      byte[] value =
+          entries.size() < entryLimit && discardedBytes < Limits.MAX_RESULT_BYTES
+              ? getCursor().getValue()
+              : null;
       if (value == null || value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
+        discardedBytes += value == null ? 0 : value.length;
         var logCursor = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
         logCursor.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
         record.setCursor(

@@ -1,44 +1,26 @@
 package io.cedarleaf.tx.transaction;
-import io.cedarleaf.tx.api.Limits;
-import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.testing.KnownBug;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.List;
-import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.TestNetwork.Filter;
-import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.api.proto.LogEntry;
-import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.proto.ReadRequest;
-import io.cedarleaf.tx.api.proto.KeyRecord;
-import io.cedarleaf.tx.api.proto.Conflict;
-import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.Version;
-import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.Request;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
-import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.api.Versions.ofTimestamp;
-import static io.cedarleaf.tx.api.Versions.ABSENT;
-import static io.cedarleaf.tx.api.Versions.ANY;
-import static io.cedarleaf.tx.api.Steps.checkRange;
-import static io.cedarleaf.tx.api.Steps.check;
-import static io.cedarleaf.tx.api.Steps.delete;
-import static io.cedarleaf.tx.api.Steps.put;
+
 import static io.cedarleaf.tx.api.Steps.append;
-import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.Request;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Reads whose logs exceed the limit of a result. */
 class LargeLogReadTest extends Scenario {
-  private static final ByteString LARGEST_VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+  private static final ByteString LARGEST_VALUE =
+      ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
 
   @Test
   void logsOfSeveralShardsAreShortenedAndContinue() {
@@ -57,13 +39,33 @@ class LargeLogReadTest extends Scenario {
       List<LogEntry> entries = new ArrayList<>(log.getEntriesList());
       if (!log.getCursor().isEmpty()) {
         var read = ReadRequest.newBuilder().addKeys(log.getKey()).setCursor(log.getCursor());
-        entries.addAll(0, submit(Request.newBuilder().setRead(read)).awaitRecord().getEntriesList());
+        entries.addAll(
+            0, submit(Request.newBuilder().setRead(read)).awaitRecord().getEntriesList());
       }
-      assertThat(listPositions(entries)).isEqualTo(listPositions(read(log.getKey()).getEntriesList()));
+      assertThat(listPositions(entries))
+          .isEqualTo(listPositions(read(log.getKey()).getEntriesList()));
     }
   }
 
+  @Test
+  void readStopsLoadingEntriesOnceManyDidNotFit() {
+    Key smallLog = createKey(PARTICIPANT, "small");
+    commit(HOME, append(KEY, LARGEST_VALUE), append(smallLog, OLD));
+    List<Key> keys = new ArrayList<>(Collections.nCopies(100, KEY));
+    keys.add(smallLog);
+
+    KeyRecord last = startRead(keys.toArray(Key[]::new)).awaitRead().getRecordsList().getLast();
+
+    assertThat(last.getEntriesCount()).isZero();
+    var read = ReadRequest.newBuilder().addKeys(smallLog).setCursor(last.getCursor());
+    assertThat(submit(Request.newBuilder().setRead(read)).awaitRecord().getEntriesList())
+        .extracting(LogEntry::getValue)
+        .containsExactly(OLD);
+  }
+
   private static List<String> listPositions(List<LogEntry> entries) {
-    return entries.stream().map(entry -> entry.getCommitTimestamp() + "/" + entry.getStepIndex()).toList();
+    return entries.stream()
+        .map(entry -> entry.getCommitTimestamp() + "/" + entry.getStepIndex())
+        .toList();
   }
 }

@@ -1,40 +1,16 @@
 package io.cedarleaf.tx.transaction;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import io.cedarleaf.tx.testing.KnownBug;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.List;
-import io.cedarleaf.tx.transaction.runtime.Event;
-import io.cedarleaf.tx.transaction.TestNetwork.Filter;
-import io.cedarleaf.tx.api.proto.ScanRequest;
-import io.cedarleaf.tx.api.proto.LogEntry;
-import io.cedarleaf.tx.api.proto.Outcome;
-import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.RefusalCode;
-import io.cedarleaf.tx.api.proto.ReadRequest;
-import io.cedarleaf.tx.api.proto.KeyRecord;
-import io.cedarleaf.tx.api.proto.Conflict;
-import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.Version;
-import io.cedarleaf.tx.api.proto.Step;
-import io.cedarleaf.tx.api.proto.Response;
-import io.cedarleaf.tx.api.proto.Request;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
-import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
-import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
-import static io.cedarleaf.tx.api.Versions.ofTimestamp;
-import static io.cedarleaf.tx.api.Versions.ABSENT;
-import static io.cedarleaf.tx.api.Versions.ANY;
-import static io.cedarleaf.tx.api.Steps.checkRange;
-import static io.cedarleaf.tx.api.Steps.check;
-import static io.cedarleaf.tx.api.Steps.delete;
-import static io.cedarleaf.tx.api.Steps.put;
-import static io.cedarleaf.tx.api.Steps.append;
+
 import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.checkRange;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.transaction.runtime.Event;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Range checks and scans on a shard with thousands of stranded intents. */
 class StrandedRangeTest extends Scenario {

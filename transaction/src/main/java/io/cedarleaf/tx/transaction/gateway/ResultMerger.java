@@ -1,9 +1,6 @@
 package io.cedarleaf.tx.transaction.gateway;
 
-import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.CursorScope;
 import com.google.protobuf.ByteString;
-import java.util.BitSet;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -11,8 +8,11 @@ import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferPool;
+import io.cedarleaf.tx.storage.CursorScope;
+import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.WireWriter;
+import java.util.BitSet;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -95,7 +95,8 @@ final class ResultMerger {
       if (recordBuffers[index] != null && !copiedIndexes.get(index)) {
         KeyRecord record = parseRecord(index);
         contentBytes += Steps.getSizeBytes(record.getKey()) + record.getValue().size();
-        contentBytes += record.getEntriesList().stream().mapToLong(ResultMerger::getSizeBytes).sum();
+        contentBytes +=
+            record.getEntriesList().stream().mapToLong(ResultMerger::getSizeBytes).sum();
         // A shard's buffer would keep the entries that are dropped.
         copyRecord(index, shortenLog(record, snapshot));
       }

@@ -10,6 +10,9 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +65,21 @@ class LongOutageReadTest extends Scenario {
         "H6",
         "SNAPSHOT_EXPIRED",
         () -> assertThat(response.hasReadResult()).as("%s", response).isTrue());
+  }
+
+  @Test
+  void readsWithShortTimeoutGetEnoughCredits() {
+    strandIntent(add(KEY, 1));
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    Request.Builder request = createRead(0, KEY).setTimeoutMillis(450);
+    request.getReadBuilder().setAllowStale(true);
+    List<PendingResponse> reads = new ArrayList<>();
+    for (int count = 0; count < 3_000; count++) {
+      reads.add(submit(gateway, request));
+      cluster.advanceMillis(count % 6 == 0 ? 10 : 0);
+    }
+
+    reads.subList(2_400, 3_000).forEach(PendingResponse::awaitRead);
   }
 
   private void strandIntent(Step step) {

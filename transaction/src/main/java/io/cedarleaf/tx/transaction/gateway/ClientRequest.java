@@ -144,6 +144,11 @@ final class ClientRequest {
     return shards;
   }
 
+  /** Excludes the time so far from the request's run time, since that wait was no sign of load. */
+  void resetStartTime() {
+    startNanos = context.getNowNanos();
+  }
+
   long getTimeoutNanos() {
     return deadlineNanos - arrivalNanos;
   }

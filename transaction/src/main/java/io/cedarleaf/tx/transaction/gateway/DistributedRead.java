@@ -75,6 +75,7 @@ final class DistributedRead implements TickWaiter {
 
   void receiveReply(TransactionMessage reply, int firstIndex) {
     if (reply.getReply().hasBlockedTimestamp()) {
+      client.resetStartTime();
       readAt(reply.getReply().getBlockedTimestamp() - 1);
     } else if (reply.getType() != MessageType.READ_RESULT) {
       client.finish(reply.getReply().getResponse());

@@ -136,7 +136,7 @@ final class ResultMerger {
   }
 
   private static long getSizeBytes(LogEntry entry) {
-    return entry.getValue().size() + Limits.LOG_ENTRY_OVERHEAD_BYTES;
+    return (long) entry.getValue().size() + Limits.LOG_ENTRY_OVERHEAD_BYTES;
   }
 
   private KeyRecord parseRecord(int index) {

@@ -49,6 +49,13 @@ final class Applier {
         .build();
   }
 
+  /** See {@link RaftReplica#getNextCachedBytes}. */
+  int getNextCachedBytes() {
+    return hasUnappliedEntry() && appliedIndex >= log.getLastEvictedIndex()
+        ? log.getCachedEntry(appliedIndex + 1).getSizeBytes()
+        : 0;
+  }
+
   @Nullable LogEntry pollEntry() {
     LogEntry entry = hasUnappliedEntry() ? reader.peekEntry(appliedIndex + 1) : null;
     if (entry != null) {
@@ -57,9 +64,12 @@ final class Applier {
     return entry;
   }
 
+  /** Keeps only fetched entries that can be applied, since other groups wait for their memory. */
   void flush(RaftEffects effects, int maxFetchBytes) {
     if (hasUnappliedEntry()) {
-      reader.fetchIfMissing(effects, appliedIndex + 1, maxFetchBytes);
+      reader.fetchIfMissing(effects, appliedIndex + 1, log.getCommitIndex(), maxFetchBytes);
+    } else {
+      reader.discardFetchedEntries();
     }
   }
 

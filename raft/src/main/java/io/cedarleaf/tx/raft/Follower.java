@@ -15,6 +15,7 @@ final class Follower {
   // The log in memory equals the leader's up to this index.
   private long matchIndex;
   private long acknowledgedIndex;
+  private long leaderCommitIndex;
   private long round;
   private long epoch;
   private @Nullable LogPosition rejectionHint;
@@ -31,7 +32,12 @@ final class Follower {
     return term;
   }
 
+  long getLeaderCommitIndex() {
+    return leaderCommitIndex;
+  }
+
   void handleAppend(AppendRequestDecoder request) {
+    leaderCommitIndex = Math.max(leaderCommitIndex, request.commitIndex());
     boolean isNewRound = request.round() > round;
     AppendRequestDecoder.EntriesDecoder entries = request.entries();
     responseDue |= entries.count() == 0;

@@ -50,6 +50,19 @@ final class Leader {
     return peers.getReplicator(nodeId);
   }
 
+  /** Returns the size of the entries that were fetched for peers, and wait for their windows. */
+  long getFetchedBytes() {
+    long sizeBytes = 0;
+    for (Replicator replicator : peers.getReplicators()) {
+      sizeBytes += replicator.getReader().getFetchedBytes();
+    }
+    return sizeBytes;
+  }
+
+  void discardFetchedEntries() {
+    peers.getReplicators().forEach(replicator -> replicator.getReader().discardFetchedEntries());
+  }
+
   boolean canPropose() {
     long completedIndex = Math.min(state.applier.getAppliedIndex(), log.getDurableIndex());
     return transferTargetId == RaftReplica.NO_NODE

@@ -10,6 +10,7 @@ final class LogReader {
   private final RaftLog log;
   private final int consumerId;
   private final ArrayDeque<LogEntry> fetchedEntries = new ArrayDeque<>();
+  private long fetchedBytes;
   private boolean fetching;
 
   LogReader(RaftLog log, int consumerId) {
@@ -25,7 +26,7 @@ final class LogReader {
       if (entry.getIndex() == index && log.containsEntry(index, entry.getTerm())) {
         return entry;
       }
-      fetchedEntries.removeFirst();
+      removeFirstEntry();
     }
     return index > log.getLastEvictedIndex() ? log.getCachedEntry(index) : null;
   }
@@ -33,21 +34,47 @@ final class LogReader {
   /** Releases the fetched entry at index, which the consumer has used. */
   void releaseEntry(long index) {
     if (!fetchedEntries.isEmpty() && fetchedEntries.getFirst().getIndex() == index) {
-      fetchedEntries.removeFirst();
+      removeFirstEntry();
     }
   }
 
-  /** Fetches from index on, unless that entry is in memory or a fetch is in progress. */
-  void fetchIfMissing(RaftEffects effects, long index, int maxBytes) {
+  /** Fetches index to at most maxIndex, unless index is in memory or a fetch is in progress. */
+  void fetchIfMissing(RaftEffects effects, long index, long maxIndex, int maxBytes) {
     if (!fetching && peekEntry(index) == null) {
       fetching = true;
-      effects.fetchEntries(new EntryFetch(consumerId, index, log.getLastEvictedIndex(), maxBytes));
+      long lastIndex = Math.min(maxIndex, log.getLastEvictedIndex());
+      effects.fetchEntries(new EntryFetch(consumerId, index, lastIndex, maxBytes));
     }
+  }
+
+  /** See {@link RaftReplica#confirmFetch}. */
+  boolean confirmFetch(EntryFetch fetch) {
+    fetching &=
+        fetch.firstIndex() > log.getBaseIndex() && fetch.lastIndex() <= log.getLastEvictedIndex();
+    return fetching;
   }
 
   void reportFetched(List<Entry> entries) {
     fetching = false;
-    fetchedEntries.clear();
-    entries.forEach(entry -> fetchedEntries.add(LogEntry.fromProto(entry)));
+    discardFetchedEntries();
+    for (Entry entry : entries) {
+      fetchedEntries.add(LogEntry.fromProto(entry));
+      fetchedBytes += fetchedEntries.getLast().getSizeBytes();
+    }
+  }
+
+  /** Returns the size of the fetched entries that the consumer has not used yet. */
+  long getFetchedBytes() {
+    return fetchedBytes;
+  }
+
+  void discardFetchedEntries() {
+    while (!fetchedEntries.isEmpty()) {
+      removeFirstEntry();
+    }
+  }
+
+  private void removeFirstEntry() {
+    fetchedBytes -= fetchedEntries.removeFirst().getSizeBytes();
   }
 }

@@ -17,7 +17,10 @@ public interface RaftEffects {
   /** Writes after all earlier writes, syncs, then calls {@link RaftReplica#reportDurable}. */
   void writeLog(LogWrite write);
 
-  /** Reads entries from the write-ahead log, then calls {@link RaftReplica#reportFetched}. */
+  /**
+   * Reads entries from the write-ahead log, then calls {@link RaftReplica#reportFetched}. A read
+   * that starts after this call has returned needs {@link RaftReplica#confirmFetch}.
+   */
   void fetchEntries(EntryFetch fetch);
 
   /**

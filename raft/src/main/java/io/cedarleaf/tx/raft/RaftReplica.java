@@ -163,6 +163,46 @@ public final class RaftReplica {
     advanceRole();
   }
 
+  /**
+   * Returns whether a delayed fetch may start now. Otherwise it is cancelled, and the next flush
+   * requests another if one is needed.
+   */
+  public boolean confirmFetch(EntryFetch fetch) {
+    if (fetch.consumerId() == state.nodeId) {
+      return applier.getReader().confirmFetch(fetch);
+    }
+    Replicator replicator = getReplicator(fetch.consumerId());
+    return replicator != null && replicator.getReader().confirmFetch(fetch);
+  }
+
+  /** Returns the size of all entries in memory. */
+  public long getEntryBytes() {
+    return log.getCachedBytesAbove(0) + getApplyFetchBytes() + getSendFetchBytes();
+  }
+
+  /** Returns the size of the fetched entries that {@link #pollCommittedEntry} has yet to return. */
+  public long getApplyFetchBytes() {
+    return applier.getReader().getFetchedBytes();
+  }
+
+  /** Returns the size of the entries that {@link #evictEntries} can remove from memory. */
+  public long getEvictableBytes() {
+    return log.getCachedBytesAbove(0)
+        - log.getCachedBytesAbove(getEvictableIndex())
+        + getSendFetchBytes();
+  }
+
+  /**
+   * Reduces {@link #getEvictableBytes} to at most maxBytes. A later flush fetches what it needs.
+   */
+  public void evictEntries(long maxBytes) {
+    if (leader != null && leader.getFetchedBytes() > maxBytes) {
+      leader.discardFetchedEntries();
+    }
+    long index = getEvictableIndex();
+    log.evictEntries(index, log.getCachedBytesAbove(index) + maxBytes - getSendFetchBytes());
+  }
+
   /** Completes fetch. entries is empty if the log no longer holds the first index. */
   public void reportFetched(EntryFetch fetch, List<Entry> entries) {
     if (fetch.consumerId() == state.nodeId) {
@@ -187,6 +227,20 @@ public final class RaftReplica {
    */
   public @Nullable LogEntry pollCommittedEntry() {
     return applier.pollEntry();
+  }
+
+  /** Returns the size of the next committed entry, or 0 if there is none or it needs a fetch. */
+  public int getNextCachedBytes() {
+    return applier.getNextCachedBytes();
+  }
+
+  /**
+   * Returns whether this replica, or a leader that it hears from, has committed further entries.
+   */
+  public boolean isBehind() {
+    boolean hasLeader = follower != null && getLeaderId() != NO_NODE;
+    return getAppliedIndex() < getCommitIndex()
+        || (hasLeader && getAppliedIndex() < verifyNotNull(follower).getLeaderCommitIndex());
   }
 
   /** Returns the position of the last polled entry, to be stored with a checkpoint. */
@@ -552,6 +606,15 @@ public final class RaftReplica {
       leader = new Leader(state, wonElection);
     }
     hasKnownLeader |= getLeaderId() != NO_NODE;
+  }
+
+  /** A leader's unapplied entries stay cached, because their size limits its proposals. */
+  private long getEvictableIndex() {
+    return leader == null ? getDurableIndex() : Math.min(getAppliedIndex(), getDurableIndex());
+  }
+
+  private long getSendFetchBytes() {
+    return leader == null ? 0 : leader.getFetchedBytes();
   }
 
   private boolean isLostNode(int nodeId) {

@@ -229,7 +229,8 @@ final class Replicator {
       LogEntry entry = reader.peekEntry(nextIndex);
       if (entry == null) {
         // With one message per disk read, a peer could fall further behind while it catches up.
-        reader.fetchIfMissing(effects, nextIndex, Ints.saturatedCast(options.maxInflightBytes()));
+        reader.fetchIfMissing(
+            effects, nextIndex, log.getLastIndex(), Ints.saturatedCast(options.maxInflightBytes()));
         return;
       }
       int sizeBytes = 0;

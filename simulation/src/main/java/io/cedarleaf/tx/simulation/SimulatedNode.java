@@ -362,6 +362,13 @@ public final class SimulatedNode {
             .toList();
   }
 
+  /** Returns the size of the log entries in this node's memory. */
+  long getEntryBytes() {
+    return process == null
+        ? 0
+        : process.getLoops().stream().mapToLong(NodeLoop::getEntryBytes).sum();
+  }
+
   /** Returns the nodes that this one reaches only through another node, in ascending order. */
   public List<Integer> listCutNodeIds() {
     return process == null

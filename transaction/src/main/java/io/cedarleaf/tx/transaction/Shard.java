@@ -108,6 +108,11 @@ final class Shard implements GroupReplica {
   }
 
   @Override
+  public long getIntentBytes() {
+    return state.validatedIntents.getSizeBytes();
+  }
+
+  @Override
   public void fillStatus(ReplicaStatus.Builder status) {
     status
         .setServing(leader != null && leader.isServing())

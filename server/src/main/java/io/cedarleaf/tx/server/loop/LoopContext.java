@@ -25,6 +25,8 @@ final class LoopContext implements StorageEnvironment {
   private final Map<LoopEvent, long[]> eventCounts = new EnumMap<>(LoopEvent.class);
   private final BufferPool bufferPool;
   private final EntryPool entryPool;
+  private final EntryMemory entryMemory;
+  private final IntentLimit intentLimit;
   private ClusterMap map;
   private NodeGrid grid;
   private long taskStartNanos;
@@ -44,6 +46,8 @@ final class LoopContext implements StorageEnvironment {
     this.taskStartNanos = environment.getNowNanos();
     this.bufferPool = new BufferPool(environment.poisonsMemory());
     this.entryPool = new EntryPool(bufferPool);
+    this.entryMemory = new EntryMemory(options.raft());
+    this.intentLimit = new IntentLimit(options.raft());
     this.options = options;
     this.environment = environment;
     this.turnTask = () -> runGuarded(endTurn);
@@ -95,6 +99,14 @@ final class LoopContext implements StorageEnvironment {
 
   EntryPool getEntryPool() {
     return entryPool;
+  }
+
+  EntryMemory getEntryMemory() {
+    return entryMemory;
+  }
+
+  IntentLimit getIntentLimit() {
+    return intentLimit;
   }
 
   BufferPool getBufferPool() {

@@ -239,6 +239,12 @@ public final class NodeLoop implements AutoCloseable {
     return replicasByGroup.values().stream().map(ReplicaDriver::getStatus).toList();
   }
 
+  /** Returns the size of the log entries that are in memory, or are being read into it. */
+  public long getEntryBytes() {
+    return context.getEntryMemory().getReadingBytes()
+        + replicasByGroup.values().stream().mapToLong(each -> each.getRaft().getEntryBytes()).sum();
+  }
+
   public boolean isMetadataLeaderSilent() {
     return runsMapAgent() && mapAgent.isLeaderSilent();
   }
@@ -373,6 +379,7 @@ public final class NodeLoop implements AutoCloseable {
       } while (localFrames.hasOwnFrame() && ++passCount < MAX_LOCAL_PASS_COUNT);
       scheduler.startRoundIfDue();
       scheduler.flushReplicas();
+      context.getEntryMemory().startFetches();
       disk.syncLog();
       outbox.flush();
       localFrames.sendSiblingFrames(identity.nodeId());

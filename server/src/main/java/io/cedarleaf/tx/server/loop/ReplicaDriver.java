@@ -45,6 +45,7 @@ final class ReplicaDriver implements ReplicatedLog {
   private final ConfirmationQueue confirmations;
   private final ComparisonState comparison;
   private final ReplicaIo io;
+  private final EntryMemory.Account memoryAccount;
   private final ReplicaHealth health;
   private final ValueSalvager salvager;
 
@@ -94,6 +95,7 @@ final class ReplicaDriver implements ReplicatedLog {
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     checkpointIndex = checkpoint.getIndex();
     io = new ReplicaIo(this, context, disk, host);
+    memoryAccount = context.getEntryMemory().openAccount(raft);
     health = new ReplicaHealth(this, context, disk);
     salvager =
         new ValueSalvager(
@@ -104,6 +106,7 @@ final class ReplicaDriver implements ReplicatedLog {
             new ValueFinder(this, disk.getLog()));
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
+    context.getIntentLimit().addReplica(this);
   }
 
   int getGroup() {
@@ -137,6 +140,10 @@ final class ReplicaDriver implements ReplicatedLog {
 
   PeerReports getPeerReports() {
     return peerReports;
+  }
+
+  long getIntentBytes() {
+    return stateMachine.getIntentBytes();
   }
 
   long getCheckpointIndex() {
@@ -201,6 +208,8 @@ final class ReplicaDriver implements ReplicatedLog {
   /** Ends all applies, proposals, log writes and messages, before the replica is deleted. */
   void close() {
     closed = true;
+    memoryAccount.close();
+    context.getIntentLimit().removeReplica(this);
     markRaftChanged();
   }
 
@@ -232,9 +241,10 @@ final class ReplicaDriver implements ReplicatedLog {
     return diskShortage;
   }
 
-  /** See {@link DiskSpaceMonitor#acceptsRecord}. */
+  /** See {@link DiskSpaceMonitor#acceptsRecord} and {@link EntryMemory#acceptsRecord}. */
   boolean acceptsRecord(int sizeBytes) {
-    return disk.getSpaceMonitor().acceptsRecord(sizeBytes);
+    return disk.getSpaceMonitor().acceptsRecord(sizeBytes)
+        && context.getEntryMemory().acceptsRecord(sizeBytes, disk.getLog().getBacklogBytes());
   }
 
   void restoreStateMachine() {
@@ -274,7 +284,7 @@ final class ReplicaDriver implements ReplicatedLog {
     }
   }
 
-  /** Applies committed entries and completes confirmations. Returns false if the store is full. */
+  /** Applies committed entries and completes confirmations. Returns false if it lacks memory. */
   boolean advanceReplica() {
     boolean completed = applyEntries();
     confirmations.runConfirmedCallbacks();
@@ -325,7 +335,7 @@ final class ReplicaDriver implements ReplicatedLog {
       context.countEvent(LoopEvent.VOTER_ADMITTED);
     }
     dirty = false;
-    if (confirmations.hasConfirmedCallback()) {
+    if (memoryAccount.enforceLimit() || confirmations.hasConfirmedCallback()) {
       markDirty();
     }
   }
@@ -431,6 +441,9 @@ final class ReplicaDriver implements ReplicatedLog {
     while (isRunning() && raft.getAppliedIndex() < getApplicableIndex()) {
       if (disk.isStoreBacklogFull()) {
         context.countEvent(LoopEvent.APPLY_BLOCKED_BY_STORE);
+        return false;
+      }
+      if (!context.getIntentLimit().permitsNextEntry(this)) {
         return false;
       }
       LogEntry entry = raft.pollCommittedEntry();

@@ -9,7 +9,6 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.sbe.BodyType;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import java.util.List;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.LongArrayQueue;
@@ -77,18 +76,14 @@ final class ReplicaIo implements RaftEffects {
 
   @Override
   public void fetchEntries(EntryFetch fetch) {
-    context.countEvent(LoopEvent.LOG_FETCH);
     CatchUpPacer pacer = disk.getCatchUpPacer();
+    FetchQueue queue = context.getEntryMemory().getFetchQueue(isApplyFetch(fetch));
     if (pacer.isActive() && raft.isOutsideFastestQuorum(fetch.consumerId())) {
-      readEntries(
-          fetch,
-          Math.min(fetch.maxBytes(), CatchUpPacer.MAX_FETCH_BYTES),
-          entries ->
-              pacer.scheduleSend(
-                  entries.stream().mapToLong(Entry::getSerializedSize).sum(),
-                  () -> finishFetch(fetch, entries)));
+      // The delay precedes the read, so that it holds no memory.
+      var read = new LogRead(fetch, Math.min(fetch.maxBytes(), CatchUpPacer.MAX_FETCH_BYTES));
+      pacer.scheduleSend(read.measureBytes(), () -> queue.addFetch(read));
     } else {
-      readEntries(fetch, fetch.maxBytes(), entries -> finishFetch(fetch, entries));
+      queue.addFetch(new LogRead(fetch, fetch.maxBytes()));
     }
   }
 
@@ -106,8 +101,8 @@ final class ReplicaIo implements RaftEffects {
         && raft.isOutsideFastestQuorum(nodeId);
   }
 
-  private void readEntries(EntryFetch fetch, int maxBytes, Consumer<List<Entry>> callback) {
-    disk.getLog().readEntries(group, fetch.firstIndex(), fetch.lastIndex(), maxBytes, callback);
+  private boolean isApplyFetch(EntryFetch fetch) {
+    return fetch.consumerId() == context.getNodeId();
   }
 
   private void finishFetch(EntryFetch fetch, List<Entry> entries) {
@@ -132,6 +127,53 @@ final class ReplicaIo implements RaftEffects {
     disk.reportLogDamage(problem);
     if (index > raft.getAppliedIndex()) {
       replica.getHealth().reportDamage(problem);
+    }
+  }
+
+  private final class LogRead implements FetchQueue.Fetch {
+    private final EntryFetch fetch;
+    private final int maxBytes;
+
+    LogRead(EntryFetch fetch, int maxBytes) {
+      this.fetch = fetch;
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public boolean isDeferred() {
+      return isApplyFetch(fetch) && !context.getIntentLimit().permitsGrowth(replica);
+    }
+
+    @Override
+    public boolean confirmFetch() {
+      if (replica.isClosed()) {
+        return false;
+      }
+      boolean confirmed = raft.confirmFetch(fetch);
+      if (!confirmed) {
+        replica.markDirty();
+      }
+      return confirmed;
+    }
+
+    @Override
+    public long measureBytes() {
+      return disk.getLog().measureEntries(group, fetch.firstIndex(), fetch.lastIndex(), maxBytes);
+    }
+
+    @Override
+    public void startRead(Runnable callback) {
+      context.countEvent(LoopEvent.LOG_FETCH);
+      disk.getLog()
+          .readEntries(
+              group,
+              fetch.firstIndex(),
+              fetch.lastIndex(),
+              maxBytes,
+              entries -> {
+                callback.run();
+                finishFetch(fetch, entries);
+              });
     }
   }
 }

@@ -13,7 +13,7 @@ final class ReplicaScheduler {
   /** These have proposals or confirmations for the next replication round. */
   private final List<ReplicaDriver> waitingLeaders = new ArrayList<>();
 
-  /** These have committed entries that wait for the store's backlog to shrink. */
+  /** These have committed entries that wait for the store's backlog or the intents to shrink. */
   private final List<ReplicaDriver> blockedReplicas = new ArrayList<>();
 
   ReplicaScheduler(LoopDisk disk, ReplicationPacer pacer) {

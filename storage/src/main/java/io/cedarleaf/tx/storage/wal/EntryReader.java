@@ -78,6 +78,13 @@ final class EntryReader {
     writer.sync(() -> workers.submitTask(read));
   }
 
+  /** See {@link WriteAheadLog#measureEntries}. */
+  long measureEntries(int group, long firstIndex, long lastIndex, long maxBytes) {
+    return selectLocations(group, firstIndex, lastIndex, maxBytes).stream()
+        .mapToLong(Location::sizeBytes)
+        .sum();
+  }
+
   private List<Location> selectLocations(
       int group, long firstIndex, long lastIndex, long maxBytes) {
     List<Location> retained = index.getLocations(group);

@@ -30,6 +30,11 @@ public interface GroupStateMachine {
   /** Returns the next entry, which the caller must copy to the log at once, or null. */
   @Nullable DirectBuffer takeProposal();
 
+  /** Returns the size of the applied data that stays in memory until later entries resolve it. */
+  default long getIntentBytes() {
+    return 0;
+  }
+
   /** Sets serving, restoring, and the intent and transaction counts. */
   void fillStatus(ReplicaStatus.Builder status);
 }

@@ -40,6 +40,8 @@ public final class IntentTable {
   private final CheckpointTable<UnsafeBuffer> rows =
       new CheckpointTable<>(STATE_TABLE, this::encodeRow, this::decodeRow);
 
+  private long sizeBytes;
+
   // Views of the row that wrapRow got last.
 
   private final ValidateCommandDecoder intent = new ValidateCommandDecoder();
@@ -52,6 +54,10 @@ public final class IntentTable {
 
   public int size() {
     return rows.size();
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
   }
 
   /** Returns the lowest timestamp at which an intent may commit, or the maximum long. */
@@ -82,6 +88,8 @@ public final class IntentTable {
     command
         .buffer()
         .getBytes(command.offset(), row.byteArray(), COMMAND_OFFSET, rowLength - COMMAND_OFFSET);
+    UnsafeBuffer replaced = rows.get(command.idHigh(), command.idLow());
+    sizeBytes += rowLength - (replaced == null ? 0 : replaced.capacity());
     rows.put(command.idHigh(), command.idLow(), row);
   }
 
@@ -110,6 +118,7 @@ public final class IntentTable {
       effects.writeRows(store, timestamp, idHigh, idLow, row.getLong(LOG_POSITION_OFFSET));
     }
     rows.remove(idHigh, idLow);
+    sizeBytes -= row.capacity();
     pool.releaseBuffer(row);
     return timestamp != 0;
   }
@@ -150,5 +159,6 @@ public final class IntentTable {
   void restore(List<StateRow> storedRows) {
     rows.copyRows().forEach(pool::releaseBuffer);
     rows.restore(storedRows);
+    sizeBytes = rows.copyRows().stream().mapToLong(UnsafeBuffer::capacity).sum();
   }
 }

@@ -68,14 +68,9 @@ final class CompactionSpace {
       return;
     }
     List<LevelMetaData> levels = database.getColumnFamilyMetaData(family).levels();
-    long baseLevelBytes =
-        levels.stream()
-            .skip(1)
-            .mapToLong(LevelMetaData::size)
-            .filter(size -> size > 0)
-            .findFirst()
-            .orElse(0);
-    // Level 0 goes to an empty level if the first one with files is far above the target size.
+    // Level 0 goes to an empty level once the last one exceeds the base level's target size.
+    int baseLevel = (int) database.getLongProperty(family, "rocksdb.base-level");
+    long baseLevelBytes = levels.get(baseLevel).size();
     nextCompactionBytes = levels.getFirst().size() + Math.min(baseLevelBytes, maxBaseLevelBytes);
     long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
     long availableBytes = directory.getAvailableBytes();

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Statistics;
@@ -65,6 +69,39 @@ class CompactionSpaceTest {
 
       compaction.updateOptions();
       assertThat(database.getOptions().ttl()).isEqualTo(86_400);
+    }
+  }
+
+  /** An urgent compaction and a repair both leave all rows in the last level. */
+  @ParameterizedTest
+  @CsvSource({"500000, false", "5000000, true"})
+  void countsTheLastLevelOnlyIfLevel0IsMergedIntoIt(
+      long baseLevelTargetBytes, boolean isMerged, @TempDir Path path) throws Exception {
+    RocksDB.loadLibrary();
+    try (var fileManager = RocksResources.createFileManager();
+        var options =
+            new Options().setCreateIfMissing(true).setMaxBytesForLevelBase(baseLevelTargetBytes);
+        var database = RocksDB.open(options.setSstFileManager(fileManager), path.toString());
+        var flushOptions = new FlushOptions()) {
+      var compaction =
+          new CompactionSpace(
+              database, fileManager, database.getDefaultColumnFamily(), new MemoryDirectory());
+      var random = new Random(1);
+      byte[] value = new byte[200];
+      for (int row = 0; row < ROW_COUNT; row++) {
+        random.nextBytes(value);
+        database.put(Ints.toByteArray(row), value);
+      }
+      database.compactRange();
+      database.delete(Ints.toByteArray(1));
+      database.flush(flushOptions);
+      List<LevelMetaData> levels = database.getColumnFamilyMetaData().levels();
+      assertThat(levels.getLast().size()).isGreaterThan(2_000_000);
+
+      compaction.updateOptions();
+
+      assertThat(compaction.getNextCompactionBytes())
+          .isEqualTo(levels.getFirst().size() + (isMerged ? levels.getLast().size() : 0));
     }
   }
 }

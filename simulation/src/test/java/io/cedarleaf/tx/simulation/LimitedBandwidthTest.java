@@ -1,0 +1,146 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.testing.KnownBug;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Values of the largest size, between three nodes that each send 100 Mbit/s. Node 0 leads. */
+class LimitedBandwidthTest extends ScriptedTest {
+  private static final int NODE_COUNT = 3;
+  private static final long NANOS_PER_BYTE = 80;
+  private static final long MAX_QUEUE_NANOS = (64L << 20) * NANOS_PER_BYTE;
+  private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  private final long[] sendEndNanos = new long[NODE_COUNT];
+  private long sentBytes;
+
+  /** The log is truncated at once, so a node that has missed an entry needs a snapshot. */
+  @BeforeEach
+  void startClusterWithoutRetention() {
+    LoopOptions defaults = LoopOptions.DEFAULT;
+    LoopOptions.Retention retention = defaults.retention();
+    var options =
+        new LoopOptions(
+            defaults.transactions(),
+            defaults.raft(),
+            defaults.log(),
+            new LoopOptions.Retention(
+                Duration.ofMillis(250),
+                retention.flushBytes(),
+                Duration.ZERO,
+                retention.maxLogBytes(),
+                retention.erasure()),
+            defaults.maxStoreBacklogBytes(),
+            defaults.snapshotChunkBytes(),
+            defaults.batching(),
+            defaults.scrub());
+    startCluster(ClusterConfig.create(NODE_COUNT, 1).withOptions(options));
+  }
+
+  @AfterEach
+  void removeLimit() {
+    cluster.getNetwork().setFrameObserver((_, _) -> {});
+    cluster.getNetwork().unblockAllLinks();
+    for (int sourceId = 0; sourceId < NODE_COUNT; sourceId++) {
+      for (int targetId = 0; targetId < NODE_COUNT; targetId++) {
+        cluster.getNetwork().setExtraDelay(sourceId, targetId, Duration.ZERO);
+      }
+    }
+    cluster.runFor(TIMEOUT);
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void largeCommitCausesNoElection() {
+    long leadershipCount = getEventCount("leadership_started");
+    cluster.getNetwork().setFrameObserver(this::delayFrame);
+
+    var _ = cluster.sendRequest(0, createPut());
+    cluster.runFor(TIMEOUT);
+
+    assertThat(sentBytes).isGreaterThan(VALUE.size());
+    KnownBug.expectFailure(
+        "H3",
+        "leaderships",
+        () ->
+            assertThat(getEventCount("leadership_started"))
+                .as("leaderships")
+                .isEqualTo(leadershipCount));
+  }
+
+  @Test
+  void snapshotIsSentOnce() {
+    commitValueWithoutNode2();
+    cluster.getNetwork().setFrameObserver(this::delayFrame);
+
+    cluster.getNetwork().unblockAllLinks();
+    cluster.runFor(TIMEOUT);
+
+    assertThat(getEventCount("snapshot_chunk_read")).isPositive();
+    KnownBug.expectFailure(
+        "H3",
+        "sent bytes",
+        () -> assertThat(sentBytes).as("sent bytes").isLessThan(2L * VALUE.size()));
+  }
+
+  @Test
+  void snapshotForMajorityIsInstalled() {
+    commitValueWithoutNode2();
+    cluster.getNetwork().setFrameObserver(this::delayFrame);
+
+    cluster.getNetwork().unblockAllLinks();
+    cluster.getNode(1).setPaused(true);
+    cluster.runFor(TIMEOUT);
+    long sentCount = getEventCount("snapshot_sent");
+    long failureCount = getEventCount("snapshot_send_failed");
+    cluster.getNode(1).setPaused(false);
+
+    assertThat(sentCount + failureCount).isPositive();
+    KnownBug.expectFailure(
+        "H3", "failed transfers", () -> assertThat(failureCount).as("failed transfers").isZero());
+  }
+
+  private void commitValueWithoutNode2() {
+    cluster.getNetwork().cutLink(0, 2);
+    cluster.getNetwork().cutLink(1, 2);
+    assertCommitted(execute(createPut()));
+    cluster.runFor(SECOND.multipliedBy(3));
+    assertThat(getEventCount("snapshot_chunk_read")).isZero();
+  }
+
+  private Request createPut() {
+    return createCommit(0, Steps.put(getKey(0, "attachment"), VALUE, Versions.ANY));
+  }
+
+  /** Queues frame behind its node's earlier ones, or drops it as a full connection does. */
+  private void delayFrame(int targetId, FrameCopy frame) {
+    int sourceId = frame.sourceNodeId();
+    SimulatedNetwork network = cluster.getNetwork();
+    long queueNanos = Math.max(0, sendEndNanos[sourceId] - getNowNanos());
+    network.unblockLink(sourceId, targetId);
+    if (queueNanos > MAX_QUEUE_NANOS) {
+      network.blockLink(sourceId, targetId);
+      return;
+    }
+    long delayNanos = queueNanos + frame.computeSizeBytes() * NANOS_PER_BYTE;
+    sendEndNanos[sourceId] = getNowNanos() + delayNanos;
+    sentBytes += frame.computeSizeBytes();
+    network.setExtraDelay(sourceId, targetId, Duration.ofNanos(delayNanos));
+  }
+
+  private long getEventCount(String name) {
+    return cluster.getEventCounts().get(name);
+  }
+}

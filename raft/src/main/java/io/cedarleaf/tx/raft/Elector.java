@@ -6,6 +6,7 @@ import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.proto.VoteGrant;
 import io.cedarleaf.tx.raft.proto.VoteRefusal;
 import io.cedarleaf.tx.raft.proto.VoteRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -152,17 +153,19 @@ final class Elector {
     }
   }
 
-  /** Answers a candidate that does not need this replica's vote, if it may lack a commit. */
+  /** Tells a candidate of a log that is newer than its own, and whose vote it may not need. */
   void refuseOutdatedCandidate(RaftMessage message) {
     VoteRequest request = message.getControl().getVoteRequest();
-    // A replica that cannot lead must not block the group for entries that may be uncommitted.
-    LogPosition requiredPosition =
-        state.lacksCommittedEntry(request.getLastPosition())
-            ? state.committedPosition
-            : state.log.getPosition(
-                canCampaign() ? state.log.getLastIndex() : state.log.getCommitIndex());
-    if (request.getTargetNonce() == Memberships.VACANT
-        && RaftLog.comparePositions(request.getLastPosition(), requiredPosition) < 0) {
+    LogPosition requiredPosition = state.getNewestCandidatePosition();
+    if (request.getTargetNonce() == Memberships.VACANT) {
+      // A replica that cannot lead must not block the group for entries that may be uncommitted.
+      long index = canCampaign() ? state.log.getLastIndex() : state.log.getCommitIndex();
+      requiredPosition =
+          Collections.max(
+              List.of(requiredPosition, state.committedPosition, state.log.getPosition(index)),
+              RaftLog::comparePositions);
+    }
+    if (RaftLog.comparePositions(request.getLastPosition(), requiredPosition) < 0) {
       var refusal =
           VoteRefusal.newBuilder()
               .setRequestNonce(message.getNonce())
@@ -232,7 +235,8 @@ final class Elector {
     } else if (state.recordVote(candidateId, message.getNonce())) {
       election = null;
       resetDeadline();
-      state.mayBeNamed |= !state.voter.isLost() || logOrder > 0 || request.getNamesLostVoters();
+      // Each of two voters is needed for every commit, so the winner names even a lost one.
+      state.mayBeNamed |= !state.voter.isLost() || logOrder > 0 || request.getVoterCount() <= 2;
     } else {
       return;
     }

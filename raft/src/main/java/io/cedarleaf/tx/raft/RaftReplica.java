@@ -95,6 +95,9 @@ public final class RaftReplica {
       return;
     }
     boolean isNewProcess = state.peerHistory.recordMessage(message);
+    if (message.getControl().hasVoteRequest()) {
+      state.recordCandidate(message.getControl().getVoteRequest().getLastPosition());
+    }
     boolean stale = message.getTerm() < getTerm();
     if (!stale && message.getControl().hasVoteRequest()) {
       elector.refuseOutdatedCandidate(message);
@@ -322,6 +325,14 @@ public final class RaftReplica {
    */
   public void reportAddedEmpty() {
     voter.markAddedEmpty();
+  }
+
+  /**
+   * Keeps this process from winning an all-voter election in its first election timeout. In that
+   * time, running replicas that an outdated membership does not list can show their newer logs.
+   */
+  public void delayAllVoterElections() {
+    state.firstAllVoterTick = state.options.maxElectionTicks();
   }
 
   /** Returns whether this replica was reported lost, and has not recovered since. */

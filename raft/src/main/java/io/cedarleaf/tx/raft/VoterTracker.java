@@ -114,10 +114,29 @@ final class VoterTracker {
     // A leader may have refilled that entry since, without the later ones.
     boolean hasPredecessor = state instanceof Added && namedNonce != nonce;
     boolean isOldCopy =
-        namedNonce != nonce && log.compareWith(request.getAcknowledgedPosition()) < 0;
+        namedNonce != nonce
+            && (log.compareWith(request.getAcknowledgedPosition()) < 0 || lacksRetirement(request));
     if ((knowsMembership && !isListed) || hasPredecessor || isOldCopy) {
       markLost();
     }
+  }
+
+  /**
+   * Returns whether this log names a process of its node that the candidate's log has replaced,
+   * although the successor must have held the entry that retired it. An all-voter election retires
+   * nobody, and its entry is marked only among three or more voters. An even number of voters is
+   * exempt, because it tolerates more old copies than lost replicas.
+   */
+  private boolean lacksRetirement(VoteRequest request) {
+    Membership membership = log.getMembership();
+    long storedNonce = Memberships.getNonce(membership, nodeId);
+    return storedNonce != Memberships.VACANT
+        && storedNonce != request.getTargetNonce()
+        && membership.getVoterIdsCount() > 2
+        && !membership.getRequiresAllVoters()
+        && request.getVoterCount() > 2
+        && request.getVoterCount() % 2 == 1
+        && !request.getRequiresAllVoters();
   }
 
   /** Follows the memberships in the log. */

@@ -160,6 +160,8 @@ final class Simulation {
         node.restartWith(chooseFrom(copies).createCopy());
       }
     }
+    // If both copies are recognized as old, the group refuses service.
+    exceededLostDiskCount = true;
     cluster.checker.countEvent("two old copies");
   }
 
@@ -196,7 +198,9 @@ final class Simulation {
                   node ->
                       Quorum.couldHaveCommitted(
                           node.replica.getMembership(),
-                          id -> cluster.getNode(id).replica.isLost()));
+                          id ->
+                              cluster.findNodes(id).stream()
+                                  .anyMatch(each -> each.replica.isLost())));
     }
     Membership membership = leader.replica.getMembership();
     return membership.getDemotedIdsCount() == 0
@@ -446,6 +450,8 @@ final class Simulation {
           && leader.getNamedNonce(lostNode.id) == lostNode.replica.getNonce()
           && leader.replica.getDurableIndex() == leader.replica.getLastIndex()) {
         cluster.checker.countEvent("twin beside an empty disk");
+        // The twin that falls behind can be recognized as a second lost disk.
+        exceededLostDiskCount = true;
         twinnedIds.add(leader.id);
         lostDisks.put(leader.id, 0L);
         cluster.startTwin(leader, leader.disk.createCopy());

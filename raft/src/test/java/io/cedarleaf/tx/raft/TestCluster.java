@@ -53,6 +53,9 @@ final class TestCluster {
    */
   Set<TestNode> partitionedNodes = Set.of();
 
+  /** These nodes send messages, but receive none. */
+  Set<TestNode> unreachableNodes = Set.of();
+
   final Map<Long, TestNode> nodesByNonce = new HashMap<>();
   long tickNumber;
   private long valueCount;
@@ -162,7 +165,8 @@ final class TestCluster {
   void deliverMessage(RaftMessage message) {
     TestNode source = nodesByNonce.getOrDefault(message.getNonce(), getNode(message.getSourceId()));
     for (TestNode target : findNodes(message.getTargetId())) {
-      if (partitionedNodes.contains(source) == partitionedNodes.contains(target)) {
+      if (partitionedNodes.contains(source) == partitionedNodes.contains(target)
+          && !unreachableNodes.contains(target)) {
         target.runTurn(raft -> raft.receive(message));
         if (!target.isRunning() && message.getControl().hasVoteRequest()) {
           // The machine of a stopped process refuses the connection.

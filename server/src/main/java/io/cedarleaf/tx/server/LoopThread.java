@@ -432,6 +432,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
         Hello.newBuilder()
             .setClusterId(map.getClusterId())
             .setSourceNodeId(identity.nodeId())
+            .setSourcePeerAddress(map.getNodes(identity.nodeId()).getPeerAddress())
             .setSourceLoopIndex(identity.loopIndex())
             .setTargetNodeId(nodeId)
             .build();

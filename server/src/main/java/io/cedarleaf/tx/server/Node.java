@@ -172,6 +172,7 @@ public final class Node implements Closeable {
         loader.obtainMetadata(
             peerServer::describePeer,
             peerServer::requestJoin,
+            peerServer::waitForCallers,
             (map, nodeId) ->
                 ReplicaMarks.markNewReplicas(
                     new DiskDirectory(directory.getMarkPath()), map, nodeId));

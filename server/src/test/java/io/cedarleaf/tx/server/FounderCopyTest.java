@@ -10,6 +10,7 @@ import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
@@ -34,6 +36,7 @@ class FounderCopyTest {
   @TempDir private Path volume;
   private NodeMetadata oldCopy;
   private ClusterMap currentMap;
+  private Set<String> callerAddresses = Set.of();
 
   @BeforeEach
   void growAndRestore() throws Exception {
@@ -81,6 +84,36 @@ class FounderCopyTest {
     assertThat(tryToStart()).contains(oldCopy.getClusterMap());
   }
 
+  @Test
+  void rolledBackMachineAdoptsTheMapOfANodeThatConnects() throws Exception {
+    editGrowthFile(_ -> "end\n");
+    callerAddresses = Set.of(getAddress(3));
+    answersByAddress.put(
+        getAddress(3), PeerDescription.newBuilder().setClusterMap(currentMap).build());
+    assertThat(tryToStart()).contains(currentMap);
+  }
+
+  @Test
+  void rolledBackMachineWaitsForSilentPeers() throws Exception {
+    editGrowthFile(_ -> "end\n");
+    expectKnownStart();
+  }
+
+  @Test
+  void copyOfRelease020WaitsAtALocationWithoutTheFile() throws Exception {
+    Files.delete(Path.of(oldCopy.getGrowthFiles(0)));
+    try (var directory = new DataDirectory(volume.resolve("data"))) {
+      directory.writeMetadata(oldCopy.toBuilder().clearGrowthFiles().build());
+    }
+    expectKnownStart();
+  }
+
+  private void expectKnownStart() throws Exception {
+    Optional<ClusterMap> map = tryToStart();
+    KnownBug.expectFailure(
+        "L24", "the map of the start", () -> assertThat(map).as("the map of the start").isEmpty());
+  }
+
   private void editGrowthFile(UnaryOperator<String> editor) throws IOException {
     Path file = Path.of(oldCopy.getGrowthFiles(0));
     Files.writeString(file, editor.apply(Files.readString(file)));
@@ -108,6 +141,7 @@ class FounderCopyTest {
                 ? CompletableFuture.completedFuture(answersByAddress.get(address))
                 : CompletableFuture.failedFuture(new IOException("connection refused")),
         (_, _) -> new CompletableFuture<>(),
+        () -> callerAddresses,
         (_, _) -> {});
   }
 

@@ -60,6 +60,17 @@ class LostGroupTest {
     assertThat(cluster.findLeader(0)).isPresent();
   }
 
+  /** The restarted voters cannot know whether the group has moved on to other nodes. */
+  @Test
+  void listensForUnknownReplicasAfterAPowerCut() {
+    cluster.waitUntilReady();
+    cluster.getMembers().forEach(SimulatedNode::cutPower);
+    cluster.getMembers().forEach(SimulatedNode::start);
+    assertThat(cluster.runUntil(() -> cluster.findLeader(0).isPresent(), Duration.ofMillis(700)))
+        .isFalse();
+    cluster.waitUntilReady();
+  }
+
   private void replaceNodeZero() {
     var operator = new SimulatedOperator(cluster);
     cluster.getNode(0).destroy();

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,6 +127,16 @@ public final class MetadataLoader {
       BiFunction<String, NodeDescriptor, CompletableFuture<PeerDescription>> requestJoin,
       FounderInitializer founderInitializer)
       throws IOException, InterruptedException {
+    return obtainMetadata(describePeer, requestJoin, Set::of, founderInitializer);
+  }
+
+  /** Before a sole voter starts, it also asks the nodes at callerAddresses, which may block. */
+  public NodeMetadata obtainMetadata(
+      Function<String, CompletableFuture<PeerDescription>> describePeer,
+      BiFunction<String, NodeDescriptor, CompletableFuture<PeerDescription>> requestJoin,
+      Supplier<Set<String>> callerAddresses,
+      FounderInitializer founderInitializer)
+      throws IOException, InterruptedException {
     ClusterMap map;
     int nodeId;
     if (identity.isPresent()) {
@@ -133,7 +145,7 @@ public final class MetadataLoader {
       map =
           storedMap == null
               ? check.recoverMap()
-              : check.verifyMap(storedMap, openGrowthRecord(storedMap));
+              : check.verifyMap(storedMap, openGrowthRecord(storedMap), callerAddresses);
       nodeId = identity.get().nodeId();
     } else if (config.joinAddresses().isEmpty()) {
       map =

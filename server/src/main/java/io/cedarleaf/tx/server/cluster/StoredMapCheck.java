@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +66,8 @@ final class StoredMapCheck {
    * all nodes that may have joined it, because its disk may be a copy from before that. If growth
    * shows that it is one, only a map in which it is no sole voter ends the wait.
    */
-  ClusterMap verifyMap(ClusterMap storedMap, GrowthRecord growth)
+  ClusterMap verifyMap(
+      ClusterMap storedMap, GrowthRecord growth, Supplier<Set<String>> callerAddresses)
       throws IOException, InterruptedException {
     List<String> unknownAddresses = new ArrayList<>(config.joinAddresses());
     storedMap.getNodesList().forEach(node -> unknownAddresses.remove(node.getPeerAddress()));
@@ -99,6 +101,12 @@ final class StoredMapCheck {
       for (var answer : fetchMaps(addresses).entrySet()) {
         answeredAddresses.add(answer.getKey());
         map = answer.getValue().getVersion() > map.getVersion() ? answer.getValue() : map;
+      }
+    }
+    if (isSoleVoter(map, identity.nodeId())) {
+      // A rollback of the whole machine includes growth, so only the peers know of the joins.
+      for (ClusterMap answer : fetchMaps(callerAddresses.get()).values()) {
+        map = answer.getVersion() > map.getVersion() ? answer : map;
       }
     }
     return map;

@@ -239,6 +239,9 @@ final class ReplicaSet {
     if (loaded.isAdded()) {
       replica.getRaft().reportAddedEmpty();
     }
+    if (replica.getRaft().getLastIndex() > 0 && replica.getVoterIds().size() > 1) {
+      replica.getRaft().delayAllVoterElections();
+    }
     restoreReplica(replica, loaded.damage());
     if (!voterIds.contains(context.getNodeId())) {
       context.countEvent(LoopEvent.REPLICA_ADDED);

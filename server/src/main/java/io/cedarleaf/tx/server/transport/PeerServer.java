@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
@@ -21,7 +22,9 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -38,6 +41,8 @@ public final class PeerServer implements AutoCloseable {
   static final int MAX_HELLO_BYTES = 4 << 10;
 
   private static final int MAX_HANDSHAKE_COUNT = 8_192;
+  private static final Duration CALLER_TIMEOUT = Duration.ofMillis(1_200);
+  private static final int MAX_CALLER_COUNT = 8;
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
 
   /** An event loop that takes frames. */
@@ -61,6 +66,9 @@ public final class PeerServer implements AutoCloseable {
   /** Leaves room for the client port's connections, the peers' and the files. */
   private final ConnectionLimit handshakeLimit =
       new ConnectionLimit(Math.min(MAX_HANDSHAKE_COUNT, ConnectionLimit.getDescriptorLimit() / 8));
+
+  /** The addresses of the members that have connected while this node was starting. */
+  private final Set<String> callerAddresses = ConcurrentHashMap.newKeySet();
 
   private final PeerSecurity security;
   private volatile PeerDescription description;
@@ -98,6 +106,15 @@ public final class PeerServer implements AutoCloseable {
       throw new IOException(result.cause().getMessage(), result.cause());
     }
     return (InetSocketAddress) result.channel().localAddress();
+  }
+
+  /**
+   * Blocks until every running member has had time to connect, and returns the peer addresses of
+   * some of those that did. Call it between bind and acceptFrames.
+   */
+  public Set<String> waitForCallers() {
+    Uninterruptibles.sleepUninterruptibly(CALLER_TIMEOUT);
+    return Set.copyOf(callerAddresses);
   }
 
   /** Offers map to nodes that have none. It must be durable. */
@@ -247,6 +264,12 @@ public final class PeerServer implements AutoCloseable {
     }
 
     private void answerHello(Hello hello) {
+      if (receivers.isEmpty()
+          && hello.getClusterId().equals(getPublishedMap().getClusterId())
+          && !hello.getSourcePeerAddress().isEmpty()
+          && callerAddresses.size() < MAX_CALLER_COUNT) {
+        callerAddresses.add(hello.getSourcePeerAddress());
+      }
       String refusal = findRefusal(hello);
       if (refusal != null) {
         writeMessage(HelloReply.newBuilder().setRefusal(refusal).build());

@@ -297,6 +297,15 @@ class TransportTest {
   }
 
   @Test
+  void recordsTheMembersThatConnectDuringTheStart() throws IOException {
+    server.acceptFrames(List.of());
+    assertThat(getRefusal(HELLO.toBuilder().setSourcePeerAddress("member:1"))).contains("starting");
+    getRefusal(HELLO.toBuilder().setClusterId("other").setSourcePeerAddress("foreign:1"));
+
+    assertThat(server.waitForCallers()).containsExactly("member:1");
+  }
+
+  @Test
   void closesConnectionWithOversizedMessage() throws IOException {
     try (var socket = new Socket(LOOPBACK, port)) {
       exchangeHello(socket, HELLO);

@@ -1,0 +1,42 @@
+# L24: commits are lost when no running process knows of them
+
+**Found by** earlier reviews as limits (journal/assumptions.md), and shown on real processes by an independent tester of suspected losses, a model,
+who argued that three variants have no fix. Those arguments hold, but only for copies that nothing contradicts. **Partly open.**
+
+Each history needs more lost disks than a group tolerates, or a copy after `trust-disk`. In each, a majority holds a commit, and then no reachable disk does.
+
+## Fixed variants
+
+| Variant | Evidence that was ignored | Fix | Test, which failed before |
+|---|---|---|---|
+| Old copies, or one beside an empty disk, where the lagging replica saw that node restart after the copy. That is the usual result of stop, copy, start | A process is admitted only once it holds the entry that retires its predecessor, and the copy lacks it | `VoterTracker.lacksRetirement` makes the copy lost, so two block the group | `RolledBackDiskTest#countsCopiesFromBeforeAKnownAdmissionAsLost` |
+| An empty disk and an old clone that has taken over the address of a process that still runs | That process receives nothing, but keeps campaigning with its newer log | Voters refuse for the newest log that has campaigned lately, and an election with a lost voter waits 0.8 s for one | `RolledBackDiskTest#electsNoOldCloneWhileTheFirstProcessCampaigns` |
+| Outdated voters whose membership does not list the replicas that run with the commits, as among five voters after a move | Those replicas campaign, and announce a newer map | A restarted replica wins no all-voter election in its first 0.8 s, and refuses as above | `RolledBackDiskTest#keepsCommitsOfRunningVotersThatTheCopiesDoNotKnow` |
+| A single founder's whole machine, or a copy from before 0.3.0, while a peer runs | The peer keeps connecting | The handshake has the caller's address. A sole voter listens for 1.2 s, and adopts a caller's newer map | `FounderCopyTest#rolledBackMachineAdoptsTheMapOfANodeThatConnects`, which fails without the rule (`founding-callers.patch`) |
+
+[L21](L21-outdated-voters-elect.md) covers a current replica that runs, and a copy behind the other voter's checkpoint.
+
+**Cost.** Two recognized copies block a group of three until `--accept-data-loss`, even if the third replica is current, which it cannot know. An all-voter election
+with a lost voter, or after a power cut, takes up to 0.8 s longer. Every restart of a one-node cluster takes up to 1.2 s longer.
+
+## Open variants
+
+In each row, the running processes have the same disks, memory and messages in both histories. The manual requires service in the first, so any
+deterministic rule also serves in the second. Time does not separate them: the first may include an idle period or an outage of any length.
+
+| Must serve | Cannot be told from | Expected failure |
+|---|---|---|
+| A, B and C lose power at t, and restart | A and B are copied at t, while they run. C stops at t. A and B commit, and all restart, A and B from the copies | `RolledBackDiskTest#keepsCommitsDespiteTwoCopiesOfRunningNodes` |
+| The same, and A's disk is replaced | B is copied and C stops at t. A and B commit. A is wiped, and B restarts from the copy | `#keepsCommitsDespiteACopyBesideAnEmptyDisk` |
+| The same again | As before, but the copy starts as a second process, while the first B is paused or cut off | `#keepsCommitsDespiteACloneOfASilentNodeBesideAnEmptyDisk` |
+| C is demoted and down. A and B lose power at t, and restart | B is copied and A stops at t. C returns, is trusted, commits with B, and stops. A and the copy start | `#keepsCommitsDespiteACopyAfterATrust` |
+| C is demoted and down. B stops at t, and later starts from any older copy, while A keeps running | A is cut off from t on. B and the trusted C commit, C stops, and B starts from that copy | `#keepsCommitsDespiteACopyAfterATrustBesideARunningVoter` |
+| The three voters A, B and C lose power at t, and restart | C stops at t. The group grows to five voters, and commits. A and B start from copies from t, with C, while D and E are down | `#keepsCommitsDespiteTwoCopiesAmongFiveVotersAfterAMove` |
+| B is paused at t while C is cut off. A dies, and B resumes | B's memory and disk are copied at t. A and B commit, both die, and the image resumes | `#keepsCommitsDespiteAResumedMemoryImage` |
+| A one-node cluster restarts | It grew. Its whole machine is restored, and no peer reaches it | `FounderCopyTest#rolledBackMachineWaitsForSilentPeers` |
+| A one-node cluster of 0.2.0 is upgraded | It grew. A copy that 0.2.0 wrote starts at a location without the peers file, and no peer reaches it | `FounderCopyTest#copyOfRelease020WaitsAtALocationWithoutTheFile` |
+
+Only a witness outside these disks could separate them. It would need a synced write for each commit, and would be one more disk that is assumed not to roll back.
+
+The fifth row could be refused by treating B as lost whenever it is behind A's commits. That would end the promise that a group survives a restart from an old copy
+while a demoted voter is down. And every wait above is a timeout: a replica that stays silent for longer counts as down.

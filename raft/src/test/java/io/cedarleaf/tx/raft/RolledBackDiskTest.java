@@ -1,0 +1,185 @@
+package io.cedarleaf.tx.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.cedarleaf.tx.testing.KnownBug;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** More lost disks than a group tolerates, while node C lacks the commit of nodes A and B. */
+final class RolledBackDiskTest {
+  private TestCluster cluster = TestCluster.startCluster(3);
+  private final TestNode nodeA = cluster.getNode(0);
+  private final TestNode nodeB = cluster.getNode(1);
+  private final TestNode nodeC = cluster.getNode(2);
+
+  /** Node C has seen both nodes restart after their disks were copied. */
+  @Test
+  void countsCopiesFromBeforeAKnownAdmissionAsLost() {
+    FakeDisk copyA = copyDiskAndRestart(nodeA);
+    FakeDisk copyB = copyDiskAndRestart(nodeB);
+    commitWithoutNodeC();
+    nodeA.restartWith(copyA);
+    nodeB.restartWith(copyB);
+    nodeC.start();
+
+    assertNoCommitIsLost();
+    assertThat(nodeC.replica.getLostVoterIds()).containsExactly(nodeA.id, nodeB.id);
+  }
+
+  /** The clone has taken over the address of node B, whose first process can still send. */
+  @Test
+  void electsNoOldCloneWhileTheFirstProcessCampaigns() {
+    FakeDisk clone = nodeB.disk.createCopy();
+    long index = commitWithoutNodeC();
+    nodeA.stop();
+    cluster.runTicks(200);
+    cluster.unreachableNodes = Set.of(nodeB);
+    cluster.startTwin(nodeB, clone);
+    nodeA.restartWith(nodeA.disk.createLost());
+    nodeC.start();
+    assertNoCommitIsLost();
+
+    cluster.findNodes(nodeB.id).getLast().stop();
+    cluster.unreachableNodes = Set.of();
+    assertThat(cluster.commitValue()).isGreaterThan(index);
+  }
+
+  @Test
+  void keepsCommitsDespiteTwoCopiesOfRunningNodes() {
+    FakeDisk copyA = nodeA.disk.createCopy();
+    FakeDisk copyB = nodeB.disk.createCopy();
+    commitWithoutNodeC();
+    nodeA.restartWith(copyA);
+    nodeB.restartWith(copyB);
+    nodeC.start();
+    expectKnownLoss();
+  }
+
+  @Test
+  void keepsCommitsDespiteACopyBesideAnEmptyDisk() {
+    FakeDisk copyB = nodeB.disk.createCopy();
+    commitWithoutNodeC();
+    nodeA.restartWith(nodeA.disk.createLost());
+    nodeB.restartWith(copyB);
+    nodeC.start();
+    expectKnownLoss();
+  }
+
+  @Test
+  void keepsCommitsDespiteACloneOfASilentNodeBesideAnEmptyDisk() {
+    FakeDisk clone = nodeB.disk.createCopy();
+    commitWithoutNodeC();
+    cluster.partitionedNodes = Set.of(nodeB);
+    cluster.startTwin(nodeB, clone);
+    nodeA.restartWith(nodeA.disk.createLost());
+    nodeC.start();
+    expectKnownLoss();
+  }
+
+  /** Here nodes B and C commit, and node A lacks the commit. */
+  @Test
+  void keepsCommitsDespiteACopyAfterATrust() {
+    nodeC.stop();
+    cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 20);
+    FakeDisk copyB = nodeB.disk.createCopy();
+    nodeA.stop();
+    nodeC.start();
+    cluster.runTicks(300);
+    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    cluster.commitValue();
+    nodeC.stop();
+    nodeB.restartWith(copyB);
+    nodeA.start();
+    KnownBug.expectFailure("L24", "two leaders in term", this::assertNoCommitIsLost);
+  }
+
+  @Test
+  void keepsCommitsDespiteACopyAfterATrustBesideARunningVoter() {
+    nodeC.stop();
+    cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 20);
+    FakeDisk copyB = nodeB.disk.createCopy();
+    cluster.commitValue();
+    cluster.isolateNode(nodeA.id);
+    nodeC.start();
+    cluster.runTicks(300);
+    nodeC.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ false));
+    cluster.commitValue();
+    nodeC.stop();
+    nodeB.restartWith(copyB);
+    cluster.healNetwork();
+    KnownBug.expectFailure("L24", "two leaders in term", this::assertNoCommitIsLost);
+  }
+
+  @Test
+  void keepsCommitsDespiteTwoCopiesAmongFiveVotersAfterAMove() {
+    restoreThreeOfFiveVoters();
+    cluster.nodes.subList(3, 5).forEach(TestNode::stop);
+    expectKnownLoss();
+  }
+
+  @Test
+  void keepsCommitsOfRunningVotersThatTheCopiesDoNotKnow() {
+    restoreThreeOfFiveVoters();
+    cluster.nodes.subList(0, 3).forEach(node -> node.replica.delayAllVoterElections());
+    assertNoCommitIsLost();
+    cluster.commitValue();
+  }
+
+  /** Starts nodes 0 to 2 with disks from a time when they were the only voters. */
+  private void restoreThreeOfFiveVoters() {
+    cluster = new TestCluster(5, 3, RaftOptions.DEFAULT, 1);
+    cluster.runTicks(20);
+    List<TestNode> copiedNodes = cluster.nodes.subList(0, 2);
+    List<FakeDisk> copies = copiedNodes.stream().map(node -> node.disk.createCopy()).toList();
+    cluster.getNode(2).stop();
+    for (int nodeId : List.of(3, 3, 4, 4)) {
+      cluster.getLeader().proposeNextRole(nodeId);
+      cluster.runTicks(20);
+    }
+    assertThat(cluster.getLeader().replica.getMembership().getVoterIdsList()).hasSize(5);
+    cluster.commitValue();
+    copiedNodes.forEach(node -> node.restartWith(copies.get(node.id)));
+    cluster.getNode(2).start();
+  }
+
+  /** A second cluster with the same seed supplies an image of node B, with the same nonce. */
+  @Test
+  void keepsCommitsDespiteAResumedMemoryImage() {
+    TestNode image = TestCluster.startCluster(3).getNode(nodeB.id);
+    cluster.isolateNode(nodeC.id);
+    cluster.commitValue();
+    nodeA.stop();
+    nodeB.replica = image.replica;
+    nodeB.disk = image.disk;
+    nodeB.stateHash = image.stateHash;
+    cluster.healNetwork();
+    expectKnownLoss();
+  }
+
+  private FakeDisk copyDiskAndRestart(TestNode node) {
+    FakeDisk copy = node.disk.createCopy();
+    node.restartWith(node.disk);
+    cluster.awaitConvergence(cluster.commitValue());
+    return copy;
+  }
+
+  private long commitWithoutNodeC() {
+    nodeC.stop();
+    return cluster.commitValue();
+  }
+
+  private void expectKnownLoss() {
+    KnownBug.expectFailure("L24", "lacks committed index", this::assertNoCommitIsLost);
+  }
+
+  /**
+   * SafetyChecker throws at the election of a leader without a committed entry, or of a second one
+   * in a term.
+   */
+  private void assertNoCommitIsLost() {
+    assertThatCode(() -> cluster.runTicks(500)).doesNotThrowAnyException();
+  }
+}

@@ -111,7 +111,13 @@ final class Elector {
   }
 
   void startPreVote() {
-    startPreVote(state.getVoterIds().contains(state.nodeId));
+    startPreVote(state.getVoterIds().contains(state.nodeId) || isNonVoterTimeoutOver());
+  }
+
+  /** Every voter may be unable to campaign, for lack of a store. */
+  private boolean isNonVoterTimeoutOver() {
+    return state.nowTick - leaderContactTick > 4L * state.options.maxElectionTicks()
+        && Memberships.getNonVoterIds(state.log.getMembership()).contains(state.nodeId);
   }
 
   private void startPreVote(boolean eligible) {

@@ -245,6 +245,31 @@ final class DemotionTest {
     assertThat(leader.getNamedNonce(2)).isEqualTo(slowNode.replica.getNonce());
   }
 
+  /** Neither voter can campaign, so no request prompts node C to do so. */
+  @Test
+  void electsADemotedReplicaIfBothVotersNeedASnapshot() {
+    demoteNodeC();
+    cluster.healNetwork();
+    // Node C catches up, but is not readmitted.
+    cluster.blockedMessages =
+        message ->
+            message.hasAppendResponse()
+                && message.getSourceId() == nodeC.id
+                && message.getAppendResponse().hintIndex() == RaftMessage.NO_INDEX;
+    long index = cluster.commitValue();
+    cluster.runTicks(50);
+    cluster.nodes.forEach(node -> node.writeCheckpoint(0));
+    assertThat(nodeC.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
+
+    cluster.healNetwork();
+    for (TestNode node : List.of(nodeA, nodeB)) {
+      node.disk.eraseStore();
+      node.restartWith(node.disk);
+    }
+    cluster.runTicks(500);
+    cluster.awaitConvergence(index);
+  }
+
   private void cutLinkBetweenAAndC() {
     cluster.blockedMessages =
         message -> involvesNode(message, nodeA.id) && involvesNode(message, nodeC.id);

@@ -13,7 +13,8 @@
 | With C down, A's checkpoint could show that B lacks a commit, but nothing compared them | Each of two voters holds every commit. A restarted candidate sends its commit position, and a voter behind it becomes lost, so the group waits for C as it does for an empty disk |
 | After `--accept-data-loss`, the abandoned logs could have higher terms than the new leader, if C had missed some elections. One returning node then outranked every later commit. Found while fixing the first cause | That election skips 1,000,000 terms |
 
-The second rule does not apply if A has kept running. The manual promises that the group then survives B's restart "even with an old copy of its disk",
+At first any candidate sent that position. The simulation then found a demoted, trusted candidate that had committed without one voter, and condemned it
+wrongly (seed 4906); now only the other voter does. The second rule also does not apply if A has kept running. The manual promises that the group then survives B's restart "even with an old copy of its disk",
 and A cannot tell that history from the harmful one ([L24](L24-undetectable-rollbacks.md)).
 
 **Tests.** These failed before the fix: four of the five tests of `OutdatedVotersTest` (the fifth bounds the wait),

@@ -14,7 +14,11 @@ Each history needs more lost disks than a group tolerates, or a copy after `trus
 | Outdated voters whose membership does not list the replicas that run with the commits, as among five voters after a move | Those replicas campaign, and announce a newer map | A restarted replica wins no all-voter election in its first 0.8 s, and refuses as above | `RolledBackDiskTest#keepsCommitsOfRunningVotersThatTheCopiesDoNotKnow` |
 | A single founder's whole machine, or a copy from before 0.3.0, while a peer runs | The peer keeps connecting | The handshake has the caller's address. A sole voter listens for 1.2 s, and adopts a caller's newer map | `FounderCopyTest#rolledBackMachineAdoptsTheMapOfANodeThatConnects`, which fails without the rule (`founding-callers.patch`) |
 
+The last two are races without the fix. In one run on real processes, the peers' map reached a rolled-back founder of 0.4.0 before it had answered a read.
+
 [L21](L21-outdated-voters-elect.md) covers a current replica that runs, and a copy behind the other voter's checkpoint.
+
+The variants `TWO_OLD_COPIES` and `TWIN_BESIDE_EMPTY_DISK` of Raft's simulation, both beyond the tolerated loss, accept that refusal as an outcome since this fix.
 
 **Cost.** Two recognized copies block a group of three until `--accept-data-loss`, even if the third replica is current, which it cannot know. An all-voter election
 with a lost voter, or after a power cut, takes up to 0.8 s longer. Every restart of a one-node cluster takes up to 1.2 s longer.

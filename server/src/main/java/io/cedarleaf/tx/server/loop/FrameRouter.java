@@ -15,12 +15,17 @@ import io.cedarleaf.tx.transaction.TransactionService;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Passes each message of a received frame to its part of this loop, or to the loop or node that
  * owns it.
  */
 final class FrameRouter {
+  private static final Logger logger = LoggerFactory.getLogger(FrameRouter.class);
+
+  private final LoopContext context;
   private final LoopIdentity identity;
 
   private final LocalFrames forwardedFrames;
@@ -36,6 +41,7 @@ final class FrameRouter {
   private final MapAgent mapAgent;
   private final ReplicaComparator comparator;
   private final HealthMonitor health;
+  private boolean malformedRecordLogged;
 
   FrameRouter(
       LoopContext context,
@@ -50,6 +56,7 @@ final class FrameRouter {
       MapAgent mapAgent,
       HealthMonitor health,
       ReplicaComparator comparator) {
+    this.context = context;
     this.outbox = outbox;
     this.linkMonitor = linkMonitor;
     this.announcer = announcer;
@@ -80,12 +87,32 @@ final class FrameRouter {
         }
       } else if (!identity.ownsGroup(target)) {
         forwardedFrames.copyRecord(reader);
-      } else if (started) {
+      } else if (started && isDecodable(reader)) {
         deliverRecord(reader.getOriginNodeId(), reader.getKind(), target, reader.getBody());
       }
     }
     outbox.observeFrame(sourceId, reader.getIntervalMicros(), hasPayload);
     forwardedFrames.sendSiblingFrames(sourceId);
+  }
+
+  /** Every protocol tolerates the loss of a record. */
+  private boolean isDecodable(FrameReader record) {
+    try {
+      RecordStructure.checkRecord(record.getKind(), record.getBody());
+      return true;
+    } catch (RuntimeException e) {
+      context.countEvent(LoopEvent.MALFORMED_RECORD_DROPPED);
+      if (!malformedRecordLogged) {
+        malformedRecordLogged = true;
+        logger.error(
+            "Dropped a malformed {} record from node {}; check its memory and the network."
+                + " The event malformed_record_dropped counts further ones",
+            record.getKind(),
+            record.getOriginNodeId(),
+            e);
+      }
+      return false;
+    }
   }
 
   private void deliverRecord(int sourceId, RecordKind kind, int target, DirectBuffer body) {

@@ -21,6 +21,7 @@ import io.cedarleaf.tx.server.http.AsteriskTargetGuard;
 import io.cedarleaf.tx.server.http.ClusterIdGuard;
 import io.cedarleaf.tx.server.http.HttpApi;
 import io.cedarleaf.tx.server.http.SlownessHeader;
+import io.cedarleaf.tx.server.http.UpgradeFilter;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.server.security.NodeSecurity;
@@ -80,6 +81,7 @@ final class ClientServer implements AutoCloseable {
                 /* shutdownOnStop= */ true)
             .childChannelPipelineCustomizer(
                 pipeline -> {
+                  UpgradeFilter.filterPipeline(pipeline);
                   consolidateFlushes(pipeline);
                   connections.addChannel(pipeline.channel());
                   openCalls.addChannel(pipeline.channel());

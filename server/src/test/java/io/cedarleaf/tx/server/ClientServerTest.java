@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client port of a node without loops, against clients that misuse their connections. */
@@ -143,6 +144,27 @@ class ClientServerTest {
     try (var connection = new RawConnection(server.getPort())) {
       connection.sendBytes(formatRequests("OPTIONS *", 1));
       assertThat(connection.readUntil("\r\n")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Expect: 100-continue, 100", "Accept: */*, 101"})
+  void upgradesToHttp2UnlessTheRequestHasAnExpectation(String header, int expectedStatus)
+      throws IOException {
+    String head =
+        """
+        POST /v1/read HTTP/1.1
+        Host: localhost
+        Connection: Upgrade, HTTP2-Settings
+        Upgrade: h2c
+        HTTP2-Settings: AAMAAABk
+        Content-Length: 2
+        %s
+
+        """;
+    try (var connection = new RawConnection(server.getPort())) {
+      connection.sendBytes(head.formatted(header).replace("\n", "\r\n").getBytes(ISO_8859_1));
+      assertThat(connection.readUntil("\r\n")).startsWith("HTTP/1.1 " + expectedStatus);
     }
   }
 

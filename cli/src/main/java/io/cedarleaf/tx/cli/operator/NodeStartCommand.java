@@ -7,6 +7,7 @@ import io.cedarleaf.tx.server.loop.SupersededException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,16 +42,22 @@ final class NodeStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeConfig config = loadConfig();
+    var startedNode = new AtomicReference<Node>();
+    var shutdownHook = new Thread(() -> stopNode(startedNode.get()), "shutdown");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
     // Netty samples allocations for leaks by default, at the cost of a stack trace each time.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     try {
-      Node node = Node.start(config, options.getWarmUpDuration(), NodeStartCommand::haltProcess);
-      node.reserveCores();
-      var shutdownHook = new Thread(() -> stopNode(node), "shutdown");
-      Runtime.getRuntime().addShutdownHook(shutdownHook);
-      node.waitForDecommission();
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      Node node;
+      try {
+        node = Node.start(loadConfig(), options.getWarmUpDuration(), NodeStartCommand::haltProcess);
+        node.reserveCores();
+        startedNode.set(node);
+        node.waitForDecommission();
+      } finally {
+        // The hook would replace any other exit code with 0.
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      }
       node.close();
     } catch (DecommissionedException e) {
       // The stored map already says so.
@@ -69,9 +76,12 @@ final class NodeStartCommand implements Callable<Integer> {
     return options.createConfig();
   }
 
-  private static void stopNode(Node node) {
+  /** node is null during the start, which may end at any point, as it does in a crash. */
+  private static void stopNode(@Nullable Node node) {
     try {
-      node.close();
+      if (node != null) {
+        node.close();
+      }
     } catch (IOException | RuntimeException e) {
       haltProcess(e);
     }

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +74,21 @@ class SecurityCommandTest {
     Files.setPosixFilePermissions(
         node.resolve("node.pem"), PosixFilePermissions.fromString("rw-r--r--"));
     assertThatThrownBy(() -> new NodeSecurity(node)).hasMessageContaining("chmod");
+  }
+
+  @Test
+  void nodeRefusesAKeyOfAnotherCertificate() throws IOException {
+    runSecurity("add-node b=127.0.0.2");
+    String keyPattern = "(?s)-----BEGIN PRIVATE KEY-----.*-----END PRIVATE KEY-----";
+    Matcher otherKey =
+        Pattern.compile(keyPattern)
+            .matcher(Files.readString(directory.resolve("nodes/b/node.pem")));
+    assertThat(otherKey.find()).isTrue();
+    Path file = directory.resolve("nodes/a/node.pem");
+    Files.writeString(file, Files.readString(file).replaceAll(keyPattern, otherKey.group()));
+
+    assertThatThrownBy(() -> new NodeSecurity(directory.resolve("nodes/a")))
+        .hasMessageContaining("does not belong to its certificate");
   }
 
   @Test

@@ -10,12 +10,16 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -35,6 +39,7 @@ record TlsIdentity(TlsKeyPair keyPair, SslContext acceptingContext, SslContext c
             .toList();
     checkArgument(!authorities.isEmpty(), "%s has no certificate", NodeSecurity.AUTHORITY_FILE);
     TlsKeyPair keyPair = TlsKeyPair.of(openStream(nodePem), openStream(nodePem));
+    checkKeyMatches(keyPair);
 
     var parameters =
         new PKIXParameters(
@@ -62,6 +67,28 @@ record TlsIdentity(TlsKeyPair keyPair, SslContext acceptingContext, SslContext c
             .trustManager(authorities)
             .endpointIdentificationAlgorithm("HTTPS")
             .build());
+  }
+
+  /** No library checks this before a handshake fails. */
+  private static void checkKeyMatches(TlsKeyPair keyPair) throws GeneralSecurityException {
+    PublicKey publicKey = keyPair.certificateChain().getFirst().getPublicKey();
+    var signature =
+        Signature.getInstance(
+            switch (publicKey.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> publicKey.getAlgorithm();
+            });
+    // Armeria's parser returns a key of another provider, which the JDK's refuses.
+    signature.initSign(
+        KeyFactory.getInstance(publicKey.getAlgorithm())
+            .generatePrivate(new PKCS8EncodedKeySpec(keyPair.privateKey().getEncoded())));
+    byte[] proof = signature.sign();
+    signature.initVerify(publicKey);
+    checkArgument(
+        signature.verify(proof),
+        "the private key in %s does not belong to its certificate",
+        NodeSecurity.NODE_FILE);
   }
 
   Instant getExpiry() {

@@ -22,9 +22,11 @@ Bodies that no service reads are discarded, and the admin service streams its bo
 Rejected: a refusal, since it is one more unread response; and pausing each connection, since one read can hold 3,600 requests and
 the sum over 10,922 connections would have no bound.
 
-**Tests.** `ClientServerTest` and `AnonymousCallerTest`; the patches are `port-open-calls`, `port-queued-frames` and `port-admin-streaming`.
+**Tests.** `ClientServerTest`, `AnonymousCallerTest` and `SecureClusterTest#closesAConnectionThatReadsNoAcknowledgmentOfItsPings`; the patches are `port-open-calls`, `port-queued-frames` and `port-admin-streaming`.
 
 **Cost.** One lock and one map update at the start and the end of each call, and two for each socket read; not measured. A client with
 more than about 22,000 open calls on a heap of 1 GiB loses its connection.
 
-**Not covered.** With TLS, a caller that has a token and floods `PING` frames is charged 1 KiB for a queued record of up to 16 KiB.
+**A gap in the first fix.** An independent tester of the fix, a model, still halted a node with 19,000 unread HTTP responses of 64 to 96 KB:
+`OpenCallLimit` leaves the data routes to the budget, which charged neither outcomes nor the escapes of small results.
+[X12](X12-responses-exhaust-memory.md) closed that.

@@ -105,6 +105,11 @@ public final class CallMemory {
     }
   }
 
+  /** Releases what the charge for use has above maxBytes. */
+  public synchronized void limitCharge(Use use, long maxBytes) {
+    release(use, chargedBytes[use.ordinal()] - maxBytes);
+  }
+
   public void releaseAll(Use use) {
     release(use, Long.MAX_VALUE);
   }
@@ -112,6 +117,11 @@ public final class CallMemory {
   /** Received bytes count as progress of the client, as released bytes do. */
   public synchronized void recordInput(long sizeBytes) {
     dueBytes -= sizeBytes;
+  }
+
+  /** So do the sent bytes of a response whose charge stays until its end. */
+  public void recordOutput(long sizeBytes) {
+    recordInput(sizeBytes);
   }
 
   /** Until endProcessing, the call waits for the node: it is not aborted, and keeps its charges. */

@@ -11,6 +11,7 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.server.security.Grant;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -167,6 +168,9 @@ final class OpenCallLimit implements DecoratingHttpServiceFunction {
     private boolean authorized;
     private Pool framePool = anonymousPool;
     private long frameBytes;
+    private long inputBytes;
+    private long queuedBytesBeforeInput;
+    private long replyBytes;
 
     @Override
     public void handlerAdded(ChannelHandlerContext addedContext) {
@@ -182,6 +186,15 @@ final class OpenCallLimit implements DecoratingHttpServiceFunction {
     }
 
     @Override
+    public void channelRead(ChannelHandlerContext readContext, Object message) {
+      if (inputBytes == 0) {
+        queuedBytesBeforeInput = getQueuedBytes();
+      }
+      inputBytes += ((ByteBuf) message).readableBytes();
+      readContext.fireChannelRead(message);
+    }
+
+    @Override
     public void channelReadComplete(ChannelHandlerContext readContext) {
       readContext.fireChannelReadComplete();
       ChannelOutboundBuffer output = context.channel().unsafe().outboundBuffer();
@@ -191,10 +204,19 @@ final class OpenCallLimit implements DecoratingHttpServiceFunction {
       var http2 = context.pipeline().get(Http2ConnectionHandler.class);
       int count = output.size() + (http2 == null ? 0 : http2.connection().numActiveStreams());
       framePool.addCharge(this, -frameBytes);
-      // The results of an authorized call are charged to the memory budget.
-      frameBytes = (long) count * FRAME_BYTES + (authorized ? 0 : output.totalPendingWriteBytes());
+      // The results of an authorized call are charged to the memory budget. A read can release
+      // those from flow control, but its replies are no larger than the read itself.
+      replyBytes += Math.clamp(getQueuedBytes() - queuedBytesBeforeInput, 0, inputBytes);
+      replyBytes = Math.min(replyBytes, getQueuedBytes());
+      inputBytes = 0;
+      frameBytes = (long) count * FRAME_BYTES + (authorized ? replyBytes : getQueuedBytes());
       framePool = authorized ? authorizedPool : anonymousPool;
       framePool.addCharge(this, frameBytes);
+    }
+
+    private long getQueuedBytes() {
+      ChannelOutboundBuffer output = context.channel().unsafe().outboundBuffer();
+      return output == null ? 0 : output.totalPendingWriteBytes();
     }
   }
 }

@@ -98,11 +98,11 @@ final class RequestDispatcher implements RequestExecutor {
   /** Runs on a loop, which must not copy a result that the caller would have no room to charge. */
   private Response decodeOrRefuse(ClientResponse response) {
     long chargeBytes = budget.estimateCharge(response.getSerializedSize());
+    Request.BodyCase type = response.getRequestType();
     if (chargeBytes > MAX_SMALL_CHARGE_BYTES
-        && RequestExecutor.isReadOnly(response.getRequestType())
+        && ResponseSubstitute.isReplaceable(type, response.getMessage())
         && !budget.checkHeadroom(budget.getFreeBytes() - chargeBytes, chargeBytes)) {
-      String message = budget.describeShortage("the result");
-      return response.toRefusal(RefusalCode.OVERLOADED, message).decode();
+      return ResponseSubstitute.createSubstitute(type, response.getMessage(), budget);
     }
     return response.decode();
   }

@@ -2,7 +2,8 @@ package io.cedarleaf.tx.server;
 
 import static io.cedarleaf.tx.server.MessageDeframer.HEADER_BYTES;
 
-import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
@@ -14,8 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unsent responses of one call, serialized as gRPC messages. The result of a read for which the
- * memory budget has no room is replaced with OVERLOADED. Thread-safe.
+ * The unsent responses of one call, serialized as gRPC messages. One for which the memory budget
+ * has no room is replaced with a {@link ResponseSubstitute}. Thread-safe.
  */
 final class ResponseBacklog {
   private static final int MIN_BATCH_BYTES = 64 << 10;
@@ -42,9 +43,11 @@ final class ResponseBacklog {
       return;
     }
     addedCount++;
-    if (!tryWriteResponse(response, RequestExecutor.isReadOnly(response.getRequestType()))) {
-      String message = memory.getBudget().describeShortage("the result");
-      tryWriteResponse(response.toRefusal(RefusalCode.OVERLOADED, message), /* refusable= */ false);
+    Request.BodyCase type = response.getRequestType();
+    Response body = response.getMessage();
+    if (!tryWriteResponse(response, ResponseSubstitute.isReplaceable(type, body))) {
+      Response substitute = ResponseSubstitute.createSubstitute(type, body, memory.getBudget());
+      tryWriteResponse(response.replaceBody(substitute), /* refusable= */ false);
     }
   }
 

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.server.RequestDispatcher.ResponseReceiver;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
@@ -150,6 +151,50 @@ class RequestStreamTest {
         .allMatch(response -> response.getRefusal().getCode() == RefusalCode.OVERLOADED);
     assertThat(responses.subList(1_000, 1_002))
         .containsOnly(Response.newBuilder().setRequestId(7).build());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET_STATUS, outcome",
+    "COMMIT, outcome",
+    "GET_CLUSTER_MAP, map",
+    "MAINTENANCE, page"
+  })
+  void boundsTheLargeResponsesToABatchOfSmallRequests(Request.BodyCase type, String kind)
+      throws Exception {
+    String text = "k".repeat(64_000);
+    Response.Builder builder = Response.newBuilder();
+    switch (kind) {
+      case "outcome" ->
+          builder.getOutcomeBuilder().setStatus(TransactionStatus.ABORTED).setMessage(text);
+      case "map" -> builder.getClusterMapBuilder().setClusterId(text);
+      default -> builder.getBackupPageBuilder().setCursor(ByteString.copyFromUtf8(text));
+    }
+    Response body = builder.build();
+    var freeBytes = new CompletableFuture<Long>();
+    TestCall call =
+        startCall(
+            "identity",
+            (_, receiver) -> {
+              for (int index = 0; index < 3_500; index++) {
+                answerRequest(receiver, type, body);
+              }
+              freeBytes.complete(budget.getFreeBytes());
+              return 3_500;
+            });
+    call.sendBatch(List.of());
+    assertThat(freeBytes.get(60, SECONDS)).isGreaterThan(budget.getLimitBytes() / 4);
+
+    List<Response> responses = call.readToEnd();
+    assertThat(responses).hasSize(3_500);
+    assertThat(responses.getFirst().getSerializedSize()).isGreaterThan(text.length());
+    Response last = responses.getLast();
+    if (body.hasOutcome()) {
+      assertThat(last.getOutcome().getMessage()).contains("no room for the outcome");
+      assertThat(last.getOutcome().getStatus()).isEqualTo(TransactionStatus.UNKNOWN);
+    } else {
+      assertThat(last.getRefusal().getCode()).isEqualTo(RefusalCode.OVERLOADED);
+    }
   }
 
   @ParameterizedTest

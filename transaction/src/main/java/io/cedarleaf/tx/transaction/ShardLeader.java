@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.coordinator.Inspection;
+import io.cedarleaf.tx.transaction.coordinator.InspectionCharges;
 import io.cedarleaf.tx.transaction.coordinator.ParticipantResolver;
 import io.cedarleaf.tx.transaction.coordinator.SettleRequestHandler;
 import io.cedarleaf.tx.transaction.coordinator.Stager;
@@ -35,6 +36,7 @@ final class ShardLeader {
   private final Validator validator;
   private final StatusTable records;
   private final Coordinator coordinator;
+  private final InspectionCharges inspectionCharges;
   private final ParticipantResolver resolver;
   private final SettleRequestHandler settleHandler;
   private final Stager stager;
@@ -57,6 +59,7 @@ final class ShardLeader {
     this.validator = new Validator(leadership, scratch.validations);
     this.records = new StatusTable(leadership);
     this.resolver = new ParticipantResolver(leadership);
+    inspectionCharges = new InspectionCharges(leadership.context);
     this.coordinator = new Coordinator(leadership, records, validator, validator.claims, resolver);
     this.settleHandler = new SettleRequestHandler(leadership, records);
     this.stager = new Stager(leadership, records);
@@ -122,6 +125,7 @@ final class ShardLeader {
   void stop() {
     leadership.stop();
     coordinator.stop();
+    inspectionCharges.releaseAll();
     addUnappliedBytes(-unappliedBytes);
   }
 
@@ -212,7 +216,13 @@ final class ShardLeader {
               timeoutMillis,
               responder::sendResponse);
       case INSPECT ->
-          new Inspection(leadership, records, request.getInspect(), timeoutMillis, responder)
+          new Inspection(
+                  leadership,
+                  records,
+                  inspectionCharges,
+                  request.getInspect(),
+                  timeoutMillis,
+                  responder)
               .start();
       case SCAN -> reader.startScan(request.getScan(), timeoutMillis, responder);
       case MAINTENANCE ->
@@ -227,6 +237,7 @@ final class ShardLeader {
     if (serving) {
       records.checkDeadlines();
       coordinator.tick();
+      inspectionCharges.releaseExpired();
       resolver.tick();
       validator.settler.tick();
       validator.reruns.tick();

@@ -13,8 +13,10 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.proto.Call;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,6 +68,41 @@ class StagingBudgetTest extends Scenario {
     startCommit(id, step).awaitCommit();
     cluster.advanceMillis(100);
     assertReleased(Use.COMMITS);
+  }
+
+  @Test
+  void chargesAnInspectionForTheStagedValuesUntilItEnds() {
+    stage(0, LARGE_PUT);
+    NodeMemoryBudget budget = getLeaderBudget(HOME);
+    long occupiedBytes = budget.getLimitBytes() - (8 << 20);
+    budget.forceCharge(Use.RESPONSES, occupiedBytes);
+    startInspect().awaitRefusal(OVERLOADED);
+
+    budget.release(Use.RESPONSES, occupiedBytes);
+    assertThat(startInspect().awaitOutcome(TransactionStatus.OPEN).getStagedSteps(0).getStep())
+        .isEqualTo(LARGE_PUT);
+    assertReleased(Use.LOADS);
+
+    network.hold(TestNetwork.isCall(Call.BodyCase.GET_STAGED_STEPS, PARTICIPANT));
+    startInspect();
+    cluster.advanceMillis(1_000);
+    assertThat(budget.getUsedBytes(Use.LOADS)).isBetween(1L << 20, 5L << 20);
+    cluster.advanceMillis(60_000);
+    assertReleased(Use.LOADS);
+  }
+
+  @Test
+  void refusesAnInspectionForWhichAParticipantHasNoRoom() {
+    stage(0, LARGE_PUT);
+    NodeMemoryBudget budget = getLeaderBudget(PARTICIPANT);
+    assertThat(budget).isNotSameAs(getLeaderBudget(HOME));
+    budget.forceCharge(Use.RESPONSES, budget.getLimitBytes());
+    Response response = startInspect().awaitResponse();
+
+    KnownBug.expectFailure(
+        "X12",
+        "OVERLOADED",
+        () -> assertThat(response.getRefusal().getCode()).isEqualTo(OVERLOADED));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.operator;
 
 import static io.cedarleaf.tx.cli.operator.TestCluster.runCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +24,9 @@ import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.grpc.ManagedChannel;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,11 +37,13 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -299,6 +304,54 @@ class SecureClusterTest {
     assertThat(cluster.processes.getNode(0).findProcess().orElseThrow().info().commandLine())
         .hasValueSatisfying(line -> assertThat(line).doesNotContain(token));
     assertThat(store.resolve("nodes/local/tokens")).content().doesNotContain(token);
+  }
+
+  /** TLS packs many acknowledgments into one queued write. */
+  @Test
+  void closesAConnectionThatReadsNoAcknowledgmentOfItsPings() throws Exception {
+    var block = new ByteArrayOutputStream();
+    String token = "Bearer " + readToken("read");
+    String[] texts = {
+      ":method",
+      "GET",
+      ":scheme",
+      "https",
+      ":authority",
+      "a",
+      ":path",
+      "/v1/cluster",
+      "authorization",
+      token
+    };
+    for (int index = 0; index < texts.length; index++) {
+      if (index % 2 == 0) {
+        block.write(0);
+      }
+      block.write(texts[index].length());
+      block.writeBytes(texts[index].getBytes(ISO_8859_1));
+    }
+    HexFormat hex = HexFormat.of();
+    byte[] pings = hex.parseHex(("000008060000000000" + "00".repeat(8)).repeat(1 << 16));
+    try (SSLSocket socket = connectSocket(cluster.getEndpoint(2))) {
+      SSLParameters parameters = socket.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {"h2"});
+      socket.setSSLParameters(parameters);
+      OutputStream output = socket.getOutputStream();
+      output.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1));
+      // SETTINGS, and the HEADERS frame of an authorized request.
+      output.write(hex.parseHex("000000040000000000%06x010500000001".formatted(block.size())));
+      block.writeTo(output);
+
+      // The limit is 85 MiB with this heap.
+      assertThatThrownBy(
+              () -> {
+                for (long sentBytes = 0; sentBytes < 200 << 20; sentBytes += pings.length) {
+                  output.write(pings);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(sendHttps(2, "GET", "/v1/cluster", readToken("read")).status()).isEqualTo(200);
   }
 
   private static void editStore(String... arguments) {

@@ -7,6 +7,7 @@ import com.linecorp.armeria.common.AggregationOptions;
 import com.linecorp.armeria.common.CommonPools;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -21,22 +22,24 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.server.CallMemory;
 import io.cedarleaf.tx.server.RequestExecutor;
+import io.cedarleaf.tx.server.ResponseSubstitute;
 import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
-import io.cedarleaf.tx.transaction.runtime.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import org.reactivestreams.Publisher;
 
 /** The HTTP/JSON interface: translates each request for a {@link RequestExecutor}. */
 public final class HttpApi implements HttpService {
   /** Larger bodies are converted off the network threads. */
   private static final int SMALL_BODY_BYTES = 64 << 10;
+
+  /** An escape takes 6 bytes, and Armeria copies the JSON. */
+  private static final int JSON_COPY_FACTOR = 12;
 
   private static final long UPLOAD_TIMEOUT_MILLIS = 60_000;
 
@@ -75,10 +78,15 @@ public final class HttpApi implements HttpService {
             .toHttpResponse();
   }
 
-  /** A response is one message, which Armeria then writes without its streaming machinery. */
+  /** Only a route that reads can have a {@link StreamedResponse}. Armeria writes others faster. */
   @Override
   public ExchangeType exchangeType(RoutingContext routingContext) {
-    return ExchangeType.REQUEST_STREAMING;
+    String path = routingContext.path();
+    return routingContext.method() == HttpMethod.GET
+            || path.equals(Route.READ.path)
+            || path.equals(Route.SCAN.path)
+        ? ExchangeType.BIDI_STREAMING
+        : ExchangeType.REQUEST_STREAMING;
   }
 
   @Override
@@ -100,8 +108,7 @@ public final class HttpApi implements HttpService {
             .thenCompose(body -> executeRequest(context, memory, target, body.content().array()))
             .exceptionally(HttpApi::convertRefusal)
             .thenCompose(response -> formatResponse(memory, route, response))
-            .whenComplete((_, _) -> memory.endProcessing())
-            .thenApply(AggregatedHttpResponse::toHttpResponse));
+            .whenComplete((_, _) -> memory.endProcessing()));
   }
 
   /** Returns request with a body that fails once the budget has no room for it. */
@@ -146,12 +153,12 @@ public final class HttpApi implements HttpService {
             // The executor charges the request.
             memory.releaseAll(Use.REQUESTS);
           }
-          boolean readOnly = RequestExecutor.isReadOnly(request.getBodyCase());
+          Request.BodyCase type = request.getBodyCase();
           executor.execute(
               request,
               Grant.findGrant(context),
               response -> {
-                Response charged = readOnly ? chargeResult(memory, response) : response;
+                Response charged = chargeResponse(memory, type, response);
                 context.eventLoop().withoutContext().execute(() -> result.complete(charged));
               });
         };
@@ -162,14 +169,25 @@ public final class HttpApi implements HttpService {
     return result;
   }
 
-  private Response chargeResult(CallMemory memory, Response response) {
-    return memory.tryCharge(Use.RESPONSES, budget.estimateCharge(response.getSerializedSize()))
+  private Response chargeResponse(CallMemory memory, Request.BodyCase type, Response response) {
+    if (!ResponseSubstitute.isReplaceable(type, response)) {
+      return response;
+    }
+    int sizeBytes = response.getSerializedSize();
+    long chargeBytes =
+        isStreamed(response)
+            ? budget.estimateCharge(sizeBytes)
+            : (long) JSON_COPY_FACTOR * sizeBytes;
+    return memory.tryCharge(Use.RESPONSES, chargeBytes)
         ? response
-        : createResultRefusal();
+        : ResponseSubstitute.createSubstitute(type, response, budget);
   }
 
-  private Response createResultRefusal() {
-    return Messages.createRefusal(RefusalCode.OVERLOADED, budget.describeShortage("the result"));
+  private static boolean isStreamed(Response response) {
+    return response.getSerializedSize() > SMALL_BODY_BYTES
+        && (response.hasReadResult()
+            || response.hasClusterMap()
+            || response.getOutcome().getStagedStepsCount() > 0);
   }
 
   private static Response convertRefusal(Throwable failure) {
@@ -181,36 +199,18 @@ public final class HttpApi implements HttpService {
         : new CompletionException(failure);
   }
 
-  private CompletableFuture<AggregatedHttpResponse> formatResponse(
+  private CompletableFuture<HttpResponse> formatResponse(
       CallMemory memory, Route route, Response response) {
-    return response.getSerializedSize() > SMALL_BODY_BYTES
-        ? CompletableFuture.supplyAsync(() -> formatLargeResult(memory, route, response), converter)
-        : CompletableFuture.completedFuture(HttpResponses.createResponse(route, response));
-  }
-
-  /** Escapes can make the JSON six times the size of response, so it is charged as it grows. */
-  private AggregatedHttpResponse formatLargeResult(
-      CallMemory memory, Route route, Response response) {
-    if (!response.hasReadResult() && route != Route.INSPECT) {
-      // The request has taken effect, so its response cannot be refused.
-      return HttpResponses.createResponse(route, response);
+    if (isStreamed(response)) {
+      return CompletableFuture.supplyAsync(
+          () ->
+              StreamedResponse.startResponse(
+                  HttpResponses.buildHeaders(route, response), response, memory),
+          converter);
     }
-    long estimateBytes = budget.estimateCharge(response.getSerializedSize());
-    LongConsumer chargeJson =
-        jsonBytes -> {
-          long chargeBytes = Math.max(estimateBytes, response.getSerializedSize() + jsonBytes);
-          if (!memory.trySetCharge(Use.RESPONSES, chargeBytes)) {
-            throw new InvalidRequestException(
-                RefusalCode.OVERLOADED, budget.describeShortage("the result"));
-          }
-        };
-    try {
-      AggregatedHttpResponse formatted = HttpResponses.createLargeResult(response, chargeJson);
-      var _ = memory.trySetCharge(Use.RESPONSES, formatted.content().length());
-      return formatted;
-    } catch (InvalidRequestException _) {
-      memory.releaseAll(Use.RESPONSES);
-      return HttpResponses.createResponse(route, createResultRefusal());
-    }
+    AggregatedHttpResponse formatted = HttpResponses.createResponse(route, response);
+    // Most responses need far less than chargeResponse has assumed. Armeria makes one copy.
+    memory.limitCharge(Use.RESPONSES, 2L * formatted.content().length());
+    return CompletableFuture.completedFuture(formatted.toHttpResponse());
   }
 }

@@ -13,11 +13,6 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.grpc.Status;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
-import io.netty.buffer.Unpooled;
-import java.io.IOException;
-import java.util.function.LongConsumer;
 
 /** Chooses the status code and headers of each reply. */
 final class HttpResponses {
@@ -27,38 +22,22 @@ final class HttpResponses {
   private HttpResponses() {}
 
   static AggregatedHttpResponse createResponse(Route route, Response response) {
+    byte[] body =
+        route == Route.STAGE_STEPS && response.hasDigest()
+            ? JsonResponses.formatDigests(response.getDigest())
+            : JsonResponses.formatResponse(response);
+    return createJsonResponse(buildHeaders(route, response), body);
+  }
+
+  /** Returns the headers of response, without a content length. */
+  static ResponseHeadersBuilder buildHeaders(Route route, Response response) {
     HttpStatus status =
         switch (response.getBodyCase()) {
           case REFUSAL -> getStatus(response.getRefusal().getCode());
           case OUTCOME -> getStatus(route, response.getOutcome().getStatus());
           default -> HttpStatus.OK;
         };
-    byte[] body =
-        route == Route.STAGE_STEPS && response.hasDigest()
-            ? JsonResponses.formatDigests(response.getDigest())
-            : JsonResponses.formatResponse(response);
-    return createJsonResponse(buildHeaders(status), body);
-  }
-
-  /**
-   * Like createResponse, for a read or an inspection. Passes the body's size so far to sizeCheck.
-   */
-  static AggregatedHttpResponse createLargeResult(Response response, LongConsumer sizeCheck) {
-    // Unlike an array, this grows without a copy. The garbage collector frees it: with TLS and
-    // HTTP/1.1, a reference-counted body is released before its parts are written.
-    ByteBuf body = Unpooled.unreleasableBuffer(Unpooled.compositeBuffer(Integer.MAX_VALUE));
-    JsonResponses.writeResponse(
-        new ByteBufOutputStream(body) {
-          @Override
-          public void write(byte[] bytes, int offset, int length) throws IOException {
-            sizeCheck.accept((long) writtenBytes() + length);
-            super.write(bytes, offset, length);
-          }
-        },
-        response);
-    return AggregatedHttpResponse.of(
-        buildHeaders(HttpStatus.OK).contentLength(body.readableBytes()).build(),
-        HttpData.wrap(body));
+    return buildHeaders(status);
   }
 
   static AggregatedHttpResponse createError(HttpStatus status, String code, String message) {

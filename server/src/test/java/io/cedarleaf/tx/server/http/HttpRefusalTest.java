@@ -236,18 +236,19 @@ class HttpRefusalTest {
 
   @Test
   void refusesLargeResultsUntilSlowReaderIsDisconnected() throws Exception {
-    // Each byte takes 6 in JSON.
+    // Each byte takes 6 in JSON, which no socket buffers. The budget has room for three results.
     var record =
         KeyRecord.newBuilder()
             .setKind(RecordKind.VALUE)
-            .setValue(ByteString.copyFrom(new byte[8 << 20]));
+            .setValue(ByteString.copyFrom(new byte[9 << 20]));
     Response large =
         Response.newBuilder().setReadResult(ReadResult.newBuilder().addRecords(record)).build();
     fixture.setResponder(callback -> callback.accept(large));
     byte[] scan = SCAN.getBytes(UTF_8);
     try (var first = fixture.startRequest("POST /v1/scan", scan.length, scan);
-        var second = fixture.startRequest("POST /v1/scan", scan.length, scan)) {
-      for (var socket : List.of(first, second)) {
+        var second = fixture.startRequest("POST /v1/scan", scan.length, scan);
+        var third = fixture.startRequest("POST /v1/scan", scan.length, scan)) {
+      for (var socket : List.of(first, second, third)) {
         assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
       }
 
@@ -260,7 +261,7 @@ class HttpRefusalTest {
   }
 
   @Test
-  void refusesInspectionWhoseJsonExceedsTheBudget() throws Exception {
+  void refusesInspectionOnlyWhileTheBudgetIsShort() throws Exception {
     var step =
         Step.newBuilder()
             .setOperation(Operation.PUT)
@@ -273,8 +274,14 @@ class HttpRefusalTest {
     fixture.setResponder(
         callback -> callback.accept(Response.newBuilder().setOutcome(outcome).build()));
 
-    assertThat(fixture.sendRequest("GET /v1/transactions/id?include_steps=true", "").status())
-        .isEqualTo(429);
+    String request = "GET /v1/transactions/id?include_steps=true";
+    fixture.budget.forceCharge(Use.LOADS, 100 << 20);
+    assertThat(fixture.sendRequest(request, "").status()).isEqualTo(429);
+
+    fixture.budget.release(Use.LOADS, 100 << 20);
+    try (var socket = fixture.startRequest(request, 0, new byte[0])) {
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+    }
   }
 
   private void assertRefused(

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.coordinator;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
@@ -25,6 +26,7 @@ public final class Inspection {
 
   private final Leadership leadership;
   private final StatusTable records;
+  private final InspectionCharges charges;
   private final InspectRequest request;
   private final long deadlineNanos;
   private final Responder responder;
@@ -34,11 +36,13 @@ public final class Inspection {
   public Inspection(
       Leadership leadership,
       StatusTable records,
+      InspectionCharges charges,
       InspectRequest request,
       int timeoutMillis,
       Responder responder) {
     this.leadership = leadership;
     this.records = records;
+    this.charges = charges;
     this.request = request;
     this.deadlineNanos = leadership.context.getDeadlineNanos(timeoutMillis);
     this.responder = responder;
@@ -48,10 +52,16 @@ public final class Inspection {
     loadOpenRecord(
         open -> {
           List<StagedStep> steps = List.copyOf(open.getSteps());
-          if (request.getIncludeSteps()) {
+          if (!request.getIncludeSteps()) {
+            sendSteps(steps);
+          } else if (charges.isCharged(responder)) {
+            // The reply to an earlier send of this call answers this one too.
+          } else if (charges.tryCharge(responder, open.getSizeBytes(), deadlineNanos)) {
             loadContent(steps);
           } else {
-            sendSteps(steps);
+            String message =
+                leadership.context.environment.getMemoryBudget().describeShortage("the steps");
+            responder.sendResponse(Messages.createRefusal(RefusalCode.OVERLOADED, message));
           }
         });
   }
@@ -103,6 +113,7 @@ public final class Inspection {
     if (--pendingReplyCount > 0) {
       return;
     }
+    charges.releaseCharge(responder);
     if (steps.stream().allMatch(step -> contentByIndex.containsKey(step.getStepIndex()))) {
       sendSteps(steps);
     } else {

@@ -45,11 +45,9 @@ public final class ClientResponse {
         .setMessage(Messages.createRefusal(code, text));
   }
 
-  /** Returns a refusal of the same request. */
-  public ClientResponse toRefusal(RefusalCode code, String text) {
-    return new ClientResponse()
-        .reset(requestId, requestType)
-        .setMessage(Messages.createRefusal(code, text));
+  /** Returns another response to the same request. */
+  public ClientResponse replaceBody(Response body) {
+    return new ClientResponse().reset(requestId, requestType).setMessage(body);
   }
 
   public Request.BodyCase getRequestType() {

@@ -1,0 +1,106 @@
+package io.cedarleaf.tx.server.http;
+
+import static io.cedarleaf.tx.server.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ReadResult;
+import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.server.http.HttpFixture.Reply;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The memory that a large response takes, with a budget of 192 MiB. */
+class LargeResponseTest {
+  private static final byte[] SCAN = "{\"partition\": \"p\"}".getBytes(UTF_8);
+  private static final int VALUE_BYTES = 8 << 20;
+
+  @AutoClose private final HttpFixture fixture;
+
+  LargeResponseTest() throws IOException {
+    fixture = new HttpFixture();
+  }
+
+  @Test
+  void sendsALegalResultWhoseJsonExceedsTheBudget() throws Exception {
+    setZeroValues(4);
+    try (var socket = fixture.startRequest("POST /v1/scan", SCAN.length, SCAN)) {
+      var input = socket.getInputStream();
+      String head = new String(input.readNBytes(500), UTF_8);
+      assertThat(head).startsWith("HTTP/1.1 200");
+      long length = Long.parseLong(head.replaceAll("(?s).*content-length: (\\d+).*", "$1"));
+      assertThat(length).isGreaterThan(fixture.budget.getLimitBytes());
+
+      long remainingBytes = length - (500 - head.indexOf("\r\n\r\n") - 4);
+      input.skipNBytes(remainingBytes - 10);
+      assertThat(new String(input.readNBytes(10), UTF_8)).contains("000\"}]}");
+    }
+    waitUntil(() -> fixture.budget.getFreeBytes() == fixture.budget.getLimitBytes());
+  }
+
+  @Test
+  void holdsNoMoreHeapThanItChargesForAClientThatDoesNotRead() throws Exception {
+    setZeroValues(1);
+    long startBytes = measureLiveHeapBytes();
+    try (var socket = fixture.startRequest("POST /v1/scan", SCAN.length, SCAN)) {
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+
+      // The margin is for the copies that this fixture does not make, and for the collector's
+      // waste.
+      assertThat(measureLiveHeapBytes() - startBytes)
+          .isLessThan(fixture.budget.getUsedBytes(Use.RESPONSES) - VALUE_BYTES);
+    }
+  }
+
+  @Test
+  void reportsALargeOutcomeAsUnknownWhileTheBudgetIsShort() throws IOException {
+    var conflict =
+        Conflict.newBuilder()
+            .setKey(Steps.key("p", "k".repeat(4_000)))
+            .setExpectedVersion(Versions.ABSENT)
+            .setCurrentVersion(Versions.ofTimestamp(1))
+            .build();
+    var outcome =
+        Outcome.newBuilder()
+            .setStatus(TransactionStatus.ABORTED)
+            .addAllConflicts(Collections.nCopies(16, conflict));
+    fixture.setResponder(
+        callback -> callback.accept(Response.newBuilder().setOutcome(outcome).build()));
+    String request = "POST /v1/transactions/t/status";
+    assertThat(fixture.sendRequest(request, "").body()).contains("ABORTED");
+
+    fixture.budget.forceCharge(Use.LOADS, fixture.budget.getLimitBytes() - (1 << 20));
+    Reply reply = fixture.sendRequest(request, "");
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.body()).contains("UNKNOWN", "no room for the outcome");
+  }
+
+  /** Each byte takes 6 in JSON. */
+  private void setZeroValues(int count) {
+    var keyRecord =
+        KeyRecord.newBuilder()
+            .setKind(RecordKind.VALUE)
+            .setValue(ByteString.copyFrom(new byte[VALUE_BYTES]))
+            .build();
+    var result = ReadResult.newBuilder().addAllRecords(Collections.nCopies(count, keyRecord));
+    Response response = Response.newBuilder().setReadResult(result).build();
+    fixture.setResponder(callback -> callback.accept(response));
+  }
+
+  private static long measureLiveHeapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}

@@ -15,6 +15,6 @@ held a second copy in direct memory. The charge was only the body's length, so t
 times its size until it is sent. The budget admits 7 such responses, which hold about 9 MiB of heap each, or 18 MiB for text.
 Sent chunks now count as progress, so a slow client that does read is no longer aborted as stalled.
 
-**Test.** `LargeResponseTest#holdsNoMoreHeapThanItChargesForAClientThatDoesNotRead`; the patch is `budget-streamed-response`.
+**Test.** `LargeResponseTest#holdsNoWholeJsonForAClientThatDoesNotRead`; the patch is `budget-streamed-response`.
 
 **Cost.** Fewer large HTTP results are in transit at once, and more of them get 429.

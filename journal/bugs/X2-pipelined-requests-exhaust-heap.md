@@ -29,4 +29,6 @@ more than about 22,000 open calls on a heap of 1 GiB loses its connection.
 
 **A gap in the first fix.** An independent tester of the fix, a model, still halted a node with 19,000 unread HTTP responses of 64 to 96 KB:
 `OpenCallLimit` leaves the data routes to the budget, which charged neither outcomes nor the escapes of small results.
-[X12](X12-responses-exhaust-memory.md) closed that.
+[X12](X12-responses-exhaust-memory.md) closed that. The same tester exhausted the heap by abandoning pipelined requests for `/metrics`:
+a call's charge ended with its connection, but its work stayed in an unbounded queue. `SharedQuery` now runs the collection of metrics,
+status and readiness once at a time for all callers (`ClientServerTest#queuesNoWorkForEachAbandonedScrape`, patch `port-shared-query`).

@@ -8,7 +8,8 @@
 loop, where an exception is fatal.
 
 **Fix.** `NodeConfig.validateNewNode` checks both addresses, the zone and the machine ID. The metadata leader runs it before it
-proposes a join, and a node with a new data directory before it founds or joins. Unknown fields no longer enter the map.
+proposes a join, and the first node before it creates a cluster. The first fix checked every empty data directory, which a tester of it, a model, saw would
+keep a wiped member with a blank zone from rebuilding. Unknown fields no longer enter the map.
 `Sockets.connect` reports a malformed address as a failed connection, so a cluster that holds one starts and can decommission that member.
 
 The lead on `client_address` was right: it was not validated either. No node connects to it. The Java client and `cedartx status`

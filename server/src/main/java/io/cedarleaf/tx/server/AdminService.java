@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.monitoring.SharedQuery;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.storage.scrub.FileScrubber;
 import io.grpc.Status;
@@ -51,6 +52,8 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   private final int nodeId;
   private final long startTimeMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
   private final long startNanos = System.nanoTime();
+  private final SharedQuery<Boolean> readinessQuery = new SharedQuery<>(this::queryReadiness);
+  private final SharedQuery<NodeStatus> statusQuery = new SharedQuery<>(this::queryStatus);
   private volatile @Nullable LoopGroup loops;
   private volatile @Nullable PeerServer peerServer;
   private volatile long readyTimeMillis;
@@ -173,6 +176,10 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   }
 
   CompletableFuture<Boolean> checkReadiness() {
+    return readinessQuery.requestResult();
+  }
+
+  private CompletableFuture<Boolean> queryReadiness() {
     LoopGroup current = loops;
     return current == null || findSlowness() != null || stopping || !current.isWarm()
         ? CompletableFuture.completedFuture(false)
@@ -181,6 +188,10 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
 
   /** Returns the status, which has no replicas while the node is starting. */
   CompletableFuture<NodeStatus> collectStatus() {
+    return statusQuery.requestResult();
+  }
+
+  private CompletableFuture<NodeStatus> queryStatus() {
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     var status =
         NodeStatus.newBuilder()

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.server.proto.PeerDescription;
@@ -20,6 +21,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientServerTest {
   private static final NodeMemoryBudget BUDGET = new NodeMemoryBudget(16 << 20);
+
+  private static final AtomicInteger STATUS_QUERY_COUNT = new AtomicInteger();
+  private static final CompletableFuture<NodeStatus> STATUS = new CompletableFuture<>();
 
   private static PeerServer peers;
   private static ClientServer server;
@@ -49,7 +55,8 @@ class ClientServerTest {
             /* threadCount= */ 1,
             new RequestDispatcher(metrics, BUDGET),
             admin,
-            new NodeMonitor(metrics, BUDGET, admin::collectStatus, directory, peers, null),
+            new NodeMonitor(
+                metrics, BUDGET, ClientServerTest::collectStatus, directory, peers, null),
             () -> "cluster");
     server.start();
   }
@@ -161,11 +168,38 @@ class ClientServerTest {
         Content-Length: 2
         %s
 
-        """;
+        """
+            .formatted(header);
     try (var connection = new RawConnection(server.getPort())) {
-      connection.sendBytes(head.formatted(header).replace("\n", "\r\n").getBytes(ISO_8859_1));
+      connection.sendBytes(head.replace("\n", "\r\n").getBytes(ISO_8859_1));
       assertThat(connection.readUntil("\r\n")).startsWith("HTTP/1.1 " + expectedStatus);
     }
+  }
+
+  @Test
+  void queuesNoWorkForEachAbandonedScrape() throws IOException {
+    for (int index = 0; index < 20; index++) {
+      try (var connection = new RawConnection(server.getPort())) {
+        connection.sendBytes(formatRequests("GET /metrics", 10));
+      }
+    }
+    // The port has one thread, which has read those connections before it answers this one again.
+    try (var connection = new RawConnection(server.getPort())) {
+      for (int index = 0; index < 10; index++) {
+        connection.sendBytes(formatRequests("GET /livez", 1));
+        assertThat(connection.readUntil("ok\n")).contains("200 OK");
+      }
+      assertThat(STATUS_QUERY_COUNT.get()).isLessThanOrEqualTo(1);
+
+      STATUS.complete(NodeStatus.getDefaultInstance());
+      connection.sendBytes(formatRequests("GET /metrics", 1));
+      assertThat(connection.readUntil("cedartx_")).contains("200 OK");
+    }
+  }
+
+  private static CompletableFuture<NodeStatus> collectStatus() {
+    STATUS_QUERY_COUNT.incrementAndGet();
+    return STATUS;
   }
 
   /** Continues slowly after batchCount batches, since the socket may have buffered them all. */

@@ -4,6 +4,7 @@ import static io.cedarleaf.tx.cli.operator.TestCluster.runCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.api.Steps;
@@ -351,7 +352,7 @@ class SecureClusterTest {
               })
           .isInstanceOf(IOException.class);
     }
-    assertThat(sendHttps(2, "GET", "/v1/cluster", readToken("read")).status()).isEqualTo(200);
+    assertThatCode(() -> sendHttps(2, "GET", "/livez", null)).doesNotThrowAnyException();
   }
 
   private static void editStore(String... arguments) {

@@ -35,9 +35,9 @@ class StopDuringStartTest {
 
   @Test
   void keepsTheExitCodeOfAFailedStart() throws Exception {
-    startNode("--zone=");
+    startNode("--security-directory=" + directory.resolve("missing"));
     assertThat(process.waitFor()).isOne();
-    assertThat(directory.resolve("log")).content().contains("--zone", "must not be blank");
+    assertThat(directory.resolve("log")).content().contains("cannot load --security-directory");
   }
 
   private void startNode(String option) throws IOException {

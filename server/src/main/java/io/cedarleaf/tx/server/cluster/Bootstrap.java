@@ -129,12 +129,23 @@ public final class Bootstrap {
     if (!founding || nodesWithoutMap.size() < config.peers().size()) {
       return Optional.empty();
     }
+    nodesWithoutMap.values().forEach(Bootstrap::validateFounder);
     logger.info("All {} nodes have answered; creating the cluster map", nodesWithoutMap.size());
     return Optional.of(
         Placement.createMap(
             UUID.randomUUID().toString(),
             new ArrayList<>(nodesWithoutMap.values()),
             requireNonNullElse(config.shardCount(), NodeConfig.DEFAULT_SHARD_COUNT)));
+  }
+
+  private static void validateFounder(NodeDescriptor node) {
+    try {
+      NodeConfig.validateNewNode(node);
+    } catch (ConfigurationException e) {
+      throw new ConfigurationException(
+          "cannot create a cluster with %s: %s".formatted(node.getPeerAddress(), e.getMessage()),
+          e);
+    }
   }
 
   /** Discards earlier answers, since those nodes may have been reconfigured or wiped. */

@@ -41,9 +41,6 @@ public final class MetadataLoader {
     stored = directory.readMetadata();
     stored.ifPresent(this::checkMetadata);
     identity = directory.readIdentity();
-    if (identity.isEmpty()) {
-      NodeConfig.validateNewNode(config.createDescriptor());
-    }
     foundingNonce = identity.isEmpty() ? directory.obtainFoundingNonce() : 0;
   }
 

@@ -39,6 +39,8 @@ public final class NodeMonitor {
   private final Supplier<DiskUsage> diskUsage;
   private final PeerServer peers;
   private final @Nullable NodeSecurity security;
+  private final SharedQuery<byte[]> metricsQuery =
+      new SharedQuery<>(() -> collectReport().thenApply(this::formatMetrics));
   private final PrometheusRegistry registry = new PrometheusRegistry();
 
   public NodeMonitor(
@@ -64,7 +66,9 @@ public final class NodeMonitor {
   /** Adds /metrics and the status page. */
   public void registerRoutes(ServerBuilder builder) {
     builder.service(
-        "/metrics", (_, _) -> HttpResponse.of(collectReport().thenApply(this::formatMetrics)));
+        "/metrics",
+        (_, _) ->
+            HttpResponse.of(metricsQuery.requestResult().thenApply(NodeMonitor::wrapMetrics)));
     StatusPage.registerRoutes(builder, new ClusterReporter(this, peers));
   }
 
@@ -113,7 +117,7 @@ public final class NodeMonitor {
     return report.setDisk(diskUsage.get()).build();
   }
 
-  private HttpResponse formatMetrics(NodeReport report) {
+  private byte[] formatMetrics(NodeReport report) {
     PrometheusRegistry reportRegistry =
         ReportMetrics.createRegistry(
             report,
@@ -127,9 +131,11 @@ public final class NodeMonitor {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return output.toByteArray();
+  }
+
+  private static HttpResponse wrapMetrics(byte[] text) {
     return HttpResponse.of(
-        HttpStatus.OK,
-        MediaType.parse(PrometheusTextFormatWriter.CONTENT_TYPE),
-        output.toByteArray());
+        HttpStatus.OK, MediaType.parse(PrometheusTextFormatWriter.CONTENT_TYPE), text);
   }
 }

@@ -62,6 +62,15 @@ class BootstrapTest {
   }
 
   @Test
+  void firstNodeCreatesNoMapWithABlankZone() {
+    startPeer(1);
+    startPeer(2).getNodeBuilder().setZone("");
+    assertThatThrownBy(createBootstrap(0)::runRound)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll(PEERS.get(2), "--zone");
+  }
+
+  @Test
   void otherNodesNeverCreateMap() {
     Bootstrap bootstrap = createBootstrap(1);
     startPeer(0);

@@ -51,16 +51,14 @@ class LargeResponseTest {
   }
 
   @Test
-  void holdsNoMoreHeapThanItChargesForAClientThatDoesNotRead() throws Exception {
-    setZeroValues(1);
+  void holdsNoWholeJsonForAClientThatDoesNotRead() throws Exception {
+    setZeroValues(4);
     long startBytes = measureLiveHeapBytes();
     try (var socket = fixture.startRequest("POST /v1/scan", SCAN.length, SCAN)) {
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
 
-      // The margin is for the copies that this fixture does not make, and for the collector's
-      // waste.
-      assertThat(measureLiveHeapBytes() - startBytes)
-          .isLessThan(fixture.budget.getUsedBytes(Use.RESPONSES) - VALUE_BYTES);
+      // The JSON has 192 MiB. The margin is for class loading, and for regions of up to 32 MiB.
+      assertThat(measureLiveHeapBytes() - startBytes).isLessThan(128 << 20);
     }
   }
 

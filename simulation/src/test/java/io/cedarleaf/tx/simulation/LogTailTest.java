@@ -113,20 +113,6 @@ class LogTailTest extends ScriptedTest {
     assertThat(tail.directory().listFiles()).doesNotContain(tail.name());
   }
 
-  private void startSingleNode() {
-    ClusterConfig three = ClusterConfig.create(3, 1);
-    startCluster(
-        new ClusterConfig(
-            List.of(1),
-            1,
-            1,
-            three.options(),
-            three.networkLatency(),
-            three.diskLatency(),
-            0,
-            three.moveSettings()));
-  }
-
   private void commitValueAndCutPower() {
     ByteString value = ByteString.copyFromUtf8(VALUE);
     assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), value, Versions.ANY))));

@@ -29,6 +29,20 @@ abstract class ScriptedTest {
     startCluster(ClusterConfig.create(nodeCount, shardCount));
   }
 
+  void startSingleNode() {
+    ClusterConfig three = ClusterConfig.create(3, 1);
+    startCluster(
+        new ClusterConfig(
+            List.of(1),
+            1,
+            1,
+            three.options(),
+            three.networkLatency(),
+            three.diskLatency(),
+            0,
+            three.moveSettings()));
+  }
+
   void startCluster(ClusterConfig config) {
     cluster = new SimulatedCluster(config, 1);
     client = cluster.createClient();

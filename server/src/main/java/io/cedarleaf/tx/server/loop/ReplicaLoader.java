@@ -30,6 +30,10 @@ final class ReplicaLoader {
       Optional<String> damage,
       boolean isAdded) {}
 
+  /** A read of all rows of a replica, which follows that of its checkpoint. */
+  private record Verification(ReplicaStore.Export export, Optional<SnapshotMetadata> checkpoint) {}
+
+  private static final int VERIFIED_CHUNK_BYTES = 1 << 20;
   private static final Logger logger = LoggerFactory.getLogger(ReplicaLoader.class);
 
   private final LoopContext context;
@@ -39,6 +43,8 @@ final class ReplicaLoader {
 
   /** The stores of loadingGroups whose checkpoint is being read. */
   private final Map<Integer, ReplicaStore> loadingStores = new TreeMap<>();
+
+  private final Map<Integer, Verification> verifications = new TreeMap<>();
 
   ReplicaLoader(LoopContext context, LoopDisk disk, Consumer<LoadedReplica> listener) {
     this.context = context;
@@ -59,16 +65,54 @@ final class ReplicaLoader {
     if (loadingGroups.add(group)) {
       ReplicaStore store = disk.getStore().openReplica(group);
       loadingStores.put(group, store);
-      store.loadCheckpoint(checkpoint -> finishLoad(group, store, checkpoint, Optional.empty()));
+      store.loadCheckpoint(checkpoint -> verifyMarkedRows(group, store, checkpoint));
     }
   }
 
   /** Ends the read of the checkpoint of group, if one is running. */
   void reportDamage(int group, String cause) {
     ReplicaStore store = loadingStores.get(group);
-    if (store != null) {
-      finishLoad(group, store, Optional.empty(), Optional.of(cause));
+    Verification verification = verifications.remove(group);
+    if (verification != null) {
+      verification.export().close();
     }
+    if (store != null) {
+      Optional<SnapshotMetadata> checkpoint =
+          verification == null ? Optional.empty() : verification.checkpoint();
+      finishLoad(group, store, checkpoint, Optional.of(cause));
+    }
+  }
+
+  /** No snapshot ends the damage of an only replica, but its cause may have been transient. */
+  private void verifyMarkedRows(
+      int group, ReplicaStore store, Optional<SnapshotMetadata> checkpoint) {
+    if (store.equals(loadingStores.get(group))
+        && disk.getMarks().hasMark(group, Kind.DAMAGED)
+        && !disk.getMarks().hasMark(group, Kind.QUARANTINED)
+        && SoleReplicaCheck.isSoleReplica(context, group)) {
+      var verification = new Verification(store.openExport(), checkpoint);
+      verifications.put(group, verification);
+      readNextChunk(group, store, verification);
+    } else {
+      finishLoad(group, store, checkpoint, Optional.empty());
+    }
+  }
+
+  private void readNextChunk(int group, ReplicaStore store, Verification verification) {
+    verification
+        .export()
+        .readChunk(
+            VERIFIED_CHUNK_BYTES,
+            chunk -> {
+              if (chunk.isEmpty()) {
+                verifications.remove(group);
+                verification.export().close();
+                disk.getMarks().removeMark(group, Kind.DAMAGED);
+                finishLoad(group, store, verification.checkpoint(), Optional.empty());
+              } else {
+                readNextChunk(group, store, verification);
+              }
+            });
   }
 
   /** A loss is durably marked before the replica starts, which discards the evidence of it. */

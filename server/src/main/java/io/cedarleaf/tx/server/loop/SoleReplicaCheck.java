@@ -19,7 +19,7 @@ record SoleReplicaCheck(LoopContext context, ReplicaMarks marks, KeyValueStore s
   public void checkLog(WriteAheadLog log) throws IOException {
     for (int group = 0; group <= Sharding.getMetadataGroup(context.getMap()); group++) {
       if (context.getIdentity().ownsGroup(group)
-          && isSoleReplica(group)
+          && isSoleReplica(context, group)
           && !marks.hasMark(group, Kind.NEW)
           && lacksData(log, group)) {
         throw new CorruptLogException(
@@ -39,7 +39,7 @@ record SoleReplicaCheck(LoopContext context, ReplicaMarks marks, KeyValueStore s
   }
 
   /** The learner or new voter of an unfinished move may lack commits. */
-  private boolean isSoleReplica(int group) {
+  static boolean isSoleReplica(LoopContext context, int group) {
     return Sharding.getPlacement(context.getMap(), group)
         .getNodeIdsList()
         .equals(List.of(context.getNodeId()));

@@ -1,0 +1,42 @@
+package io.cedarleaf.tx.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SoleReplicaDamageTest extends ScriptedTest {
+  private static final ByteString VALUE = ByteString.copyFromUtf8("value".repeat(1_000));
+
+  @Test
+  void staysDamagedOnlyUntilAStartCanReadAllRows() {
+    startSingleNode();
+    assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY))));
+    cluster.runFor(Duration.ofSeconds(33));
+    SimulatedNode node = cluster.getNode(0);
+    var files = (MemoryDirectory) node.getDisk().getStore(0).getBlobOptions().directory();
+    files.listFiles().stream()
+        .filter(name -> name.endsWith(".values"))
+        .forEach(name -> files.failReads(name, /* start= */ 0, Long.MAX_VALUE));
+    // The scrubber finds the errors.
+    cluster.runFor(Duration.ofSeconds(40));
+
+    restartNode(node);
+    assertThat(cluster.getReplicaStatuses(0).getFirst().getDamage()).contains("is unreadable");
+
+    files.clearReadFaults();
+    restartNode(node);
+    assertThat(node.getDisk().marks().listFiles()).isEmpty();
+    assertThat(readRecord(0, "note").getValue()).isEqualTo(VALUE);
+  }
+
+  private void restartNode(SimulatedNode node) {
+    node.kill();
+    node.start();
+    cluster.runFor(SECOND);
+  }
+}

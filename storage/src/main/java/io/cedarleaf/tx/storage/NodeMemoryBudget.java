@@ -34,8 +34,8 @@ public final class NodeMemoryBudget {
    */
   private static final int STAGING_RESERVATION_FACTOR = 4;
 
-  /** Half of the staged share, so that one request can reserve at its home and at a participant. */
-  private static final int MAX_STAGING_RESERVATION_DIVISOR = 6;
+  /** Below the staged share, so that one request can reserve at its home and at a participant. */
+  private static final int MAX_STAGING_RESERVATION_DIVISOR = 4;
 
   /** What a charge is for. */
   public enum Use {
@@ -106,12 +106,20 @@ public final class NodeMemoryBudget {
         STAGING_RESERVATION_FACTOR * sizeBytes, limitBytes / MAX_STAGING_RESERVATION_DIVISOR);
   }
 
-  /** Charges sizeBytes to STAGING, or returns false. Replicas then charge the steps by force. */
-  public boolean tryReserveStaging(long sizeBytes) {
+  /**
+   * Charges sizeBytes to STAGING, or returns false. Replicas then charge the steps by force. The
+   * only request in progress needs just some room, so that every legal size passes on an idle node.
+   *
+   * @param heldBytes what the same request has reserved on this node already
+   */
+  public boolean tryReserveStaging(long sizeBytes, long heldBytes) {
     if (!tryCharge(Use.STAGING, sizeBytes, STAGING_HOLDER_BYTES)) {
       return false;
     }
-    if (getUsedBytes(Use.STAGED) + getUsedBytes(Use.STAGING) <= getStagedShareBytes()) {
+    long reservedBytes = getUsedBytes(Use.STAGING) - heldBytes;
+    if (reservedBytes <= sizeBytes
+        ? !isStagedShareFull()
+        : getUsedBytes(Use.STAGED) + reservedBytes <= getStagedShareBytes()) {
       return true;
     }
     refusalCount.incrementAndGet();

@@ -12,12 +12,14 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -181,6 +183,32 @@ class StagingBudgetTest extends Scenario {
     cluster.getGroup(shard).replaceLeader();
 
     assertThat(budget.getUsedBytes(Use.STAGING)).isZero();
+  }
+
+  @Test
+  void onlyRequestInProgressPassesWhileTheShareHasRoom() {
+    NodeMemoryBudget budget = getLeaderBudget(HOME);
+    budget.forceCharge(Use.STAGED, budget.getLimitBytes() / 3 - (10 << 20));
+    Step step = add(createKey(HOME, "k".repeat(3_300)), 1);
+
+    Response response = startStage(0, Collections.nCopies(1_000, step)).awaitResponse();
+
+    assertThat(response.hasDigest()).as("%s", response.getRefusal()).isTrue();
+  }
+
+  @Test
+  void requestThatWaitsForItsShardDelaysNoScan() {
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    network.hold(TestNetwork.isTo(participant.getLeader()));
+    var request = Steps.createStageRequest(0, Collections.nCopies(2_000, add(KEY, 1))).setId(id);
+    submit(gateway, Request.newBuilder().setStage(request));
+
+    var scan = ScanRequest.newBuilder().setPartition(OTHER_KEY.getPartition());
+    PendingResponse page = submit(gateway, Request.newBuilder().setScan(scan));
+    cluster.advanceMillis(50);
+
+    assertThat(page.isDone()).isTrue();
+    page.awaitRead();
   }
 
   @Test

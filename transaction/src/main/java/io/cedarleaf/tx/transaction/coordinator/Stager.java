@@ -83,7 +83,7 @@ public final class Stager {
         checkLimits(status, open, staging);
         staging.reservedBytes =
             leadership.stagingReservations.reserveSteps(
-                staging.newSteps.size(), staging.computeNewKeyBytes());
+                staging.newSteps.size(), staging.computeNewKeyBytes(), /* heldBytes= */ 0);
       }
     } catch (InvalidRequestException exception) {
       leadership.sendRefusal(
@@ -187,7 +187,11 @@ public final class Stager {
       staging.shards.set(shard);
       batches
           .computeIfAbsent(
-              shard, _ -> StageBatch.newBuilder().setIsListed(staging.newSteps.isEmpty()))
+              shard,
+              _ ->
+                  StageBatch.newBuilder()
+                      .setIsListed(staging.newSteps.isEmpty())
+                      .setHomeReservedBytes(staging.reservedBytes))
           .addStages(
               Stage.newBuilder()
                   .setId(staging.request.getId())

@@ -87,14 +87,10 @@ final class ClientRequest {
     this.shards = findShards(request, context.map.getShardsCount());
     this.sizeBytes = request.getBytes().getLength();
     boolean isPage = type == Request.BodyCase.SCAN || type == Request.BodyCase.MAINTENANCE;
-    int keyCount =
-        type == Request.BodyCase.STAGE
-            ? getMessage().getStage().getFollowingStepsCount() + 1
-            : shards.length;
     this.cost =
         (isPage ? MAX_SMALL_COST : 1)
             + sizeBytes / BYTES_PER_COST_UNIT
-            + keyCount / KEYS_PER_COST_UNIT;
+            + shards.length / KEYS_PER_COST_UNIT;
     this.creditedShards = isPage || cost > MAX_SMALL_COST ? ALL_SHARDS : removeDuplicates(shards);
     this.arrivalNanos = context.getNowNanos();
     this.deadlineNanos =

@@ -269,9 +269,12 @@ public final class Participant {
       sendReply.run();
       return;
     }
+    boolean isHomeNode = responder.nodeId() == leadership.context.environment.getNodeId();
+    long heldBytes = isHomeNode ? batch.getHomeReservedBytes() : 0;
     long reservedBytes;
     try {
-      reservedBytes = leadership.stagingReservations.reserveSteps(stages.size(), /* keyBytes= */ 0);
+      reservedBytes =
+          leadership.stagingReservations.reserveSteps(stages.size(), /* keyBytes= */ 0, heldBytes);
     } catch (InvalidRequestException exception) {
       leadership.sendRefusal(responder, exception.getCode(), exception.toRefusal().getMessage());
       return;

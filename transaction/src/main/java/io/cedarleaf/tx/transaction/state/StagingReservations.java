@@ -34,8 +34,10 @@ public final class StagingReservations {
   /**
    * Reserves room for stepCount listed steps whose keys total keyBytes, or throws OVERLOADED.
    * Returns the size to pass to {@link #releaseBytes}.
+   *
+   * @param heldBytes what the same request has reserved on this node already
    */
-  public long reserveSteps(int stepCount, long keyBytes) {
+  public long reserveSteps(int stepCount, long keyBytes, long heldBytes) {
     if (!context.hasPassed(reportDeadlineNanos)) {
       throw new InvalidRequestException(
           RefusalCode.OVERLOADED,
@@ -44,7 +46,7 @@ public final class StagingReservations {
     }
     long sizeBytes =
         budget.estimateStagingReservation(StagedTransaction.estimateAddition(stepCount, keyBytes));
-    if (!budget.tryReserveStaging(sizeBytes)) {
+    if (!budget.tryReserveStaging(sizeBytes, heldBytes)) {
       throw new InvalidRequestException(
           RefusalCode.OVERLOADED, budget.describeShortage("more staged steps"));
     }

@@ -25,6 +25,6 @@ below the newer ones, which could join two different histories. The log now reco
 discards its entries if that one is gone.
 
 **Tests.** `LogTailTest#onlyReplicaServesEverythingAfterATransientReadError` and `LogEndTest#changesNoFileIfTheCheckRefusesTheLog`. The
-patch `repair-refused-start` restores the old order, and the first test then fails.
+patch `repair-refused-start` restores the old order, and the second test then fails.
 
 **Cost.** One more point read at a start, for each group whose only replica the node is. A log with unreadable blocks can grow to its size limit while one of its groups has no leader.

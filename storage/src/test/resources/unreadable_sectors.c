@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -18,8 +19,12 @@ static int contains_marker(ssize_t byte_count, const void *buffer, const char *m
   return byte_count > 0 && memmem(buffer, byte_count, marker, strlen(marker)) != NULL;
 }
 
-// Returns 1, once, after a scenario has created the file with this name in the working directory.
-static int consume_trigger(const char *name) { return unlink(name) == 0; }
+// Returns 1, once, after a scenario has created the file with this name in TRIGGER_DIRECTORY.
+static int consume_trigger(const char *name) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s/%s", getenv("TRIGGER_DIRECTORY"), name);
+  return unlink(path) == 0;
+}
 
 static int is_thread(const char *expected_name) {
   char name[16] = {0};

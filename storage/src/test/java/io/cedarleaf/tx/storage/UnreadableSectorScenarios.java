@@ -132,7 +132,7 @@ final class UnreadableSectorScenarios {
 
   private void checkTransientRead(boolean failsInOpen) throws IOException {
     fillStore();
-    Path trigger = Path.of("fail-table-read");
+    Path trigger = directory.resolve("fail-table-read");
     if (failsInOpen) {
       Files.createFile(trigger);
     }
@@ -154,7 +154,7 @@ final class UnreadableSectorScenarios {
 
   /** RocksDB delays and then stops writes unless it compacts, so the loop outlasts the failure. */
   private void checkFailedCompactionSync() throws IOException {
-    Path trigger = Files.createFile(Path.of("fail-compaction-sync"));
+    Path trigger = Files.createFile(directory.resolve("fail-compaction-sync"));
     try (RepairableStore store = openStore()) {
       assertThatThrownBy(
               () -> {

@@ -39,7 +39,7 @@ class UnreadableSectorTest {
             UnreadableSectorScenarios.class.getName(),
             scenario.name(),
             directory.toString());
-    builder.directory(directory.toFile());
+    builder.environment().put("TRIGGER_DIRECTORY", directory.toString());
     builder.environment().put("LD_PRELOAD", getLibrary());
     runProcess(builder);
   }

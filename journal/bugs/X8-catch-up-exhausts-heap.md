@@ -16,7 +16,7 @@
 | Durable cached entries | 18 MiB, and all uncommitted ones | 32 MiB; at most twice that until the next tick |
 | A follower's entries that are not durable | 4 MiB and one entry | 64 MiB of log backlog and one entry, and messages of up to 4 KiB, of which a group has 256 in flight |
 | Intents of replicas that are behind | No limit | 32 MiB; see X9 |
-| A leader's unapplied entries | 16 MiB and one entry | Unchanged; see X10 |
+| A leader's unapplied entries | 16 MiB and one entry | Unchanged. Their requests count toward the memory budget, or the limit of [X10](X10-many-nodes-exhaust-one.md) |
 | Frames in a socket's queue | 64 MiB per peer | Unchanged |
 
 Charging a fetch until the follower acknowledges it was rejected, since a dead peer would then hold the limit. A fetch for a peer is charged only while it is read. What the window cannot take at once is evictable, like the cache.

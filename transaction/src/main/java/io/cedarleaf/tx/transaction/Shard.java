@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The state machine of one shard replica: replicated state, and a leader's state while it leads.
  */
 final class Shard implements GroupReplica {
+  private static final int MAX_SMALL_BACKLOG_BYTES = 1 << 20;
+
   private final LongFunction<ShardLeader> leaderFactory;
   private final int shard;
   private final LoopContext context;
@@ -99,6 +101,7 @@ final class Shard implements GroupReplica {
     if (leader != null) {
       leader.stop();
       leader = null;
+      messenger.remoteCalls.releaseGroup(shard);
     }
   }
 
@@ -129,7 +132,9 @@ final class Shard implements GroupReplica {
     if (leader != null
         && leader.isServing()
         && (!responder.isWrite() || message.getTerm() >= leader.getTerm())) {
-      leader.handleCall(message, responder);
+      if (messenger.remoteCalls.tryAdmitCall(message, responder)) {
+        leader.handleCall(message, responder);
+      }
     } else {
       responder.sendNotLeader(log.getLeaderId());
     }
@@ -161,6 +166,10 @@ final class Shard implements GroupReplica {
     updateStagedCharge();
     if (leader != null) {
       leader.tick();
+      // The data of an expired call stays in memory until its proposal is applied.
+      if (context.congestion.getUnappliedBytes() < MAX_SMALL_BACKLOG_BYTES) {
+        messenger.remoteCalls.releaseExpiredCalls(shard);
+      }
     } else if (context.environment.getMemoryBudget().isStagedShareFull()) {
       reportStagingFull();
     }

@@ -137,7 +137,8 @@ public abstract class FrameChannel extends MessageChannel {
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
     if (receiver != null) {
-      answerExpected = false;
+      // A peer that dies within a large frame must not keep its reservation.
+      answerExpected = hasReservation();
       silentCheckCount = 0;
       framesSentSinceInput = 0;
       // A large frame can take long on a slow network.

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a peer connection, which carries length-prefixed messages. A message is read in the
- * socket's buffer, unless it spans several reads.
+ * socket's buffer, unless it spans several reads. A large one is skipped if the {@link
+ * PartialFrameLimit} has no room for it, which its sender treats like any other loss.
  */
 abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   static final int WIRE_VERSION = 5;
@@ -23,6 +24,8 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   static final int MAX_FRAME_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);
 
   private @Nullable ByteBuf partialMessage;
+  private int reservedBytes;
+  private int remainingSkipBytes;
   private @Nullable Channel channel;
   private @Nullable Throwable failure;
 
@@ -39,7 +42,12 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   final boolean hasPartialMessage() {
-    return partialMessage != null;
+    return partialMessage != null || remainingSkipBytes > 0;
+  }
+
+  /** Returns whether the partial message takes room that other connections may need. */
+  final boolean hasReservation() {
+    return reservedBytes > 0;
   }
 
   final void writeMessage(MessageLite message) {
@@ -73,7 +81,11 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
   protected final void channelRead0(ChannelHandlerContext context, ByteBuf input)
       throws IOException {
     while (input.isReadable() && failure == null && context.channel().isOpen()) {
-      if (partialMessage == null && input.isReadable(getRequiredBytes(input))) {
+      if (remainingSkipBytes > 0) {
+        int skipBytes = Math.min(remainingSkipBytes, input.readableBytes());
+        input.skipBytes(skipBytes);
+        remainingSkipBytes -= skipBytes;
+      } else if (partialMessage == null && input.isReadable(getRequiredBytes(input))) {
         onMessage(input.readSlice(getRequiredBytes(input)));
       } else {
         extendPartialMessage(input);
@@ -92,25 +104,55 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
       partialMessage.release();
       partialMessage = null;
     }
+    releaseReservation();
     onClosed(failure != null ? failure : new IOException("the peer closed the connection"));
   }
 
   private void extendPartialMessage(ByteBuf input) throws IOException {
     if (partialMessage == null) {
-      partialMessage = getChannel().alloc().ioBuffer(getRequiredBytes(input));
+      int sizeBytes = getRequiredBytes(input);
+      partialMessage =
+          getChannel()
+              .alloc()
+              .ioBuffer(
+                  PartialFrameLimit.isCounted(sizeBytes) ? FrameLayout.PREFIX_BYTES : sizeBytes);
     }
     ByteBuf message = partialMessage;
     int missingBytes = getRequiredBytes(message) - message.readableBytes();
-    message
-        .ensureWritable(missingBytes)
-        .writeBytes(input, Math.min(missingBytes, input.readableBytes()));
+    if (!tryReserve(getRequiredBytes(message))) {
+      remainingSkipBytes = missingBytes;
+      partialMessage = null;
+      message.release();
+      return;
+    }
+    // Growth by ensureWritable would round the capacity up.
+    if (message.writableBytes() < missingBytes) {
+      message.capacity(message.writerIndex() + missingBytes);
+    }
+    message.writeBytes(input, Math.min(missingBytes, input.readableBytes()));
     if (message.readableBytes() == getRequiredBytes(message)) {
       partialMessage = null;
+      releaseReservation();
       try {
         onMessage(message);
       } finally {
         message.release();
       }
+    }
+  }
+
+  private boolean tryReserve(int sizeBytes) {
+    if (hasReservation() || !PartialFrameLimit.isCounted(sizeBytes)) {
+      return true;
+    }
+    reservedBytes = PartialFrameLimit.getForCurrentThread().tryReserve(sizeBytes) ? sizeBytes : 0;
+    return hasReservation();
+  }
+
+  private void releaseReservation() {
+    if (hasReservation()) {
+      PartialFrameLimit.getForCurrentThread().release(reservedBytes);
+      reservedBytes = 0;
     }
   }
 

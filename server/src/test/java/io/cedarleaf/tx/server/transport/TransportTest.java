@@ -21,10 +21,12 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -288,6 +290,34 @@ class TransportTest {
   }
 
   @Test
+  void skipsLargeFrameWhileOthersFillTheLimit() throws Exception {
+    FrameCopy large = createFrame(3 << 20);
+    BlockingQueue<FrameCopy> frames = receivers.get(1).frames;
+    try (var first = startPartialFrame(/* nodeId= */ 2);
+        var second = startPartialFrame(/* nodeId= */ 3);
+        var socket = new Socket(LOOPBACK, port)) {
+      // Single bytes keep both connections open for as long as this test takes.
+      var trickle =
+          sender.scheduleAtFixedRate(
+              () -> List.of(first, second).forEach(TransportTest::writeByte), 0, 20, MILLISECONDS);
+      exchangeHello(socket, HELLO);
+      writeFrames(socket, large, createFrame(1));
+      assertThat(frames.take().computeSizeBytes()).isEqualTo(createFrame(1).computeSizeBytes());
+
+      // The node closes a connection that is silent within its frame.
+      trickle.cancel(false);
+      first.getInputStream().readAllBytes();
+      second.getInputStream().readAllBytes();
+      // Each frame must release its reservation for the later ones to arrive.
+      for (int count = 0; count <= PartialFrameLimit.MAX_BYTES / (3 << 20); count++) {
+        writeFrames(socket, large, createFrame(1));
+        assertThat(frames.take().equals(large)).isTrue();
+        frames.take();
+      }
+    }
+  }
+
+  @Test
   void refusesForeignNodes() throws IOException {
     assertThat(getRefusal(HELLO.toBuilder().setClusterId("other-cluster")))
         .contains("another cluster");
@@ -418,6 +448,31 @@ class TransportTest {
     do {
       sendFrame(link, frame);
     } while (!frame.equals(receivers.get(1).frames.poll(20, MILLISECONDS)));
+  }
+
+  /** Returns a connection to loop 1 whose incomplete frame has reserved half of the limit. */
+  private Socket startPartialFrame(int nodeId) throws IOException {
+    var socket = new Socket(LOOPBACK, port);
+    exchangeHello(socket, HELLO.toBuilder().setSourceNodeId(nodeId).build());
+    socket
+        .getOutputStream()
+        .write(ByteBuffer.allocate(8).putInt(PartialFrameLimit.MAX_BYTES / 2 - 1_000).array());
+    assertThat(readMessage(socket)).isEmpty();
+    return socket;
+  }
+
+  private static void writeByte(Socket socket) {
+    try {
+      socket.getOutputStream().write(0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void writeFrames(Socket socket, FrameCopy... frames) throws IOException {
+    for (FrameCopy frame : frames) {
+      encodeFrame(frame).readBytes(socket.getOutputStream(), frame.computeSizeBytes()).release();
+    }
   }
 
   private String getRefusal(Hello.Builder hello) throws IOException {

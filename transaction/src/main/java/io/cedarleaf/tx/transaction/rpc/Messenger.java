@@ -23,6 +23,7 @@ public final class Messenger {
   static final int NO_LOOP = -1;
 
   final CallFence fence = new CallFence();
+  public final RemoteCallLimit remoteCalls;
 
   private final LoopContext context;
   private final Environment environment;
@@ -38,6 +39,7 @@ public final class Messenger {
     this.context = context;
     this.environment = context.environment;
     this.localReceiver = localReceiver;
+    this.remoteCalls = new RemoteCallLimit(context);
   }
 
   /** Returns the responder for call. term is that of the replica that handles it. */
@@ -152,6 +154,7 @@ public final class Messenger {
   }
 
   MutableDirectBuffer reserveReply(Responder responder, MessageType type, int bodyLength) {
+    remoteCalls.releaseCall(responder);
     int length = TransactionMessage.BODY_OFFSET + bodyLength;
     MutableDirectBuffer buffer =
         environment.reserveMessage(

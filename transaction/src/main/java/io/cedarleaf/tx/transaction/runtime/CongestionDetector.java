@@ -50,4 +50,8 @@ public final class CongestionDetector {
         Math.clamp(
             Math.max(timeLoad, FULL_LOAD * unappliedBytes / FULL_UNAPPLIED_BYTES), 0, MAX_LOAD);
   }
+
+  public long getUnappliedBytes() {
+    return unappliedBytes;
+  }
 }

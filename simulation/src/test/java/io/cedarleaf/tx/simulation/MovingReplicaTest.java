@@ -144,11 +144,9 @@ class MovingReplicaTest {
     assertThat(getPlacement().hasMove()).isTrue();
   }
 
+  /** The map also arrives through the log of the metadata group. */
   private MessageRule blockMapMessages() {
-    return cluster
-        .getNetwork()
-        .dropMessages(
-            e -> e.targetId() == target.getId() && e.message() instanceof MembershipMessage);
+    return cluster.getNetwork().dropMessages(e -> e.targetId() == target.getId());
   }
 
   /** Loses the entries and snapshots of shard 0 for the nodes that satisfy nodeIds. */

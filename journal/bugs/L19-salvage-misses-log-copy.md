@@ -7,9 +7,20 @@
 
 **Cause.** A peer searched only its rows, and a damaged replica applies no entry.
 
-**Fix.** `ValueFinder` also searches the intents of the checkpoint and every retained log entry: commits, intents and restored pages.
-A request now carries each lost value's length and CRC-32C, and a copy must match those and the key. A replica also searches its own
-log, and releases no entry before it has.
+**Fix.** `ValueFinder` also searches the intents of the checkpoint and every retained log entry. A replica also searches its own log, and
+releases no entry before it has. A copy counts only if it is proven to be the row's write:
+
+| Copy | Proof |
+|---|---|
+| An intent | A resolution in the same log commits that attempt at the row's timestamp |
+| A commit record's effect | It has the row's timestamp, and the receiver's own final record has its ID, timestamp and fingerprint |
+
+A log entry's row must also have the transaction's ID and step index.
+
+**A failed attempt.** The first fix matched by key, length and CRC-32C alone. An independent tester of it, a model, stored records that end with
+their own CRC-32C, which all have one checksum. The salvage then restored an aborted transaction's value under the committed version: a wrong
+answer that 0.4.0 did not give. No release had it. The test is `LastCopyTest#takesNoValueOfAnAbortedTransactionWithTheSameChecksum`, with the
+patch `repair-salvage-writer`.
 
 Rejected: a search of the raw log bytes by checksum. It needs no decoder, but 32 bits over gigabytes of positions would find wrong values.
 
@@ -19,5 +30,8 @@ are `repair-salvage-log` and `repair-salvage-intent`.
 **Cost.** The salvage messages changed, within version 5 of the protocol between nodes. While a value stays lost, each peer reads its log
 of that shard once per asking replica every 10 s.
 
-**Not searched.** Staged steps, whose value is also in the entry that validates or commits them, and intents that release 0.1.0 wrote,
-which the first checkpoint after an upgrade converts.
+A replica with a lost value and an unreadable entry in its own log keeps that log until the key is overwritten or deleted.
+
+**Still open.** An intent whose resolution its replica never received is not salvaged, and the repair erases it: a value's row does not name its
+transaction. The same holds for a staged step, a restored page, and an intent that release 0.1.0 wrote. Asking the intent's home shard would
+supply the proof; that was not tried. `LastCopyTest#salvagesAnIntentWhoseResolutionItsReplicaLacks` is the expected failure.

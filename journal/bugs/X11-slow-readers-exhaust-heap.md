@@ -15,6 +15,10 @@ held a second copy in direct memory. The charge was only the body's length, so t
 times its size until it is sent. The budget admits 7 such responses, which hold about 9 MiB of heap each, or 18 MiB for text.
 Sent chunks now count as progress, so a slow client that does read is no longer aborted as stalled.
 
+In one run of the scenario with the fix, no node halted and no save failed. Over the whole run, the three nodes kept at most 639, 431 and 457
+humongous regions after a collection, and one needed a full collection. So the cause is probable, not proven. The scenario missed its latency
+limits before and after, on a machine with a load average above 100.
+
 **Test.** `LargeResponseTest#holdsNoWholeJsonForAClientThatDoesNotRead`; the patch is `budget-streamed-response`.
 
 **Cost.** Fewer large HTTP results are in transit at once, and more of them get 429.

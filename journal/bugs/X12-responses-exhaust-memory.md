@@ -18,6 +18,8 @@ A resent inspection joins the running one.
 **Tests.** `RequestStreamTest#boundsTheLargeResponsesToABatchOfSmallRequests`, `LargeResponseTest` and
 `StagingBudgetTest#chargesAnInspectionForTheStagedValuesUntilItEnds`; the patches are `budget-large-outcomes`, `budget-small-json` and `budget-inspections`.
 
+Of 40 concurrent inspections of 32 MiB, on one node and on three, 3 are now answered and 37 get 429.
+
 **Cost.** Under memory pressure, a client may have to ask again for an abort with many conflicts.
 
 **Still open.** A participant on another node does not charge what it loads for an inspection. Each home node admits at most three

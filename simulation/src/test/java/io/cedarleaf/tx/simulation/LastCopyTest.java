@@ -7,22 +7,28 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +89,56 @@ class LastCopyTest extends ScriptedTest {
 
   @Test
   void salvagesAValueThatADamagedReplicaHasOnlyAsAnIntent() throws IOException {
+    loseValueExceptInAnIntent(/* hasResolution= */ true);
+    assertValueReturns();
+  }
+
+  @Test
+  void salvagesAnIntentWhoseResolutionItsReplicaLacks() throws IOException {
+    loseValueExceptInAnIntent(/* hasResolution= */ false);
+    cluster.runFor(SALVAGE_TIME);
+    String message = readValue().getRefusal().getMessage();
+    writeValue(0, ITEM);
+    KnownBug.expectFailure("L19", "Expecting empty", () -> assertThat(message).isEmpty());
+  }
+
+  @Test
+  void takesNoValueOfAnAbortedTransactionWithTheSameChecksum() throws IOException {
+    startCluster(3, 3);
+    cluster.getNode(2).kill();
+    Key key = getKey(0, ITEM);
+    Key other = getKey(1, OTHER_ITEM);
+    assertCommitted(
+        execute(
+            createCommit(
+                0,
+                Steps.put(key, appendChecksum(createValue(ITEM)), Versions.ANY),
+                Steps.put(other, ByteString.EMPTY, Versions.ANY))));
+    cluster.runFor(FLUSH_TIME);
+    damageValue(0, ITEM);
+    damageValue(1, ITEM);
+    acceptLossWithoutLastCopy();
+
+    // Shard 0 logs its intent, and shard 1 has a conflict.
+    Step put = Steps.put(key, appendChecksum(createValue("lost")), Versions.ANY);
+    Response aborted = execute(createCommit(2, put, Steps.check(other, Versions.ABSENT)));
+    assertThat(aborted.getOutcome().getStatus()).isEqualTo(TransactionStatus.ABORTED);
+    cluster.runFor(SALVAGE_TIME);
+
+    assertThat(readValue().getRefusal().getCode()).isEqualTo(RefusalCode.VALUE_LOST);
+    writeValue(0, ITEM);
+  }
+
+  /** All such values have the same CRC-32C. */
+  private static ByteString appendChecksum(String text) {
+    ByteString content = ByteString.copyFromUtf8(text);
+    var checksum = new CRC32C();
+    checksum.update(content.toByteArray());
+    var trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    return content.concat(ByteString.copyFrom(trailer.putInt((int) checksum.getValue()).array()));
+  }
+
+  private void loseValueExceptInAnIntent(boolean hasResolution) throws IOException {
     // Only the scrubber finds the damage of a cached value.
     LoopOptions options = LoopOptions.DEFAULT.withScrub(new ScrubOptions(SECOND, 1 << 20, 1 << 10));
     startCluster(ClusterConfig.create(3, 2).withOptions(options));
@@ -97,6 +153,11 @@ class LastCopyTest extends ScriptedTest {
                             || message.hasType(MessageType.SETTLE)));
     writeValue(/* homeShard= */ 1, ITEM);
     cluster.runFor(FLUSH_TIME);
+    if (hasResolution) {
+      rule.stop();
+      assertThat(readValue().hasReadResult()).isTrue();
+      cluster.runFor(SECOND);
+    }
     cluster.getNode(2).kill();
     // The checkpoint has the intent, and the log's copy is of no use.
     damageValue(cluster.getNode(2).getDisk().logs().getFirst(), ITEM);
@@ -106,7 +167,6 @@ class LastCopyTest extends ScriptedTest {
     damageValue(1, ITEM);
     acceptLossWithoutLastCopy();
     startLastNodeDamaged();
-    assertValueReturns();
   }
 
   /** A log entry's blob is a copy, and the nodes keep their Raft entries for node 2. */

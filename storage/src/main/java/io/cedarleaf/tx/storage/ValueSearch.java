@@ -3,12 +3,15 @@ package io.cedarleaf.tx.storage;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.LostValueTable.LostRow;
 import io.cedarleaf.tx.storage.proto.RowChunk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** Collects the copies that one replica has of some lost rows. Used by one thread at a time. */
@@ -26,22 +29,65 @@ public final class ValueSearch {
     return !missingRowsByKey.isEmpty();
   }
 
-  /** Takes value, which is not in a row, as each missing row of key with its size and checksum. */
-  public void offerValue(EncodedKey key, ValueSlice value) {
+  /**
+   * A value that a transaction writes, and that is not in a row.
+   *
+   * @param stepIndex that of a log entry, or NO_STEP_INDEX for a value
+   */
+  public record Write(EncodedKey key, int stepIndex, ByteString value) {
+    public static final int NO_STEP_INDEX = -1;
+  }
+
+  /** Returns whether value may be that of a missing row. A checksum does not prove that it is. */
+  public boolean mayBeMissing(EncodedKey key, ValueSlice value) {
     List<LostRow> rows = missingRowsByKey.get(key);
     if (rows == null) {
-      return;
+      return false;
     }
     int valueChecksum = value.computeChecksum(checksum, checksumScratch);
-    for (LostRow row : List.copyOf(rows)) {
-      if (row.length() == value.getLength() && row.checksum() == valueChecksum) {
-        chunk.addRows(RowChunk.Row.newBuilder().setKey(row.key()).setValue(value.toByteString()));
-        rows.remove(row);
-      }
+    return rows.stream()
+        .anyMatch(row -> row.length() == value.getLength() && row.checksum() == valueChecksum);
+  }
+
+  /** Takes write, which the transaction id is known to have committed at timestamp. */
+  public void addCommittedWrite(Write write, TransactionId id, long timestamp) {
+    findRow(write, id, timestamp)
+        .ifPresent(
+            row -> {
+              chunk.addRows(RowChunk.Row.newBuilder().setKey(row.key()).setValue(write.value()));
+              missingRowsByKey.computeIfPresent(
+                  write.key(), (_, rows) -> rows.remove(row) && rows.isEmpty() ? null : rows);
+            });
+  }
+
+  /** Passes write on, for the receiver to take if its own final record equals writer. */
+  public void addProposedWrite(Write write, StoredOutcome writer) {
+    findRow(write, writer.getId(), writer.getCommitTimestamp())
+        .ifPresent(
+            row ->
+                chunk.addRows(
+                    RowChunk.Row.newBuilder()
+                        .setKey(row.key())
+                        .setValue(write.value())
+                        .setWriter(writer)));
+  }
+
+  private Optional<LostRow> findRow(Write write, TransactionId id, long timestamp) {
+    return missingRowsByKey.getOrDefault(write.key(), List.of()).stream()
+        .filter(row -> isWrittenBy(row.key().toByteArray(), write, id, timestamp))
+        .findFirst();
+  }
+
+  private static boolean isWrittenBy(byte[] row, Write write, TransactionId id, long timestamp) {
+    var key = RecordKey.extractFromRow(row);
+    if (key.getTimestamp(row) != timestamp) {
+      return false;
     }
-    if (rows.isEmpty()) {
-      missingRowsByKey.remove(key);
-    }
+    return write.stepIndex() == Write.NO_STEP_INDEX
+        ? key.getType(row) == RecordKey.VALUE
+        : key.getType(row) == RecordKey.LOG_ENTRY
+            && key.getTransactionId(row).equals(id)
+            && key.getStepIndex(row) == write.stepIndex();
   }
 
   /** Records that some bytes were not read, which a later search may be able to read. */

@@ -24,6 +24,7 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
           }
           callback.accept(createReply(search));
         };
+    var values = new StoredValues();
     List<LostRow> rows =
         request.getRowsList().stream()
             .map(row -> new LostRow(row.getKey(), row.getLength(), row.getChecksum()))
@@ -32,10 +33,11 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
         .getStore()
         .getLostValues()
         .loadIntactValues(
-            rows, StoredValues::searchStateRow, search -> searchLog(search, 1, completion));
+            rows, values::searchStateRow, search -> searchLog(values, search, 1, completion));
   }
 
-  private void searchLog(ValueSearch search, long minIndex, Consumer<ValueSearch> callback) {
+  private void searchLog(
+      StoredValues values, ValueSearch search, long minIndex, Consumer<ValueSearch> callback) {
     if (!search.hasMissingRows()) {
       callback.accept(search);
       return;
@@ -50,11 +52,11 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
           }
           page.entries().stream()
               .filter(entry -> !entry.getData().isEmpty())
-              .forEach(entry -> StoredValues.searchEntry(entry.getData(), search));
+              .forEach(entry -> values.searchEntry(entry.getData(), search));
           if (page.lastIndex() == 0) {
             callback.accept(search);
           } else {
-            searchLog(search, page.lastIndex() + 1, callback);
+            searchLog(values, search, page.lastIndex() + 1, callback);
           }
         });
   }

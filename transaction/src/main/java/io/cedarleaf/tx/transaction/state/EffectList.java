@@ -5,9 +5,12 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ValueSearch;
+import io.cedarleaf.tx.storage.ValueSearch.Write;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordDecoder;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
@@ -95,11 +98,18 @@ public final class EffectList {
     }
   }
 
-  /** Offers search the value of each remaining effect. */
-  void offerValues(ValueSearch search) {
+  /** Returns copies of the remaining values and log entries that search may be missing. */
+  List<Write> copyMissingWrites(ValueSearch search) {
+    var writes = new ArrayList<Write>();
     while (next()) {
-      search.offerValue(key, wrapValue(ValueSlice.NO_LOG_POSITION));
+      boolean isEntry = getType() == EffectType.LOG_ENTRY;
+      ValueSlice slice = wrapValue(ValueSlice.NO_LOG_POSITION);
+      if ((isEntry || getType() == EffectType.VALUE) && search.mayBeMissing(key, slice)) {
+        int stepIndex = isEntry ? (int) decoder.operand() : Write.NO_STEP_INDEX;
+        writes.add(new Write(key.copy(), stepIndex, slice.toByteString()));
+      }
     }
+    return writes;
   }
 
   private ValueSlice wrapValue(long logPosition) {

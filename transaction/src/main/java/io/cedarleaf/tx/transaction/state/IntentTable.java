@@ -8,13 +8,13 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
-import io.cedarleaf.tx.storage.ValueSearch;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.ResolveCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
 import java.util.Comparator;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's validated intents. Each is a copy of its command, in a pooled buffer. */
 public final class IntentTable {
@@ -123,13 +123,14 @@ public final class IntentTable {
     return timestamp != 0;
   }
 
-  /** Offers search the values of stored, if it is the checkpoint's row of an intent. */
-  static void searchStoredRow(StateRow stored, ValueSearch search) {
-    if (stored.table() == STATE_TABLE) {
-      var row = new UnsafeBuffer(stored.value().toByteArray());
-      int offset = EFFECTS_OFFSET - LOG_INDEX_OFFSET;
-      new EffectList().wrap(row, offset, row.capacity() - offset).offerValues(search);
+  /** Returns the command in stored, or null if that is not the checkpoint's row of an intent. */
+  static @Nullable ValidateCommandDecoder decodeStoredRow(StateRow stored) {
+    if (stored.table() != STATE_TABLE) {
+      return null;
     }
+    var row = new UnsafeBuffer(stored.value().toByteArray());
+    return new ValidateCommandDecoder()
+        .wrap(row, COMMAND_OFFSET - LOG_INDEX_OFFSET, ValidateCommandDecoder.BLOCK_LENGTH, 0);
   }
 
   /** Points the views at row, and returns its log index. */

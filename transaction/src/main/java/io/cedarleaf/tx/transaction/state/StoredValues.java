@@ -2,13 +2,12 @@ package io.cedarleaf.tx.transaction.state;
 
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.proto.KeyRecord;
-import io.cedarleaf.tx.raft.ProtoBuffers;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.StoredOutcome;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.ValueSearch;
-import io.cedarleaf.tx.storage.ValueSlice;
-import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.storage.ValueSearch.Write;
 import io.cedarleaf.tx.transaction.sbe.CommandHeaderDecoder;
 import io.cedarleaf.tx.transaction.sbe.CommandType;
 import io.cedarleaf.tx.transaction.sbe.CommitCommandDecoder;
@@ -17,20 +16,31 @@ import io.cedarleaf.tx.transaction.sbe.ProtobufCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ResolveCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.WatermarkCommandDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Offers a search the values that a shard stores outside its rows. Applies nothing. */
+/**
+ * Finds the missing rows of one search in a shard's intents and log entries, which must be passed
+ * in their order. A value counts only with the command that commits it at the row's timestamp,
+ * since other transactions can write one with the same key, length and checksum. Applies nothing.
+ */
 public final class StoredValues {
-  private StoredValues() {}
+  private record Attempt(long idHigh, long idLow, long term, long sequence) {}
 
-  /** Offers the values of an intent. Ignores any other row. */
-  public static void searchStateRow(StateRow row, ValueSearch search) {
-    IntentTable.searchStoredRow(row, search);
+  private final Map<Attempt, List<Write>> unresolvedWrites = new HashMap<>();
+
+  /** Ignores a row that is no intent. */
+  public void searchStateRow(StateRow row, ValueSearch search) {
+    ValidateCommandDecoder intent = IntentTable.decodeStoredRow(row);
+    if (intent != null) {
+      addIntent(intent, search);
+    }
   }
 
-  /** Offers the values of the commits, intents and restored pages in a log entry. */
-  public static void searchEntry(ByteString data, ValueSearch search) {
+  public void searchEntry(ByteString data, ValueSearch search) {
     DirectBuffer entry = new UnsafeBuffer(data.toByteArray());
     if (entry.getByte(0) == Format1Migration.FIRST_ENTRY_BYTE) {
       entry = new Format1Migration().convertEntry(entry, 0, entry.capacity());
@@ -44,54 +54,83 @@ public final class StoredValues {
   }
 
   /** Returns the end of the command at offset. */
-  private static int searchCommand(
-      CommandType type, DirectBuffer entry, int offset, ValueSearch search) {
+  private int searchCommand(CommandType type, DirectBuffer entry, int offset, ValueSearch search) {
     return switch (type) {
-      case VALIDATE -> {
-        var validation =
-            new ValidateCommandDecoder()
-                .wrap(entry, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0);
-        int length = validation.skipEffects();
-        new EffectList().wrap(entry, validation.limit() - length, length).offerValues(search);
-        yield validation.limit();
-      }
-      case COMMIT -> {
-        var commit =
-            new CommitCommandDecoder().wrap(entry, offset, CommitCommandDecoder.BLOCK_LENGTH, 0);
-        commit.participants().forEach(_ -> {});
-        int length = commit.skipEffects();
-        new EffectList().wrap(entry, commit.limit() - length, length).offerValues(search);
-        yield commit.limit();
-      }
-      case PROTOBUF -> {
-        var protobuf =
-            new ProtobufCommandDecoder()
-                .wrap(entry, offset, ProtobufCommandDecoder.BLOCK_LENGTH, 0);
-        int length = protobuf.skipCommand();
-        ProtoBuffers.parseMessage(Command.parser(), entry, protobuf.limit() - length, length)
-            .getRestore()
-            .getLoad()
-            .getRecordsList()
-            .forEach(keyRecord -> searchRecord(keyRecord, search));
-        yield protobuf.limit();
-      }
+      case VALIDATE ->
+          addIntent(
+              new ValidateCommandDecoder()
+                  .wrap(entry, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0),
+              search);
+      case RESOLVE ->
+          resolveIntent(
+              new ResolveCommandDecoder()
+                  .wrap(entry, offset, ResolveCommandDecoder.BLOCK_LENGTH, 0),
+              search);
+      case COMMIT ->
+          searchCommit(
+              new CommitCommandDecoder().wrap(entry, offset, CommitCommandDecoder.BLOCK_LENGTH, 0),
+              search);
+      case PROTOBUF ->
+          new ProtobufCommandDecoder()
+              .wrap(entry, offset, ProtobufCommandDecoder.BLOCK_LENGTH, 0)
+              .sbeSkip()
+              .limit();
       case FOLD -> {
         var fold = new FoldCommandDecoder().wrap(entry, offset, FoldCommandDecoder.BLOCK_LENGTH, 0);
         fold.skipKey();
         yield fold.limit();
       }
-      case RESOLVE -> offset + ResolveCommandDecoder.BLOCK_LENGTH;
       case WATERMARK -> offset + WatermarkCommandDecoder.BLOCK_LENGTH;
       case NULL_VAL ->
           throw new VerifyException("the command at offset=" + offset + " has no type");
     };
   }
 
-  private static void searchRecord(KeyRecord keyRecord, ValueSearch search) {
-    var key = EncodedKey.encodeKey(keyRecord.getKey());
-    search.offerValue(key, ValueSlice.copyOf(keyRecord.getValue()));
-    keyRecord
-        .getEntriesList()
-        .forEach(entry -> search.offerValue(key, ValueSlice.copyOf(entry.getValue())));
+  private int addIntent(ValidateCommandDecoder intent, ValueSearch search) {
+    int length = intent.skipEffects();
+    List<Write> writes =
+        new EffectList()
+            .wrap(intent.buffer(), intent.limit() - length, length)
+            .copyMissingWrites(search);
+    if (!writes.isEmpty()) {
+      unresolvedWrites.put(
+          new Attempt(
+              intent.idHigh(), intent.idLow(), intent.attemptTerm(), intent.attemptSequence()),
+          writes);
+    }
+    return intent.limit();
+  }
+
+  /** A resolution repeats the home shard's decision, so it holds even in an uncommitted entry. */
+  private int resolveIntent(ResolveCommandDecoder resolution, ValueSearch search) {
+    var attempt =
+        new Attempt(
+            resolution.idHigh(),
+            resolution.idLow(),
+            resolution.attemptTerm(),
+            resolution.attemptSequence());
+    List<Write> writes = unresolvedWrites.remove(attempt);
+    if (writes != null && resolution.commitTimestamp() != 0) {
+      TransactionId id = TransactionIds.createId(attempt.idHigh(), attempt.idLow());
+      writes.forEach(write -> search.addCommittedWrite(write, id, resolution.commitTimestamp()));
+    }
+    return resolution.limit();
+  }
+
+  /** A commit record is the decision itself, and may be that of a deposed leader. */
+  private static int searchCommit(CommitCommandDecoder commit, ValueSearch search) {
+    commit.participants().forEach(_ -> {});
+    int length = commit.skipEffects();
+    var effects = new EffectList().wrap(commit.buffer(), commit.limit() - length, length);
+    for (Write write : effects.copyMissingWrites(search)) {
+      search.addProposedWrite(
+          write,
+          StoredOutcome.newBuilder()
+              .setId(TransactionIds.createId(commit.idHigh(), commit.idLow()))
+              .setFingerprint(commit.fingerprint())
+              .setCommitTimestamp(commit.commitTimestamp())
+              .build());
+    }
+    return commit.limit();
   }
 }

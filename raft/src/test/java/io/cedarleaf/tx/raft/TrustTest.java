@@ -4,7 +4,9 @@ import static io.cedarleaf.tx.raft.TestCluster.carriesMembership;
 import static io.cedarleaf.tx.raft.TestCluster.involvesNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +168,36 @@ final class TrustTest {
     startAndTrustNodes(3);
     assertThat(cluster.commitValue()).isGreaterThan(index);
     cluster.runUntil(() -> !cluster.getNode(2).replica.isRecovering());
+  }
+
+  /** Node 0 would keep the voters {0, 1}, and could elect with an old copy of node 1. */
+  @Test
+  void ignoresTheTrustOfALateResponse() {
+    demoteNodes(2);
+    stopNodes(0);
+    startAndTrustNodes(2);
+    cluster.commitValue();
+    RaftMessage lateResponse =
+        cluster.deliveredMessages.stream()
+            .filter(sent -> sent.hasAppendResponse() && sent.getTrust() != Trust.NONE)
+            .toList()
+            .getLast();
+    cluster.getNode(0).start();
+    cluster.awaitConvergence(cluster.commitValue());
+    cluster.isolateNode(2);
+    cluster.runTicks(DEMOTION_TICKS);
+
+    TestNode leader = cluster.getNode(1);
+    cluster.isolateNode(0);
+    cluster.runUntil(() -> leader.replica.getMembership().getVoterIdsCount() == 3);
+    long index = leader.propose();
+    cluster.drainIo();
+    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
+    cluster.deliverMessage(lateResponse);
+    KnownBug.expectFailure(
+        "late-trust",
+        "commit index",
+        () -> assertThat(leader.replica.getCommitIndex()).as("commit index").isLessThan(index));
   }
 
   private void demoteNodes(int... nodeIds) {

@@ -29,7 +29,7 @@ The first start on a log of an earlier release still uses the old rules, because
 **Tests.** `LogTailTest` for whole nodes, and `LogEndTest` for every cut of a log, the lost newest segment and the interrupted upgrade.
 The patches `repair-log-end-*`, `repair-log-unacknowledged-frame` and `storage-log-end-fsync` each make a test fail.
 `WriteAheadLogTest#neverTakesAnUnwrittenLastSectorForDamage` erased a sector after its sync had returned, which is this bug. It now
-erases the sector of a frame whose sync has failed.
+erases the sector of a frame whose sync has failed, and `LogEndTest` has the original sweep on a log of format 3.
 
 **Cost.** Each frame takes a second write, of 8 KiB, and a second sync, one after the other. A single node had two syncs before too.
 The log's format is now 4.

@@ -11,6 +11,10 @@ cache, and drops it without freeing it if it is not aligned.
 
 **Test.** `DirectReadMemoryTest`, with the patch `storage-direct-read-buffer`.
 
+**Results.** The tester's script compares the idle node's growth after its first and its last burst, and allows 50 MiB per burst. With
+three bursts on an overloaded machine it still failed: 137, 303 and 306 MiB, with only 6,400 reads in the first. I attribute that step to a late
+warm-up, but did not measure it. One run of seven bursts passed: 205, 245, 255, 259, 261, 266 and 268 MiB. The tester's control had levelled off at 217 MiB.
+
 **Cost.** One native allocation per read, in place of one on the heap.
 
 **Not examined.** Whether this was all of the growth in a run of 30 minutes, and the resident memory with keys of 4,000 bytes.

@@ -152,7 +152,7 @@ class LogEndTest {
 
   @Test
   void upgradesALogWithoutAnEndFileWhereverTheStartIsInterrupted() throws IOException {
-    convertToFormat3();
+    convertToFormat3(directory);
     directory.openFile(FIRST_SEGMENT).write(endOffset, ByteBuffer.wrap(new byte[] {1, 2, 3}));
     for (int syncCount = 0; syncCount < 8; syncCount++) {
       MemoryDirectory copy = directory.copy();
@@ -166,7 +166,7 @@ class LogEndTest {
   @Test
   void reportsAnUnreadableLastHeaderWithoutAnEndFile() throws IOException {
     appendEntry(ENTRY_COUNT + 1, 100);
-    convertToFormat3();
+    convertToFormat3(directory);
     directory.failReads(FIRST_SEGMENT, endOffset + 10, endOffset + 11);
 
     assertLossAtEveryStart(directory);
@@ -175,7 +175,7 @@ class LogEndTest {
   @Test
   void reportsOnlyTheGroupOfAnUnreadableLastEntryWithoutAnEndFile() throws IOException {
     appendEntry(ENTRY_COUNT + 1, 5_000);
-    convertToFormat3();
+    convertToFormat3(directory);
     directory.failReads(FIRST_SEGMENT, endOffset + 3_000, endOffset + 3_001);
 
     assertLossAtEveryStart(directory);
@@ -185,7 +185,7 @@ class LogEndTest {
   @Test
   void reportsAWrongByteInTheLastFrameWithoutAnEndFile() throws IOException {
     appendEntry(ENTRY_COUNT + 1, 2_000);
-    convertToFormat3();
+    convertToFormat3(directory);
     flipBit(directory.openFile(FIRST_SEGMENT), endOffset + 1_000);
 
     assertLossAtEveryStart(directory);
@@ -193,7 +193,7 @@ class LogEndTest {
 
   @Test
   void reportsAnErasedOrMissingNewestSegmentWithoutAnEndFile() throws IOException {
-    convertToFormat3();
+    convertToFormat3(directory);
     MemoryDirectory copy = directory.copy();
     copy.openFile(FIRST_SEGMENT).write(0, ByteBuffer.allocate(SECTOR_BYTES));
     assertLossAtEveryStart(copy);
@@ -203,9 +203,23 @@ class LogEndTest {
     assertThat(log.hasLostData(0, NO_CHECKPOINT)).isTrue();
   }
 
-  private void convertToFormat3() throws IOException {
-    directory.deleteFile(LogEndFile.NAME);
-    LogFile file = directory.openFile(FIRST_SEGMENT);
+  @Test
+  void neverTakesAnUnwrittenLastSectorForDamageWithoutAnEndFile() throws IOException {
+    for (int dataBytes = 500; dataBytes < 1020; dataBytes++) {
+      var disk = new MemoryDirectory();
+      openLog(disk);
+      appendEntry(1, dataBytes);
+      convertToFormat3(disk);
+      long sectorOffset = log.getSizeBytes() / SECTOR_BYTES * SECTOR_BYTES;
+      disk.openFile(FIRST_SEGMENT).write(sectorOffset, ByteBuffer.allocate(SECTOR_BYTES));
+      openLog(disk);
+      assertThat(log.getRecoveryProblem()).as("dataBytes=%s", dataBytes).isEmpty();
+    }
+  }
+
+  private static void convertToFormat3(MemoryDirectory target) throws IOException {
+    target.deleteFile(LogEndFile.NAME);
+    LogFile file = target.openFile(FIRST_SEGMENT);
     var header = ByteBuffer.allocate(LogFormat.SEGMENT_HEADER_BYTES);
     file.read(0, header);
     int checkedBytes = header.capacity() - Integer.BYTES;

@@ -6,9 +6,11 @@
 
 **Cause.** `MoveExecutor.removeVoter` took `isCaughtUp` for health. That only says that the entries were sent and heartbeats are answered.
 
-**Fix.** A healthy voter is removed only while no target reports itself slow or its disk exhausted. `isCaughtUp` is unchanged, since a match index
-that must equal the commit index would seldom hold under load.
+**Fix.** A healthy voter is removed only once each target reports that it has stored and applied the promotion's entry, and no target's disk is exhausted.
+
+The first attempt waited while any target reported itself slow. An independent tester of the fix, a model, showed that one node with 60 ms syncs then held all moves, so that a dead
+node's replicas were never rebuilt. `MoveHealthTest#finishesBesideSlowVoterThatStoresEveryEntry` covers that.
 
 **Test.** `MoveHealthTest#keepsHealthyVoterWhileDiskOfAnotherIsBlocked`; patch `membership-removal-needs-healthy-disks`.
 
-**Cost.** Such a move stays at four voters until the disk recovers or its node is stopped.
+**Cost.** Such a move stays at four voters until the disk recovers or its node is stopped, and counts toward the limits on moves meanwhile (H15). Each removal waits for one report, up to 0.5 s.

@@ -508,6 +508,11 @@ public final class RaftReplica {
     return log.getMembership();
   }
 
+  /** Returns the index of the entry that holds {@link #getMembership}. */
+  public long getMembershipIndex() {
+    return log.getMembershipIndexAt(log.getLastIndex());
+  }
+
   /** Returns the index through which the current log is durable on this replica. */
   public long getDurableIndex() {
     return log.getDurableIndex();

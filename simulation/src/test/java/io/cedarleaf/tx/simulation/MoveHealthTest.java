@@ -12,9 +12,12 @@ import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 3 replaces node 2, while node 0 or node 1 has a fault that its heartbeats do not show. */
 class MoveHealthTest extends ScriptedTest {
+  private static final int NO_NODE = -1;
   private static final ByteString VALUE = ByteString.copyFromUtf8("right");
 
   private SimulatedOperator operator;
@@ -34,13 +37,32 @@ class MoveHealthTest extends ScriptedTest {
     cluster.runFor(Duration.ofSeconds(70));
   }
 
-  @Test
-  void doesNotSpreadWrongRowOfTheLeader() {
+  @ParameterizedTest(name = "pausedNodeId={0}")
+  @ValueSource(ints = {NO_NODE, 1, 2})
+  void doesNotSpreadWrongRowOfTheLeader(int pausedNodeId) {
     StoredRows.overwriteRow(cluster.getNode(0), /* rowIndex= */ 0, "wrong");
     cluster.waitUntilReady();
     cluster.moveLeader(0, 0);
 
+    MessageRule digests =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                Envelope.matching(
+                    ComparisonMessage.class,
+                    message -> message.hasDigest() && message.getRound().getGroup() == 0));
     startReplacement();
+    cluster.waitUntil(
+        "a comparison or a promotion",
+        () ->
+            digests.getMatchCount() > 0
+                || cluster.getReplicaStatuses(0).getFirst().getVoterIdsList().contains(3));
+    digests.stop();
+    if (pausedNodeId != NO_NODE) {
+      cluster.getNode(pausedNodeId).setPaused(true);
+      cluster.runFor(Duration.ofSeconds(10));
+      cluster.getNode(pausedNodeId).setPaused(false);
+    }
     cluster.waitUntil("node 2 has left", () -> !cluster.getNode(2).isMember());
     cluster.waitUntilReady();
 
@@ -60,7 +82,7 @@ class MoveHealthTest extends ScriptedTest {
 
     startReplacement();
 
-    assertThat(cluster.runUntil(() -> !cluster.getNode(2).isMember(), Duration.ofSeconds(30)))
+    assertThat(cluster.runUntil(() -> !cluster.getNode(2).isMember(), Duration.ofSeconds(60)))
         .isTrue();
   }
 
@@ -72,11 +94,23 @@ class MoveHealthTest extends ScriptedTest {
         "node 1 is slow", () -> cluster.getNode(1).getSlowResource() == Slowness.Resource.DISK);
 
     startReplacement();
-    cluster.runFor(Duration.ofSeconds(20));
+    cluster.runFor(Duration.ofSeconds(60));
 
     assertThat(cluster.getNode(0).getReplicaStatuses().getFirst().getVoterIdsList()).contains(2, 3);
     cluster.getNode(1).setDiskStalled(false);
     cluster.waitUntil("node 2 has left", () -> !cluster.getNode(2).isMember());
+  }
+
+  @Test
+  void finishesBesideSlowVoterThatStoresEveryEntry() {
+    cluster.getNode(1).setDiskDelay(Duration.ofMillis(100));
+    cluster.waitUntil(
+        "node 1 is slow", () -> cluster.getNode(1).getSlowResource() == Slowness.Resource.DISK);
+
+    startReplacement();
+
+    assertThat(cluster.runUntil(() -> !cluster.getNode(2).isMember(), Duration.ofSeconds(20)))
+        .isTrue();
   }
 
   private void startReplacement() {

@@ -40,7 +40,8 @@ final class ComparisonState {
   @Nullable ComparisonRound answeredRound;
 
   /** Belongs to no term until this replica, as the leader, is about to promote a learner. */
-  PromotionCheck promotionCheck = new PromotionCheck(/* term= */ -1, /* moveEpoch= */ -1);
+  PromotionCheck promotionCheck =
+      new PromotionCheck(/* term= */ -1, /* moveEpoch= */ -1, /* nowNanos= */ 0);
 
   private final LoopContext context;
 

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.DiskSpace;
@@ -96,32 +98,32 @@ final class MoveExecutor {
   }
 
   /**
-   * Starts the check if necessary, and returns whether it has ended. It is skipped if a voter is
-   * down, since the group then needs the learner at once, and if two voters could not outvote a
+   * Starts the check if necessary, and returns whether it has ended. It is skipped if a voter has
+   * been down for the rebuild delay, or if only two voters are left, which could not outvote a
    * wrong one.
    */
   private boolean finishPromotionCheck(ReplicaDriver replica, Move move) {
-    List<Integer> voterIds = replica.getVoterIds();
-    // A lagging voter still reports, and one that has just started has yet to.
-    Predicate<Integer> isRunning =
-        id ->
-            replica.getRaft().isCaughtUp(id)
-                || replica.getPeerReports().hasCurrentReport(id, context.getNowNanos());
-    if (voterIds.stream().filter(isRunning).count() < Math.max(3, voterIds.size())) {
+    long rebuildDelayNanos =
+        MILLISECONDS.toNanos(context.getMap().getMoveSettings().getRebuildDelayMillis());
+    Predicate<Integer> isDead = id -> id != context.getNodeId() && replica.getPeerReports().getSilenceNanos(id, context.getNowNanos()) >= rebuildDelayNanos;
+    if (replica.getVoterIds().size() < 3 || replica.getVoterIds().stream().anyMatch(isDead)) {
       return true;
     }
     ComparisonState comparison = replica.getComparison();
     if (!comparison.promotionCheck.belongsTo(replica.getTerm(), move.getEpoch())) {
-      comparison.promotionCheck = new PromotionCheck(replica.getTerm(), move.getEpoch());
+      comparison.promotionCheck =
+          new PromotionCheck(replica.getTerm(), move.getEpoch(), context.getNowNanos());
     }
     return !comparison.promotionCheck.isPending(replica.getTerm());
   }
 
   /** A voter whose disk is blocked or full still answers heartbeats, but stores no entries. */
-  private static boolean isHealthy(ReplicaDriver replica, int nodeId) {
+  private boolean isHealthy(ReplicaDriver replica, int nodeId) {
     ReplicaReport report = replica.getPeerReports().getReport(nodeId);
+    long completedIndex =
+        nodeId == context.getNodeId() ? replica.getCompletedIndex() : report.getIndex();
     return replica.getRaft().isCaughtUp(nodeId)
-        && !report.getSlow()
+        && completedIndex >= replica.getRaft().getMembershipIndex()
         && report.getDiskSpace() != DiskSpace.DISK_SPACE_EXHAUSTED;
   }
 

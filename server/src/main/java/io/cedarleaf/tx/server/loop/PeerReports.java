@@ -16,7 +16,18 @@ final class PeerReports {
   private record Received(ReplicaReport report, long receivedNanos, long acceptingSinceNanos) {}
 
   private final Map<Integer, Received> reportsByNodeId = new HashMap<>();
+  private final long startNanos;
   private int slowNodeId = RaftReplica.NO_NODE;
+
+  PeerReports(long startNanos) {
+    this.startNanos = startNanos;
+  }
+
+  /** Returns the age of the last report of nodeId, or else of this replica. */
+  long getSilenceNanos(int nodeId, long nowNanos) {
+    Received received = reportsByNodeId.get(nodeId);
+    return nowNanos - (received == null ? startNanos : received.receivedNanos());
+  }
 
   void addReport(int nodeId, ReplicaReport report, long nowNanos) {
     long sinceNanos = nowNanos - Math.max(0, getAcceptingNanos(nodeId, nowNanos));

@@ -3,24 +3,30 @@ package io.cedarleaf.tx.server.loop;
 import io.cedarleaf.tx.server.proto.ComparisonRound;
 import io.cedarleaf.tx.server.proto.ComparisonVerdict;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
+import java.time.Duration;
 
 /**
  * A leader's wait for a comparison pass that begins after a move's learner has caught up. The
  * learner is a copy of one voter, so without that pass one wrong row would gain a majority.
  */
 final class PromotionCheck {
-  /** A voter that misses this many rounds in a row has failed, and must not block its move. */
-  private static final int MAX_TIMEOUT_COUNT = 3;
+  /**
+   * A voter that still reports, but sends no digest for this long, has failed and must not block
+   * its replacement. A silent one is demoted sooner.
+   */
+  private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final long term;
   private final long moveEpoch;
   private boolean passStarted;
-  private boolean passed;
-  private int timeoutCount;
+  private boolean finished;
+  private long lastProgressNanos;
+  private long lastRoundSequence;
 
-  PromotionCheck(long term, long moveEpoch) {
+  PromotionCheck(long term, long moveEpoch, long nowNanos) {
     this.term = term;
     this.moveEpoch = moveEpoch;
+    lastProgressNanos = nowNanos;
   }
 
   boolean belongsTo(long currentTerm, long currentEpoch) {
@@ -28,21 +34,26 @@ final class PromotionCheck {
   }
 
   boolean isPending(long currentTerm) {
-    return term == currentTerm && !passed && timeoutCount < MAX_TIMEOUT_COUNT;
+    return term == currentTerm && !finished;
+  }
+
+  long getLastRoundSequence() {
+    return lastRoundSequence;
   }
 
   void reportRoundStarted(ComparisonRound round) {
+    lastRoundSequence = round.getSequence();
     passStarted |= round.getStart().equals(SlicePosition.getDefaultInstance());
   }
 
-  void reportTimeout() {
-    timeoutCount++;
+  void reportTimeout(long nowNanos) {
+    finished = nowNanos - lastProgressNanos >= PROGRESS_TIMEOUT_NANOS;
   }
 
-  void reportVerdict(ComparisonVerdict verdict) {
-    timeoutCount = 0;
+  void reportVerdict(ComparisonVerdict verdict, long nowNanos) {
+    lastProgressNanos = nowNanos;
     if (!verdict.hasNext()) {
-      passed = passStarted && !verdict.getLacksMajority() && verdict.getDivergedIdsCount() == 0;
+      finished = passStarted && !verdict.getLacksMajority() && verdict.getDivergedIdsCount() == 0;
       passStarted = false;
     }
   }

@@ -69,7 +69,7 @@ final class ReplicaComparator {
     if (ledRound != null && nowNanos - ledRound.deadlineNanos() >= 0) {
       context.countEvent(LoopEvent.COMPARISON_TIMED_OUT);
       if (ledRound.check() != null) {
-        ledRound.check().reportTimeout();
+        ledRound.check().reportTimeout(nowNanos);
       }
       ledRound = null;
     }
@@ -86,7 +86,10 @@ final class ReplicaComparator {
         next = replica;
         dueNanos = state.dueNanos;
       }
-      if (awaited == null && awaitsPass(replica)) {
+      if (awaitsPass(replica)
+          && (awaited == null
+              || state.promotionCheck.getLastRoundSequence()
+                  < awaited.getComparison().promotionCheck.getLastRoundSequence())) {
         awaited = replica;
       }
     }
@@ -181,8 +184,10 @@ final class ReplicaComparator {
       ledRound = null;
       long delayNanos = options.getDelayNanos(reply.getDigest().getSizeBytes());
       nextRoundNanos = context.getNowNanos() + RATE_DIVISOR * delayNanos;
-      // A move waits for a check, which therefore gets the whole rate.
-      nextCheckRoundNanos = context.getNowNanos() + delayNanos;
+      // A move waits for a check, which therefore gets the higher of the two whole rates.
+      nextCheckRoundNanos =
+          context.getNowNanos()
+              + Math.min(delayNanos, computeMoveDelayNanos(reply.getDigest().getSizeBytes()));
       context.countEvent(LoopEvent.SLICE_COMPARED);
       var message =
           ComparisonMessage.newBuilder()
@@ -190,7 +195,7 @@ final class ReplicaComparator {
               .setVerdict(decideVerdict(replica.getComparison(), current))
               .build();
       if (current.check() != null) {
-        current.check().reportVerdict(message.getVerdict());
+        current.check().reportVerdict(message.getVerdict(), context.getNowNanos());
       }
       current.voterIds().forEach(nodeId -> sendMessage(replica, nodeId, message));
       if (endsPassWithDivergence(message.getVerdict())) {
@@ -265,6 +270,12 @@ final class ReplicaComparator {
     if (!verdict.hasNext() && verdict.getDivergedIdsList().contains(context.getNodeId())) {
       replica.getHealth().reportDamage("its data differs from that of a majority");
     }
+  }
+
+  private long computeMoveDelayNanos(long sizeBytes) {
+    return SECONDS.toNanos(sizeBytes)
+        * context.getIdentity().loopCount()
+        / Math.max(1, context.getMap().getMoveSettings().getBytesPerSecond());
   }
 
   private static boolean endsPassWithDivergence(ComparisonVerdict verdict) {

@@ -41,7 +41,7 @@ final class ReplicaDriver implements ReplicatedLog {
   private final RaftReplica raft;
   private final GroupStateMachine stateMachine;
   private final LogRetention retention;
-  private final PeerReports peerReports = new PeerReports();
+  private final PeerReports peerReports;
   private final ConfirmationQueue confirmations;
   private final ComparisonState comparison;
   private final ReplicaIo io;
@@ -91,6 +91,7 @@ final class ReplicaDriver implements ReplicatedLog {
             stored,
             context.getEntryPool());
     confirmations = new ConfirmationQueue(raft);
+    peerReports = new PeerReports(context.getNowNanos());
     comparison = new ComparisonState(group, context, disk.getMarks());
     retention = new LogRetention(stored.baseIndex(), checkpoint.getIndex(), context.getNowNanos());
     checkpointIndex = checkpoint.getIndex();

@@ -18,6 +18,10 @@ The last two are races without the fix. In one run on real processes, the peers'
 
 [L21](L21-outdated-voters-elect.md) covers a current replica that runs, and a copy behind the other voter's checkpoint.
 
+The first rule at first also condemned a damaged replica that voted for an older log; the simulation found that
+(`RolledBackDiskTest#countsNoDiskAsOldBesideAnOutdatedCandidate`). It still condemns a voter that an all-voter election named and a trusted majority then left behind.
+That voter catches up as usual, but a real loss meanwhile blocks the group.
+
 The variants `TWO_OLD_COPIES` and `TWIN_BESIDE_EMPTY_DISK` of Raft's simulation, both beyond the tolerated loss, accept that refusal as an outcome since this fix.
 
 **Cost.** Two recognized copies block a group of three until `--accept-data-loss`, even if the third replica is current, which it cannot know. An all-voter election

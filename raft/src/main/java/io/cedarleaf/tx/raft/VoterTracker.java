@@ -132,6 +132,7 @@ final class VoterTracker {
     long storedNonce = Memberships.getNonce(membership, nodeId);
     return storedNonce != Memberships.VACANT
         && storedNonce != request.getTargetNonce()
+        && log.compareWith(request.getLastPosition()) < 0
         && membership.getVoterIdsCount() > 2
         && !membership.getRequiresAllVoters()
         && request.getVoterCount() > 2

@@ -29,6 +29,22 @@ final class RolledBackDiskTest {
     assertThat(nodeC.replica.getLostVoterIds()).containsExactly(nodeA.id, nodeB.id);
   }
 
+  /** A damaged replica also votes for an older log, which says nothing about its own disk. */
+  @Test
+  void countsNoDiskAsOldBesideAnOutdatedCandidate() {
+    cluster = TestCluster.startCluster(5);
+    TestNode node = cluster.getNode(1);
+    cluster.isolateNode(4);
+    node.restartWith(node.disk);
+    cluster.runUntil(() -> !node.replica.isRecovering());
+    cluster.healNetwork();
+    cluster.partitionedNodes = Set.of(node, cluster.getNode(4));
+    node.damageStore();
+    node.restartWith(node.disk);
+    cluster.runTicks(200);
+    assertThat(node.replica.isLost()).isFalse();
+  }
+
   /** The clone has taken over the address of node B, whose first process can still send. */
   @Test
   void electsNoOldCloneWhileTheFirstProcessCampaigns() {

@@ -10,6 +10,6 @@
 
 One variant stays open: a stale read that also names another key still expires, because that key's old version may be gone. Serving it needs every shard to stop its garbage collection, and the erasure of deleted data, for as long as any shard is down. That was rejected, since one outage could then fill every disk. Read the blocked key alone.
 
-**Tests.** `LongOutageReadTest#readsCounterBelowIntent` and `#readsValueBelowIntent` failed before the fix. `#readsNoCollectedVersionOfAnotherKey` is the expected failure, and also checks that no wrong value is returned.
+**Tests.** `LongOutageReadTest#readsCounterBelowIntent` and `#readsValueBelowIntent` failed before the fix. `#readsBlockedKeyWithAnotherKey` is the expected failure, and `#readsNoCollectedVersionOfAnotherKey` checks that such a read returns no wrong value.
 
 **Cost.** None.

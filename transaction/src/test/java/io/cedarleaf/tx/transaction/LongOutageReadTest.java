@@ -6,6 +6,7 @@ import static io.cedarleaf.tx.api.Versions.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
@@ -50,17 +51,19 @@ class LongOutageReadTest extends Scenario {
 
   @Test
   void readsNoCollectedVersionOfAnotherKey() {
-    Key neighbor = createKey(PARTICIPANT, "neighbor");
-    commit(PARTICIPANT, put(neighbor, OLD, ANY));
-    strandIntent(add(KEY, 1));
-    commit(PARTICIPANT, put(neighbor, NEW, ANY));
-    cluster.advanceMillis(60_000);
-
-    Response response = startStaleRead(KEY, neighbor).awaitResponse();
+    Response response = readWithOverwrittenKey();
 
     if (response.hasReadResult()) {
       assertThat(response.getReadResult().getRecords(1).getValue()).isEqualTo(OLD);
+    } else {
+      assertThat(response.getRefusal().getCode()).isEqualTo(RefusalCode.SNAPSHOT_EXPIRED);
     }
+  }
+
+  @Test
+  void readsBlockedKeyWithAnotherKey() {
+    Response response = readWithOverwrittenKey();
+
     KnownBug.expectFailure(
         "H6",
         "SNAPSHOT_EXPIRED",
@@ -80,6 +83,15 @@ class LongOutageReadTest extends Scenario {
     }
 
     reads.subList(2_400, 3_000).forEach(PendingResponse::awaitRead);
+  }
+
+  private Response readWithOverwrittenKey() {
+    Key neighbor = createKey(PARTICIPANT, "neighbor");
+    commit(PARTICIPANT, put(neighbor, OLD, ANY));
+    strandIntent(add(KEY, 1));
+    commit(PARTICIPANT, put(neighbor, NEW, ANY));
+    cluster.advanceMillis(60_000);
+    return startStaleRead(KEY, neighbor).awaitResponse();
   }
 
   private void strandIntent(Step step) {

@@ -195,7 +195,7 @@ final class TrustTest {
     assertThat(leader.replica.getCommitIndex()).isLessThan(index);
     cluster.deliverMessage(lateResponse);
     KnownBug.expectFailure(
-        "late-trust",
+        "L26",
         "commit index",
         () -> assertThat(leader.replica.getCommitIndex()).as("commit index").isLessThan(index));
   }

@@ -1,4 +1,4 @@
-# A late response revives a trust that has ended
+# L26: a late response revives a trust that has ended
 
 **Found by** Raft's seeded simulation (seed 18682 of `TRUST_AND_DEMOTION`), after other changes had shifted its seeds. Not shown on real processes.
 

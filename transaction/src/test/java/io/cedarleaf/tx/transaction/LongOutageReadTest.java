@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.delete;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,7 +52,7 @@ class LongOutageReadTest extends Scenario {
 
   @Test
   void readsNoCollectedVersionOfAnotherKey() {
-    Response response = readWithOverwrittenKey();
+    Response response = readWithDeletedKey();
 
     if (response.hasReadResult()) {
       assertThat(response.getReadResult().getRecords(1).getValue()).isEqualTo(OLD);
@@ -62,7 +63,7 @@ class LongOutageReadTest extends Scenario {
 
   @Test
   void readsBlockedKeyWithAnotherKey() {
-    Response response = readWithOverwrittenKey();
+    Response response = readWithDeletedKey();
 
     KnownBug.expectFailure(
         "H6",
@@ -85,12 +86,13 @@ class LongOutageReadTest extends Scenario {
     reads.subList(2_400, 3_000).forEach(PendingResponse::awaitRead);
   }
 
-  private Response readWithOverwrittenKey() {
+  private Response readWithDeletedKey() {
     Key neighbor = createKey(PARTICIPANT, "neighbor");
     commit(PARTICIPANT, put(neighbor, OLD, ANY));
     strandIntent(add(KEY, 1));
-    commit(PARTICIPANT, put(neighbor, NEW, ANY));
+    commit(PARTICIPANT, delete(neighbor, ANY));
     cluster.advanceMillis(60_000);
+    participant.getLeader().store.invalidateHeads();
     return startStaleRead(KEY, neighbor).awaitResponse();
   }
 

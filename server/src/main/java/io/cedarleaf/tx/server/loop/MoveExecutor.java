@@ -105,7 +105,11 @@ final class MoveExecutor {
   private boolean finishPromotionCheck(ReplicaDriver replica, Move move) {
     long rebuildDelayNanos =
         MILLISECONDS.toNanos(context.getMap().getMoveSettings().getRebuildDelayMillis());
-    Predicate<Integer> isDead = id -> id != context.getNodeId() && replica.getPeerReports().getSilenceNanos(id, context.getNowNanos()) >= rebuildDelayNanos;
+    Predicate<Integer> isDead =
+        id ->
+            id != context.getNodeId()
+                && replica.getPeerReports().getSilenceNanos(id, context.getNowNanos())
+                    >= rebuildDelayNanos;
     if (replica.getVoterIds().size() < 3 || replica.getVoterIds().stream().anyMatch(isDead)) {
       return true;
     }

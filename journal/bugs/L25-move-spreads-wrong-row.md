@@ -25,7 +25,8 @@ An independent tester of the fix, a model, broke the second attempt in two ways.
 still lost the row. And at a lowered scrub rate, ascending writes outran the pass, while its group starved the loop's other checks. Checks now take turns, at the move rate if that is higher.
 
 **Still open.** With a wrong row on one replica and a second replica wiped or dead before a pass, the rebuild copies the leader. If that is the wrong one,
-the intact replica is outvoted. That is two faults in one shard.
+the intact replica is outvoted. That is two faults in one shard. The first option above would turn that loss into a refusal, and is left to try.
+`MoveHealthTest#keepsLastCorrectRowWhileAnotherReplicaIsRebuilt` shows it.
 
 **Test.** `MoveHealthTest#doesNotSpreadWrongRowOfTheLeader`; patch `membership-promotion-check`.
 

@@ -45,6 +45,25 @@ class LastCopyTest extends ScriptedTest {
 
   @Test
   void endsAMoveOnlyAfterTheRemovedReplicaHasBeenAskedForLostValues() throws IOException {
+    replaceLastNodeWhileItIsDown();
+
+    cluster.getNode(2).start();
+    assertValueReturns();
+    assertThat(Sharding.getReplicaNodes(cluster.getMap(), 0)).containsExactlyInAnyOrder(0, 1, 3);
+  }
+
+  @Test
+  void decommissionsNodeThatIsGoneForGood() throws IOException {
+    replaceLastNodeWhileItIsDown();
+
+    boolean hasLeft = cluster.runUntil(() -> !cluster.getNode(2).isMember(), Duration.ofMinutes(1));
+
+    writeValue(0, ITEM);
+    cluster.waitUntil("node 2 has left", () -> !cluster.getNode(2).isMember());
+    KnownBug.expectFailure("H25", "hasLeft", () -> assertThat(hasLeft).as("hasLeft").isTrue());
+  }
+
+  private void replaceLastNodeWhileItIsDown() throws IOException {
     MoveSettings settings =
         MoveSettings.newBuilder()
             .setRebuildDelayMillis(3_600_000)
@@ -65,10 +84,6 @@ class LastCopyTest extends ScriptedTest {
     cluster.runFor(SALVAGE_TIME);
     assertThat(cluster.getNode(3).getReplicaStatuses().getFirst().getVoterIdsList())
         .containsExactlyInAnyOrder(0, 1, 3);
-
-    cluster.getNode(2).start();
-    assertValueReturns();
-    assertThat(Sharding.getReplicaNodes(cluster.getMap(), 0)).containsExactlyInAnyOrder(0, 1, 3);
   }
 
   /** Shard 0 writes the value from a commit record, or from an intent if it is a participant. */

@@ -6,10 +6,15 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.api.proto.ReadRequest;
+import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.ComparisonMessage;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +75,31 @@ class MoveHealthTest extends ScriptedTest {
       cluster.moveLeader(0, nodeId);
       assertThat(readRecord(0, "note").getValue()).as("nodeId=%d", nodeId).isEqualTo(VALUE);
     }
+  }
+
+  @Test
+  void keepsLastCorrectRowWhileAnotherReplicaIsRebuilt() {
+    cluster.getNode(2).kill();
+    cluster.getNode(2).wipeDisk();
+    cluster.runFor(Duration.ofSeconds(30));
+    StoredRows.overwriteRow(cluster.getNode(0), /* rowIndex= */ 0, "wrong");
+    cluster.moveLeader(0, 0);
+
+    cluster.getNode(2).start();
+    cluster.runFor(Duration.ofSeconds(90));
+    cluster.moveLeader(0, 1);
+    // This read stays out of the history, whose check would fail on it.
+    var read = ReadRequest.newBuilder().addKeys(getKey(0, "note"));
+    var response = new CompletableFuture<Response>();
+    cluster
+        .getNode(1)
+        .submitRequest(
+            Request.newBuilder().setRead(read).setTimeoutMillis(5_000).build(), response::complete);
+    String value =
+        cluster.waitFor(response).getReadResult().getRecords(0).getValue().toStringUtf8();
+
+    assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY))));
+    KnownBug.expectFailure("L25", "wrong", () -> assertThat(value).isEqualTo("right"));
   }
 
   @Test

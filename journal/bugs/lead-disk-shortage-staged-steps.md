@@ -10,4 +10,8 @@
 
 **Tests.** `StagingTest#stagedPutCommitsInlineBelowTheDiskReserve` failed before the fix.
 
-**Cost.** None.
+**A regression of that fix.** An independent tester of the fix, a model, halted two of three nodes with one commit. The participant digested the step in place, which needs a byte
+array, and a frame from another node is in direct memory. The check of a foreign snapshot used the same method. It now digests a decoded copy. The scenarios had delivered
+every message in a byte array; they now use direct memory, and the test above failed with that until this fix.
+
+**Cost.** A copy of each such step, only below the reserve or for a foreign snapshot.

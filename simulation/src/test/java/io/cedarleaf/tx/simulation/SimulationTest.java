@@ -18,11 +18,16 @@ class SimulationTest {
 
   /**
    * The first is too rare for the sample. The second needs a digest that no reply returned. The
-   * third fails a seed. The fourth needs a larger cluster, as in AggregationTest.
+   * third fails a seed. The fourth needs a larger cluster, as in AggregationTest. The fifth needs a
+   * faulty peer, as in MalformedRecordTest.
    */
   private static final List<String> EXEMPT_EVENTS =
       List.of(
-          "tick_offset_overflowed", "step_missing", "replica_mismatch_found", "tick_aggregated");
+          "tick_offset_overflowed",
+          "step_missing",
+          "replica_mismatch_found",
+          "tick_aggregated",
+          "malformed_record_dropped");
 
   /** Unlike the events of a node, these have no count until they occur. */
   private static final List<String> SIMULATOR_EVENTS =

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Three shards and the oracle on one thread. Each replica has a node to itself, so no two share a
@@ -153,7 +155,7 @@ public final class TestCluster {
       nodes
           .get(envelope.targetId())
           .service
-          .receive(envelope.sourceId(), buffer, 0, buffer.capacity());
+          .receive(envelope.sourceId(), copyToDirectMemory(buffer), 0, buffer.capacity());
       progressed = true;
     }
     return progressed;
@@ -178,5 +180,12 @@ public final class TestCluster {
       placement.addNodeIds(group * REPLICA_COUNT + index);
     }
     return placement.build();
+  }
+
+  /** A frame from another node has no byte array. */
+  private static DirectBuffer copyToDirectMemory(DirectBuffer buffer) {
+    var copy = new UnsafeBuffer(ByteBuffer.allocateDirect(buffer.capacity()));
+    copy.putBytes(0, buffer, 0, buffer.capacity());
+    return copy;
   }
 }

@@ -157,8 +157,9 @@ public final class Leadership {
   /** Returns whether this shard has a staged intent of the transaction that equals step. */
   public boolean hasStagedIntent(long idHigh, long idLow, StepReader step) {
     StagedTransaction staged = state.stagedIntents.get(idHigh, idLow);
+    // The step may be in a frame of another node, which has no byte array to digest.
     return staged != null
-        && staged.hasIntent(step.getStepIndex(), context.digester.computeDigest(step));
+        && staged.hasIntent(step.getStepIndex(), context.digester.computeDigest(step.decodeStep()));
   }
 
   public Outcome createExpiryAbort(long snapshot) {

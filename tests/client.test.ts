@@ -264,6 +264,35 @@ test("own appends count toward entryLimit, and the cursor skips no stored entry"
   }
 });
 
+test("a read returns no cursor to entries that the transaction deleted", async () => {
+  const log = createKey();
+  await client.commit(generateId(), [{ op: "append", ...log, value: "deleted" }]);
+  const transaction = client.begin();
+  transaction.delete(log, "any");
+  for (const value of "abc") transaction.append(log, value);
+  const record = await transaction.read(log, { entryLimit: 2 });
+  assert.ok(record.kind === "log");
+  assert.deepEqual(record.entries, [{ value: "b" }, { value: "c" }]);
+  assert.equal(record.cursor, undefined);
+});
+
+test("a cursor below own appends is refused for other keys or another snapshot", async () => {
+  const log = createKey();
+  await client.commit(generateId(), [{ op: "append", ...log, value: "stored" }]);
+  const transaction = client.begin();
+  transaction.append(log, "own");
+  const record = await transaction.read(log, { entryLimit: 1 });
+  assert.ok(record.kind === "log");
+  const { cursor } = record;
+  const expectedError = { code: "INVALID_ARGUMENT", message: /cursor/ };
+  for (const keys of [[createKey()], [{ ...log, item: "other" }], [log, createKey()]]) {
+    await assert.rejects(client.read(keys, { cursor }), expectedError);
+  }
+  await assert.rejects(client.read([log], { cursor, snapshot: "1" }), expectedError);
+  const page = await client.read([log], { cursor });
+  assert.deepEqual(await client.read([log], { cursor, snapshot: page.snapshot }), page);
+});
+
 test("a repeated resume at a step count applies once, whether it stages or commits", async () => {
   const [[id, stepCount], counter] = [await stageNote(), createKey()];
   const resumeAndAdd = async (count: number, delta: number) => {

@@ -223,7 +223,7 @@ export class CedartxClient {
   /** Reads keys at one snapshot. */
   async read(keys: readonly Key[], options: ReadOptions = {}): Promise<ReadResult> {
     const body = {
-      ...resolveCursor(options),
+      ...resolveCursor(keys, options),
       keys: keys.map(({ partition, item }) => ({ partition, item })),
     };
     return this.#dispatcher.executeRequest({ method: "POST", path: "/v1/read", body });

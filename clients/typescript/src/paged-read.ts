@@ -1,4 +1,5 @@
 // The reads and scans of a transaction. Each follows every cursor at its snapshot, or fails.
+import { createHash } from "node:crypto";
 import type { CedartxClient } from "./client.js";
 import { CedartxError, RefusalError } from "./errors.js";
 import type { Key, KeyRecord, ReadOptions, ReadResult } from "./types.js";
@@ -9,7 +10,7 @@ const MAX_PAGE_SIZE = 10_000;
 /** Bounds the log pages that follow the first responses, together. */
 const MAX_LOG_BYTES = 64 << 20;
 const LOG_ENTRY_OVERHEAD_BYTES = 36;
-/** Begins a cursor that selects the newest stored entries. Its snapshot follows. */
+/** Begins a cursor that selects the newest stored entries. A key hash and a snapshot follow. */
 const STORED_CURSOR_PREFIX = "stored@";
 
 /** Returns the records of keys, with the newest getEntryLimit(key) entries of each log. */
@@ -34,20 +35,41 @@ export async function readKeys(
  * of a node precedes all stored entries, so the client makes one.
  */
 export function trimLog(record: KeyRecord, entryLimit: number, snapshot: string): KeyRecord {
-  return record.kind === "log" && record.entries.length > entryLimit
-    ? {
-        ...record,
-        entries: record.entries.slice(-entryLimit),
-        cursor: STORED_CURSOR_PREFIX + snapshot,
-      }
-    : record;
+  if (record.kind !== "log" || record.entries.length <= entryLimit) return record;
+  const trimmed = { ...record, entries: record.entries.slice(-entryLimit) };
+  // Own appends have no commit timestamp, and an own delete leaves no stored entry.
+  return record.entries[0]?.commit_timestamp === undefined
+    ? trimmed
+    : { ...trimmed, cursor: computeCursorPrefix(record) + snapshot };
 }
 
-/** Converts options with a cursor of trimLog to the first page at its snapshot. */
-export function resolveCursor(options: ReadOptions): ReadOptions {
-  return options.cursor?.startsWith(STORED_CURSOR_PREFIX)
-    ? { ...options, cursor: undefined, snapshot: options.cursor.slice(STORED_CURSOR_PREFIX.length) }
-    : options;
+/**
+ * Converts options with a cursor of trimLog to the first page at its snapshot. Throws
+ * INVALID_ARGUMENT if the cursor belongs to other keys or another snapshot.
+ */
+export function resolveCursor(keys: readonly Key[], options: ReadOptions): ReadOptions {
+  const { cursor } = options;
+  if (!cursor?.startsWith(STORED_CURSOR_PREFIX)) return options;
+  const [prefix] = keys.length === 1 ? keys.map(computeCursorPrefix) : [];
+  if (prefix === undefined || !cursor.startsWith(prefix)) {
+    throw new RefusalError(
+      "INVALID_ARGUMENT",
+      "cursor needs exactly one key, and must come from a log record with the same partition and item",
+    );
+  }
+  const snapshot = cursor.slice(prefix.length);
+  if (options.snapshot !== undefined && options.snapshot !== snapshot) {
+    throw new RefusalError(
+      "INVALID_ARGUMENT",
+      `snapshot is ${options.snapshot}, but cursor continues a read at snapshot ${snapshot}; omit snapshot or pass that one`,
+    );
+  }
+  return { ...options, cursor: undefined, snapshot };
+}
+
+function computeCursorPrefix({ partition, item = "" }: Key): string {
+  const hash = createHash("sha256").update(`${partition.length}:${partition}${item}`).digest("hex");
+  return `${STORED_CURSOR_PREFIX}${hash}:`;
 }
 
 export async function scanRange(

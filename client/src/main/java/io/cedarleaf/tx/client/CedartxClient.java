@@ -3,6 +3,7 @@ package io.cedarleaf.tx.client;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -199,7 +200,13 @@ public final class CedartxClient implements AutoCloseable {
   }
 
   public CompletableFuture<ReadResult> read(ReadRequest request) {
-    return executeOrThrow(Request.newBuilder().setRead(PagedRead.resolveCursor(request)))
+    ReadRequest resolved;
+    try {
+      resolved = PagedRead.resolveCursor(request);
+    } catch (InvalidRequestException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return executeOrThrow(Request.newBuilder().setRead(resolved))
         .thenApply(Response::getReadResult);
   }
 

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.client;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
@@ -10,6 +11,7 @@ import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,7 @@ final class PagedRead {
   /** Bounds the log pages that follow the first responses, together. */
   private static final long MAX_LOG_BYTES = 64 << 20;
 
-  /** Begins a cursor that selects the newest stored entries. Its snapshot follows, in decimal. */
+  /** Begins a cursor that selects the newest stored entries. A key hash and a snapshot follow. */
   private static final ByteString STORED_CURSOR_PREFIX = ByteString.copyFromUtf8("stored@");
 
   private final CedartxClient client;
@@ -47,26 +49,55 @@ final class PagedRead {
    */
   static KeyRecord trimLog(KeyRecord log, int entryLimit, long snapshot) {
     int entryCount = log.getEntriesCount();
-    return entryCount <= entryLimit
-        ? log
-        : log.toBuilder()
+    if (entryCount <= entryLimit) {
+      return log;
+    }
+    KeyRecord.Builder trimmed =
+        log.toBuilder()
             .clearEntries()
-            .addAllEntries(log.getEntriesList().subList(entryCount - entryLimit, entryCount))
-            .setCursor(
-                STORED_CURSOR_PREFIX.concat(ByteString.copyFromUtf8(Long.toString(snapshot))))
-            .build();
+            .addAllEntries(log.getEntriesList().subList(entryCount - entryLimit, entryCount));
+    // Own appends have no commit timestamp, and an own delete leaves no stored entry.
+    if (log.getEntries(0).getCommitTimestamp() != 0) {
+      trimmed.setCursor(
+          computeCursorPrefix(log.getKey())
+              .concat(ByteString.copyFromUtf8(Long.toString(snapshot))));
+    }
+    return trimmed.build();
   }
 
-  /** Converts a request with a cursor of {@link #trimLog} to the first page at its snapshot. */
+  /**
+   * Converts a request with a cursor of {@link #trimLog} to the first page at its snapshot. Throws
+   * INVALID_ARGUMENT if request names other keys or another snapshot.
+   */
   static ReadRequest resolveCursor(ReadRequest request) {
     ByteString cursor = request.getCursor();
-    Long snapshot =
-        cursor.startsWith(STORED_CURSOR_PREFIX)
-            ? Longs.tryParse(cursor.substring(STORED_CURSOR_PREFIX.size()).toStringUtf8())
-            : null;
-    return snapshot == null
-        ? request
-        : request.toBuilder().clearCursor().setSnapshot(snapshot).build();
+    if (!cursor.startsWith(STORED_CURSOR_PREFIX)) {
+      return request;
+    }
+    Long snapshot = null;
+    if (request.getKeysCount() == 1) {
+      ByteString prefix = computeCursorPrefix(request.getKeys(0));
+      if (cursor.startsWith(prefix)) {
+        snapshot = Longs.tryParse(cursor.substring(prefix.size()).toStringUtf8());
+      }
+    }
+    if (snapshot == null) {
+      throw InvalidRequestException.createInvalid(
+          "cursor needs exactly one key, and must come from a log record with the same partition and item");
+    }
+    if (request.getSnapshot() != 0 && request.getSnapshot() != snapshot) {
+      throw InvalidRequestException.createInvalid(
+          "snapshot is %d, but cursor continues a read at snapshot %d; omit snapshot or pass that one"
+              .formatted(request.getSnapshot(), snapshot));
+    }
+    return request.toBuilder().clearCursor().setSnapshot(snapshot).build();
+  }
+
+  private static ByteString computeCursorPrefix(Key key) {
+    String identity = key.getPartition().length() + ":" + key.getPartition() + key.getItem();
+    return STORED_CURSOR_PREFIX.concat(
+        ByteString.copyFromUtf8(
+            Hashing.sha256().hashString(identity, StandardCharsets.UTF_8) + ":"));
   }
 
   CompletableFuture<ReadResult> readKeys(List<Key> keys) {

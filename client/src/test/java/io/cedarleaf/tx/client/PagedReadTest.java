@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -14,6 +16,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -86,11 +89,60 @@ class PagedReadTest {
   }
 
   @Test
+  void returnsNoCursorToEntriesThatTheTransactionDeleted() {
+    transaction.delete(NOTE, Versions.ANY);
+    transaction.append(NOTE, ByteString.EMPTY);
+
+    KeyRecord log = appendAndReadOneEntry();
+
+    assertThat(log.getEntriesList())
+        .extracting(LogEntry::getValue)
+        .containsExactly(FakeCluster.TEXT);
+    assertThat(log.getCursor().toStringUtf8()).isEmpty();
+  }
+
+  @Test
+  void refusesCursorBelowOwnAppendsForOtherKeysOrAnotherSnapshot() {
+    var request = ReadRequest.newBuilder().setCursor(appendAndReadOneEntry().getCursor());
+    Key otherItem = NOTE.toBuilder().setItem("other").build();
+    Key otherPartition = NOTE.toBuilder().setPartition("other").build();
+
+    for (ReadRequest.Builder invalid :
+        List.of(
+            request.clone().addKeys(otherItem),
+            request.clone().addKeys(otherPartition),
+            request.clone().addKeys(NOTE).addKeys(otherItem),
+            request.clone().addKeys(NOTE).setSnapshot(SNAPSHOT - 1))) {
+      assertThatThrownBy(() -> cluster.getResult(client.read(invalid.build())))
+          .hasCauseInstanceOf(InvalidRequestException.class)
+          .hasMessageContaining("cursor");
+    }
+    cluster.getResult(client.read(request.addKeys(NOTE).setSnapshot(SNAPSHOT).build()));
+  }
+
+  /** A node's cursor takes a new snapshot, so it remains valid after the first one has expired. */
+  @Test
+  void cursorBelowOwnAppendsDoesNotNeedTheTransactionsSnapshot() {
+    ByteString cursor = appendAndReadOneEntry().getCursor();
+    cluster.sends.clear();
+    cluster.getResult(
+        client.read(ReadRequest.newBuilder().addKeys(NOTE).setCursor(cursor).build()));
+
+    long snapshot = cluster.sends.get(0).request().getRead().getSnapshot();
+    KnownBug.expectFailure("W40", "but was: 5L", () -> assertThat(snapshot).isZero());
+  }
+
+  @Test
   void failsAboveTheSizeLimit() {
     entryValue = ByteString.copyFrom(new byte[1 << 20]);
     assertThatThrownBy(() -> cluster.getResult(transaction.read(NOTE)))
         .hasCauseInstanceOf(InvalidRequestException.class)
         .hasMessageContainingAll(NOTE.getPartition(), "entryLimit");
+  }
+
+  private KeyRecord appendAndReadOneEntry() {
+    transaction.append(NOTE, FakeCluster.TEXT);
+    return cluster.getResult(transaction.read(List.of(NOTE), 1)).get(0);
   }
 
   private static void assertEntriesFrom(int firstIndex, KeyRecord log) {
@@ -108,7 +160,8 @@ class PagedReadTest {
     int startIndex = Math.max(0, endIndex - pageSize);
     var log = KeyRecord.newBuilder().setKey(NOTE).setKind(RecordKind.LOG);
     for (int index = startIndex; index < endIndex; index++) {
-      log.addEntries(LogEntry.newBuilder().setStepIndex(index).setValue(entryValue));
+      log.addEntries(
+          LogEntry.newBuilder().setCommitTimestamp(1).setStepIndex(index).setValue(entryValue));
     }
     if (startIndex > 0) {
       log.setCursor(ByteString.copyFromUtf8(String.valueOf(startIndex)));

@@ -11,3 +11,5 @@
 **Tests.** `RerunFairnessTest#blindWriteWaitsForOneTurnOnly` and `#addWaitsForOneTurnOnlyAlsoBehindWaitingCheck` failed before the fix.
 
 **Cost.** A turn starts later on a key that also takes writes without a condition.
+
+**Still open.** Reruns that can never commit block a write with the current version. A tester of the fix, a model, had 4 clients call `run` with a put of an outdated version, and another client's correct update ended with `UNAVAILABLE` after 10 s in 10 of 10 trials. 0.4.0 has this too. The longer reservations for slow clients add a delay: 3 to 4 s beside 8 clients that need 500 ms per attempt, against 0.5 s in 0.4.0. By reading, a step with a condition waits for every older reservation, and a rerun gets another turn even if the key did not change during its last one. It was found too late for a fix to be tried. `RerunFairnessTest#currentWriteCommitsBesideRerunsThatCannotCommit` is the expected failure.

@@ -11,3 +11,5 @@
 **Tests.** `LargeLogReadTest#logsOfSeveralShardsAreShortenedAndContinue` failed before the fix.
 
 **Cost.** A result above the limit is parsed and copied once more on the event loop.
+
+**Still open.** Large logs on many shards can get `OVERLOADED` on an idle node, on every retry. A tester of the fix, a model, read 8 logs of 24 MB on 8 shards with 512 MiB of heap, and 6 of 6 reads were refused; on one shard they were shortened. 0.4.0 refuses them too. Each shard loads up to 32 MiB at once, and the entry node keeps each part's whole charge after it has dropped entries. Which charge fails first on a real node is not known. It was found too late for a fix to be tried. `LargeLogReadTest#logsOfSeveralShardsNeedNoMoreMemoryThanTheShortenedResult` is the expected failure, and covers the entry node's charge only.

@@ -12,6 +12,11 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,6 +66,27 @@ class LargeLogReadTest extends Scenario {
     assertThat(submit(Request.newBuilder().setRead(read)).awaitRecord().getEntriesList())
         .extracting(LogEntry::getValue)
         .containsExactly(OLD);
+  }
+
+  @Test
+  void logsOfSeveralShardsNeedNoMoreMemoryThanTheShortenedResult() {
+    for (int count = 0; count < 3; count++) {
+      for (Key key : List.of(HOME_KEY, KEY, OTHER_KEY)) {
+        commit(HOME, append(key, LARGEST_VALUE));
+      }
+    }
+    TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
+    NodeMemoryBudget budget = gateway.getMemoryBudget();
+    // Leaves room for a shortened result, one further part and the headroom, but not for 3 parts.
+    budget.forceCharge(Use.RESPONSES, budget.getLimitBytes() - (460 << 20));
+    submit(gateway, createRead(0, HOME_KEY, KEY)).awaitRead();
+
+    Response response = submit(gateway, createRead(0, HOME_KEY, KEY, OTHER_KEY)).awaitResponse();
+
+    KnownBug.expectFailure(
+        "W45",
+        "OVERLOADED",
+        () -> assertThat(response.hasReadResult()).as("%s", response.getRefusal()).isTrue());
   }
 
   private static List<String> listPositions(List<LogEntry> entries) {

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,30 @@ class RerunFairnessTest extends Scenario {
 
     assertThat(write.isDone()).isTrue();
     write.awaitCommit();
+  }
+
+  @Test
+  void currentWriteCommitsBesideRerunsThatCannotCommit() {
+    Version version = ofTimestamp(commit(HOME, put(KEY, OLD, ABSENT)));
+    PendingResponse[] reruns = new PendingResponse[4];
+    Arrays.setAll(reruns, index -> startRerun(index + 1, put(KEY, OLD, STALE)));
+    PendingResponse write = startCommit(HOME, put(KEY, NEW, version));
+
+    for (int millis = 0; millis < 3_000 && !write.isDone(); millis += 20) {
+      cluster.advanceMillis(20);
+      for (int index = 0; index < reruns.length; index++) {
+        if (reruns[index].isDone()) {
+          reruns[index].awaitConflict();
+          reruns[index] = startRerun(index + 1, put(KEY, OLD, STALE));
+        }
+      }
+    }
+
+    boolean hasCommitted = write.isDone() && write.awaitCommit() > 0;
+    KnownBug.expectFailure(
+        "H21",
+        "the current write committed",
+        () -> assertThat(hasCommitted).as("the current write committed").isTrue());
   }
 
   /** Returns whether a client with delayMillis between its read and commit succeeds in 6 tries. */

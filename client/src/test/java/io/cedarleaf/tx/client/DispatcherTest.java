@@ -290,6 +290,49 @@ class DispatcherTest {
     KnownBug.expectFailure("H81", "Incomplete", () -> assertThat(read).isDone());
   }
 
+  @Test
+  void servesALargeCommitThatWasSentEarlyInALongDownload() {
+    var client = cluster.createConnectedClient();
+    cluster.silentEndpoints.add("n:0");
+    cluster.handler = request -> COMMITTED;
+    assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
+    advanceDownload(200);
+    var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[4 << 10])));
+    var earlyLargeCommit = client.commit(ID, steps);
+    var earlySmallCommit = client.commit(ID, STEPS);
+    advanceDownload(1_000);
+    var lateLargeCommit = client.commit(ID, steps);
+    advanceDownload(10_000);
+
+    assertThat(earlySmallCommit).isCompleted();
+    assertThat(lateLargeCommit).isCompleted();
+    KnownBug.expectFailure(
+        "H81", "UnknownOutcomeException", () -> assertThat(earlyLargeCommit).isCompleted());
+  }
+
+  @Test
+  void servesMoreCommitsBehindALongDownloadThanTheResendBudgetCovers() {
+    var client = cluster.createConnectedClient();
+    cluster.silentEndpoints.add("n:0");
+    cluster.handler = request -> COMMITTED;
+    assertThat(client.read(List.of(FakeCluster.NOTE))).isNotDone();
+    advanceDownload(200);
+    var commits = new ArrayList<CompletableFuture<Outcome>>();
+    for (int index = 0; index < 200; index++) {
+      commits.add(client.commit(ID, STEPS));
+    }
+    advanceDownload(11_000);
+
+    assertThat(commits)
+        .allMatch(CompletableFuture::isDone)
+        .filteredOn(commit -> !commit.isCompletedExceptionally())
+        .hasSizeGreaterThanOrEqualTo(100);
+    KnownBug.expectFailure(
+        "H81",
+        "UnknownOutcomeException",
+        () -> commits.forEach(commit -> assertThat(commit).isCompleted()));
+  }
+
   /** Delivers a part of one response from n:0 every 100 ms, for durationMillis. */
   private void advanceDownload(int durationMillis) {
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {

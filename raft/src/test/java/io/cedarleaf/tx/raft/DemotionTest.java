@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Demotion and readmission of an absent voter. Node 0 leads at the start of each test. */
 final class DemotionTest {
@@ -93,8 +95,15 @@ final class DemotionTest {
         () -> assertThat(nodeA.replica.getCommitIndex()).as("commitIndex").isEqualTo(lastIndex));
   }
 
-  @Test
-  void recoversFromRestartsAndAnOldDiskWhileAVoterIsDown() {
+  /**
+   * A silent demoted replica may have a newer log, which costs 160 ticks and at most one election
+   * timeout.
+   */
+  @ParameterizedTest(name = "refusesConnections={0}")
+  @CsvSource({"true, 0", "false, 240"})
+  void recoversFromRestartsAndAnOldDiskWhileAVoterIsDown(
+      boolean refusesConnections, int recoveryTicks) {
+    cluster.refusesConnections = refusesConnections;
     FakeDisk oldDisk = nodeB.disk.createCopy();
     nodeC.stop();
     cluster.runTicks(DEMOTION_TICKS);
@@ -109,7 +118,7 @@ final class DemotionTest {
     for (Runnable fault : faults) {
       long index = cluster.commitValue();
       fault.run();
-      cluster.drainIo();
+      cluster.runTicks(recoveryTicks);
       assertThat(List.of(nodeA, nodeB))
           .allMatch(node -> !node.replica.isRecovering() && node.replica.getAppliedIndex() > index);
     }

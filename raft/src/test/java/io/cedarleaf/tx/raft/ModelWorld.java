@@ -92,6 +92,7 @@ final class ModelWorld {
   ModelWorld(int nodeCount, int voterCount) {
     cluster = new TestCluster(nodeCount, voterCount, OPTIONS, 1);
     cluster.partitionedNodes = new HashSet<>();
+    cluster.refusesConnections = true;
     cluster.commitValue();
     cluster.runTicks(2);
   }

@@ -16,6 +16,7 @@ final class OutdatedVotersTest {
 
   @BeforeEach
   void demoteNodeC() {
+    cluster.refusesConnections = true;
     nodeC.stop();
     cluster.runTicks(RaftOptions.DEFAULT.demotionTicks() + 20);
     oldDiskB = nodeB.disk.createCopy();

@@ -15,6 +15,10 @@ final class RolledBackDiskTest {
   private final TestNode nodeB = cluster.getNode(1);
   private final TestNode nodeC = cluster.getNode(2);
 
+  RolledBackDiskTest() {
+    cluster.refusesConnections = true;
+  }
+
   /** Node C has seen both nodes restart after their disks were copied. */
   @Test
   void countsCopiesFromBeforeAKnownAdmissionAsLost() {

@@ -56,6 +56,12 @@ final class TestCluster {
   /** These nodes send messages, but receive none. */
   Set<TestNode> unreachableNodes = Set.of();
 
+  /**
+   * If true, a candidate learns from a refused connection that a node is stopped. If false, that
+   * node is silent, as when its machine is off.
+   */
+  boolean refusesConnections;
+
   final Map<Long, TestNode> nodesByNonce = new HashMap<>();
   long tickNumber;
   private long valueCount;
@@ -168,8 +174,7 @@ final class TestCluster {
       if (partitionedNodes.contains(source) == partitionedNodes.contains(target)
           && !unreachableNodes.contains(target)) {
         target.runTurn(raft -> raft.receive(message));
-        if (!target.isRunning() && message.getControl().hasVoteRequest()) {
-          // The machine of a stopped process refuses the connection.
+        if (refusesConnections && !target.isRunning() && message.getControl().hasVoteRequest()) {
           source.runTurn(raft -> raft.reportNodeDown(target.id, /* successorIndex= */ 0));
         }
       }

@@ -118,6 +118,10 @@ class CompactionSpaceTest {
       assertThat(database.getColumnFamilyMetaData().levels().getFirst().size())
           .isGreaterThan(spareBytes);
 
+      compaction.updateOptions();
+      assertThat(database.getOptions().level0FileNumCompactionTrigger()).isOne();
+
+      // The first update has made the compaction due, so this only waits for RocksDB's threads.
       for (int updateCount = 0; updateCount < 300; updateCount++) {
         compaction.updateOptions();
         if (compaction.getNextCompactionBytes() < spareBytes) {

@@ -263,3 +263,57 @@ These are from reading the code.
 | A backup with `--skip-lost-values` lists the keys only on standard error, and not in its manifest. Its record count omits a log whose last page has only lost entries | The operator asked for the omission. A restore does not use a record's cursor |
 | A lost value that was overwritten is not salvaged, so a snapshot can replace its intact copy | Only reads at older snapshots reach it, and they are refused |
 | A move can remove the replica with the last intact copy before the next salvage pass | A pass starts every 10 s. Not reproduced |
+
+# Review of the changes from release 0.4.0 to 0.6.0
+
+A model that wrote none of aafca23a..48eb7512 read each test, harness and patch of 0.4.0 that lost lines, or gained lines within a method, and four later tests that others had doubted.
+`OverloadTest`, `LoadPlacementTest` and `SaveNoteTest` were not part of it. All 59 changed patches were caught. After the restorations, so were all that name a test of the module `raft`.
+
+## Weaker, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| Raft's scripted tests | Since L21, a stopped node refused connections, which ends a candidate's waits. That reached 25 tests of 0.4.0, among them `ElectionTest#failsOverWithinOneSecond` | It is silent again, and 24 pass unchanged. The model checker, `OutdatedVotersTest` and `RolledBackDiskTest` keep the refusals |
+| `DemotionTest#recoversFromRestartsAndAnOldDiskWhileAVoterIsDown` | The 25th. Beside a silent node, a recovery takes 160 to 188 ticks instead of none, which is the cost of [L21](bugs/L21-outdated-voters-elect.md) | It runs both cases: no tick with refusals, and at most 240 without |
+| `transaction-stage-unlisted-intent` | The patch removed the check of the index as well as that of the digest | It removes only the latter, and is caught |
+| `repair-lost-mark` | The patch moved from reading the mark to writing it | `repair-lost-mark-read` is the earlier one, and is caught |
+| `CompactionSpaceTest#compactsLevel0IfItsEstimateBlocksGarbageCollection` | Its wait for RocksDB's threads rose from 5 s to 30 s | The first update must make the compaction due. The wait stays, because a loaded machine could exceed 5 s |
+
+## Weaker, and not restored
+
+| Test | Change | Why |
+|---|---|---|
+| `ClusterBindingTest#stopsWaitingForASilentEndpoint` | The endpoint that answers is now an alias. With the earlier list, the client serves nothing | The cost of [W26](bugs/W26-foreign-endpoint.md). The client cannot tell that case from `sendsNothingToAForeignClusterWhileItsOwnIsDown` |
+| `SimulatedCluster.createClient` | Sets the cluster ID if an endpoint has yet to join | The same |
+| `MembershipFaults.destroyUninformedNodes` | Stops a decommissioned node that knows no member | Such a node was never [promised to exit](bugs/lead-decommissioned-node-without-peers.md). It stops none in the 450 seeds of `SimulationTest` |
+| `LastCopyTest#salvagesAnIntentWhoseResolutionItsReplicaLacks` | Became an expected failure | The salvage could take an earlier attempt's value, and was undone. L19 is a known issue, and another test requires that the replica is kept |
+| `RollbackDetectorTest`: the rehearsal, and the moved directory | The first deletes `counter.path`, and the second copies no source twice | Otherwise a rehearsal equals a move, whose source must count as old ([L38](bugs/L38-gaps-in-the-rollback-counter.md)) |
+| `CompactionSpaceTest`: the compactions of two loops | The expected failure is deleted | It opened databases without the limiter that fixes [X26](bugs/X26-concurrent-compactions-exhaust-disk.md). `SerialCompactionTest` replaces it, but detects that bug only with 8 cores or more |
+
+## As strict
+
+| Test | Why |
+|---|---|
+| `RepairTest.waitForRepair` | Each mark of 0.4.0 must be gone at the same point. The new `.copied` must go within 8 s |
+| `FullDiskTest#exhaustedFollowerCatchesUpOnlyOnceSpaceReturns` | The same assertions on a fuller disk. The earlier case required the bug H1, and `FullDiskBacklogTest` now requires the opposite |
+| `ReplicaComparisonTest` | A follower now also needs its leader's digest, so both messages are held. `scrub-replay` and `scrub-term` are caught |
+| Raft's `Simulation`, `ModelCheckTest` | The earlier variants draw the same numbers and faults. The wider excuse for a lost twin needs a twin beside a lost disk, which only a new variant has |
+| The cluster's `SimulationTest` | The new exempt event fails any seed in which it occurs |
+| `TransportTest`, `PeerProxies` | The same frames and filters with checksums. The overlong record fails at its length, before its checksum |
+| `HttpRefusalTest` | Results are streamed, so a third reader is needed to fill the budget. The refusal of a legal inspection was the bug P4. The same refusals and releases are required |
+| `LargeResponseTest`, `SecureClusterTest` | 6502b5f6 weakened one assertion in each, and 0f0a21bd and 9a60bb9f restored them. A revocation may reset one request per node, as documented, and the next must get 401 |
+| `BackupRestoreTest` | The upper limit is now the true number of commits ([P24](bugs/P24-backup-test-counts-late-commits.md)), and a second backup must hold whole saves too |
+| `WriteAheadLogTest#neverTakesAnUnwrittenLastSectorForDamage` | It tears a frame whose sync failed, since a synced one now counts as damage. `LogEndTest` has the earlier case for a log without `log.end` |
+| `WriteAheadLogTest`, `SegmentAllocationTest`: files and bytes | The limits rose by exactly `log.end` |
+| `StagingTest`, the transaction tests' gateway | It holds the load that a remote home's commit now uses. A gateway that knew the leaders now also knows their terms |
+| `client-faults.test.ts` | Injected replies have the header of a real node, and faults also reach staging |
+| `TransactionTest`, `client.test.ts`, `OperatorTest`, `ReleaseUpgradeTest` | Stricter |
+| `LostValueTest`, `DataCommandTest`, `PagedReadTest`, `RangeDeletionTest`, `RocksStoreTest`, `MapAgentTest`, `MovePlannerTest`, `status-page.test.ts` | Extracted helpers, or new parameters and versions |
+| `repair-only-voter-tail`, deleted | `log.end` replaced its rule. Its test remains, and fails without the check of `log.end` |
+| `transaction-stage-deadline`, deleted | An intent's deadline no longer aborts anything. Its test remains |
+| `raft-own-vote` | It now grants the lesser trust. The earlier patch survives, probably because an accepted loss now delays the election |
+
+## The promises
+
+The manual of 0.6.0 was compared with the promises of 0.4.0. It described several open bugs as if they were designed limits, and now links each to its known issue. No limit of a fixed bug was found.
+Two fixes of safety cost availability that 0.4.0 had: W26 for a client with a silent endpoint that no map lists, and L21 for two voters that restart beside a demoted one, one of them from an old copy.

@@ -25,6 +25,8 @@ import java.util.regex.Pattern;
  *
  * <p>A data directory that has moved keeps updating its earlier files, because an old copy may be
  * restored beside any of them.
+ *
+ * <p>A joiner on the founder's machine can be a sole voter too. Its file's name has its node ID.
  */
 final class GrowthRecord {
   static final String END_MARKER = "end";
@@ -40,9 +42,9 @@ final class GrowthRecord {
   private final List<String> recordedFiles;
 
   /** recordedFiles is the list in node.meta, which is empty before format version 2. */
-  GrowthRecord(Path dataDirectory, String clusterId, List<String> recordedFiles) {
-    currentFile =
-        resolveExternalDirectory(dataDirectory).resolve("cedartx-" + clusterId + ".peers");
+  GrowthRecord(Path dataDirectory, String clusterId, int nodeId, List<String> recordedFiles) {
+    String fileName = "cedartx-" + clusterId + (nodeId == 0 ? "" : "-" + nodeId) + ".peers";
+    currentFile = resolveExternalDirectory(dataDirectory).resolve(fileName);
     this.recordedFiles = recordedFiles;
   }
 
@@ -57,16 +59,23 @@ final class GrowthRecord {
     return currentFile;
   }
 
-  /** Returns the current file, and the recorded files that may still exist. */
+  /** Returns the current file, and this node's file at each recorded location that may exist. */
   List<Path> listFiles() {
     Set<Path> files = new LinkedHashSet<>(List.of(currentFile));
-    recordedFiles.stream().map(Path::of).filter(GrowthRecord::mayExist).forEach(files::add);
+    listRecordedFiles().forEach(file -> files.add(file.resolveSibling(currentFile.getFileName())));
     return List.copyOf(files);
+  }
+
+  /** Includes node 0's file if this node has recorded it, as joiners did before release 0.7.0. */
+  Set<Path> listAddressFiles() {
+    Set<Path> files = new LinkedHashSet<>(listFiles());
+    files.addAll(listRecordedFiles());
+    return files;
   }
 
   /** Returns whether the data directory has had a record, of which no complete file is left. */
   boolean isLost() throws IOException {
-    for (Path file : listFiles()) {
+    for (Path file : listAddressFiles()) {
       if (readLines(file).contains(END_MARKER)) {
         return false;
       }
@@ -76,7 +85,7 @@ final class GrowthRecord {
 
   Set<String> readAddresses() throws IOException {
     Set<String> addresses = new TreeSet<>();
-    for (Path file : listFiles()) {
+    for (Path file : listAddressFiles()) {
       addresses.addAll(readLines(file));
     }
     addresses.removeAll(List.of(END_MARKER, ""));
@@ -121,6 +130,10 @@ final class GrowthRecord {
             e);
       }
     }
+  }
+
+  private List<Path> listRecordedFiles() {
+    return recordedFiles.stream().map(Path::of).filter(GrowthRecord::mayExist).toList();
   }
 
   /** After a move to another user or into a sandbox, an earlier location stays inaccessible. */

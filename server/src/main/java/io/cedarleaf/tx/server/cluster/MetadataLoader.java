@@ -59,7 +59,7 @@ public final class MetadataLoader {
    * after the growth too, since the first joiners may leave. Does nothing on any other node.
    */
   public void recordStoredMap(ClusterMap map, int nodeId) throws IOException {
-    GrowthRecord growth = openGrowthRecord(map);
+    GrowthRecord growth = openGrowthRecord(map, nodeId);
     List<String> addresses = StoredMapCheck.listPeerAddresses(map, nodeId);
     if (!mayBeSingleFounder(nodeId) || addresses.isEmpty()) {
       return;
@@ -142,7 +142,8 @@ public final class MetadataLoader {
       map =
           storedMap == null
               ? check.recoverMap()
-              : check.verifyMap(storedMap, openGrowthRecord(storedMap), callerAddresses);
+              : check.verifyMap(
+                  storedMap, openGrowthRecord(storedMap, identity.get().nodeId()), callerAddresses);
       nodeId = identity.get().nodeId();
     } else if (config.joinAddresses().isEmpty()) {
       map =
@@ -188,11 +189,11 @@ public final class MetadataLoader {
     } else {
       return List.of();
     }
-    return openGrowthRecord(map).listFiles().stream().map(Path::toString).toList();
+    return openGrowthRecord(map, nodeId).listFiles().stream().map(Path::toString).toList();
   }
 
   private void writeGrowthRecord(ClusterMap map, int nodeId) throws IOException {
-    GrowthRecord growth = openGrowthRecord(map);
+    GrowthRecord growth = openGrowthRecord(map, nodeId);
     long recordedVersion = growth.readMapVersion();
     growth.writeAddresses(
         map.getVersion() < recordedVersion
@@ -205,10 +206,10 @@ public final class MetadataLoader {
     return nodeId == 0 && config.peers().size() <= 1;
   }
 
-  private GrowthRecord openGrowthRecord(ClusterMap map) {
+  private GrowthRecord openGrowthRecord(ClusterMap map, int nodeId) {
     List<String> files =
         stored.<List<String>>map(NodeMetadata::getGrowthFilesList).orElse(List.of());
-    return new GrowthRecord(config.dataDirectory(), map.getClusterId(), files);
+    return new GrowthRecord(config.dataDirectory(), map.getClusterId(), nodeId, files);
   }
 
   private void checkMetadata(NodeMetadata metadata) {

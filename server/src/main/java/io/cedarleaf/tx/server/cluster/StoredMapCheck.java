@@ -148,7 +148,7 @@ final class StoredMapCheck {
   private static String explainWait(Set<String> addresses, GrowthRecord growth) {
     if (!addresses.isEmpty()) {
       return "Waiting for %s, which --join, the cluster map or %s lists"
-          .formatted(addresses, growth.listFiles());
+          .formatted(addresses, growth.listAddressFiles());
     }
     return ("Waiting for the list of its peers in %s, which is missing or incomplete. Restore that"
             + " file, or pass --join with other members. Only if no node has ever joined, write the"

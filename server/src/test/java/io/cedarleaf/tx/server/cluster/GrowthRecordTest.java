@@ -132,6 +132,43 @@ class GrowthRecordTest {
         .hasMessageContaining("set CEDARTX_GROWTH_DIRECTORY");
   }
 
+  @Test
+  void joinerThatIsASoleVoterDoesNotWriteTheFileOfTheFounder() throws Exception {
+    var joinerConfig = BootstrapTest.createConfig(firstVolume.resolve("joiner"), PEERS, 0);
+    ClusterMap.Builder map =
+        oldCopy.getClusterMap().toBuilder()
+            .addNodes(BootstrapTest.createConfig(1).createDescriptor());
+    map.getMetadataBuilder().setNodeIds(0, 1);
+    try (var directory = new DataDirectory(joinerConfig.dataDirectory())) {
+      new MetadataLoader(joinerConfig, directory).recordGrowth(map.build(), 1);
+    }
+
+    assertThat(getGrowthFile(firstVolume)).hasContent("end");
+    assertThat(firstVolume.resolve("cedartx-" + map.getClusterId() + "-1.peers"))
+        .hasContent(PEERS.getFirst() + "\nend");
+  }
+
+  @Test
+  void upgradedJoinerReadsOnlyTheAddressesOfTheSharedFile() throws Exception {
+    String content = "127.0.0.1:1002\nmap-version 9\nend\n";
+    Path sharedFile = Files.writeString(getGrowthFile(firstVolume), content);
+    String clusterId = oldCopy.getClusterMap().getClusterId();
+    var growth =
+        new GrowthRecord(
+            secondVolume.resolve("joiner"), clusterId, 1, List.of(sharedFile.toString()));
+    assertThat(growth.isLost()).isFalse();
+    assertThat(growth.readAddresses()).containsExactly("127.0.0.1:1002");
+    assertThat(growth.readMapVersion()).isZero();
+
+    growth.writeAddresses(PEERS, 0);
+
+    assertThat(sharedFile).hasContent(content);
+    for (Path volume : List.of(firstVolume, secondVolume)) {
+      assertThat(volume.resolve("cedartx-" + clusterId + "-1.peers"))
+          .hasContent(PEERS.getFirst() + "\nend");
+    }
+  }
+
   /** Records a move to a joiner, and stores a map in which every group has both nodes. */
   private void growCluster(Path volume) throws IOException {
     ClusterMap firstMap = oldCopy.getClusterMap();

@@ -13,3 +13,6 @@ ended its quarantine. The next pass replaced both correct replicas with it.
 with the patches `scrub-trust-*`. `trustedOutvotedReplicaRebuildsWipedPeers` shows that the last replica can still be trusted.
 
 **Cost.** If an outvoted replica is a shard's last, the operator runs the command a second time, 10 s after its election.
+
+Before that, the command printed "nothing changed" and exited with 0, as an independent tester, a model, reported. It now names the quarantined groups and the next step, and exits with 1
+(`TrustDiskCommandTest#reportsQuarantinedReplicasThatHaveNoOtherLeader`).

@@ -20,3 +20,7 @@ A first version measured the wait from the start of the pre-vote, which can prec
 **Cost.** Such an election takes that much longer if a member is silent.
 
 **Left.** The command still covers every leaderless group of its node. A holder of the commits that is stopped, or silent for longer, counts as missing, as the command warns.
+
+**A related lead,** which a model found by reading. The command also cleared the map's committed position in a recovering replica that had a leader, and so was not trusted.
+In the simulation, that replica then campaigned with a log from before the group's last move. No lost commit was shown. The position now stays while there is a leader
+(`LostGroupTest#keepsTheCommittedPositionOfAReplicaThatHasALeader`, which failed before; patch `repair-accepted-loss-with-leader`).

@@ -24,7 +24,20 @@ The patches are `raft-accepted-loss-damaged-log`, `raft-accepted-loss-all-voter`
 **Cost.** One field in the unreleased wire version 6. Such a group refuses service until the damaged replica's node is trusted too. If the command cannot repair
 that replica, as with a damaged RocksDB file, the operator must stop and wipe its node.
 
-**Left.** After the command, the damaged replica restarts. If it is silent for more than 1.6 s while it loads, it counts as missing, as in L39.
+**Four more variants** remained in 0.6.0. Each test below, in `DataLossTest`, failed before its fix.
 
-A damaged replica that is also an old copy reports no newer log, since `Elector.reportNewerDamagedLog` excludes lost replicas. A tester of the fix, a model, lost 24 of 24 keys so, in 2 of 2 runs.
-No fix was tried. The expected failure is `DataLossTest#startsNoVoteBesideADamagedVoterThatIsAlsoLost`.
+| Variant | Found by | Fix | Test |
+|---|---|---|---|
+| The damaged replica is also an old copy | A tester of the fix, a model, on real processes | A lost replica reports its newer log too | `#startsNoVoteBesideADamagedVoterThatIsAlsoLost` |
+| Its node is paused or restarts during the wait | That tester for the pause. The restart was a lead | `DamagedLogReports` keeps a report, without a timeout, until its sender is trusted or no longer has a newer log | `#keepsTheCommitsOfADamagedVoterThatIsUnreachableDuringTheWait` |
+| It is silent while it reloads after the command, and the others are trusted meanwhile | The author of the first fix, a model, by reading | Reports from before the trust count too. They also answer start notices, because after a move a wiped replica does not campaign | `#waitsForASilentDamagedVoterUntilTheLossIsAcceptedAgain` |
+| The trusted nodes restart during the wait, and count as intact in an all-voter election | The author of these fixes, a model, by reading | A trust clears the stored lost flag only once its process has voted or acknowledged | `#keepsTrustedVotersLostIfTheyRestartDuringTheWait` |
+
+The patches are `raft-accepted-loss-damaged-copy`, `-damaged-restart`, `-repeated` and `-keeps-flag`.
+
+No candidate can tell a restart from a final stop, so the operator decides: a second `--accept-data-loss` on the candidate's node discards its reports.
+The cost is that stopping the damaged node no longer ends the wait. `#startsTheVoteOnceTheDamagedVoterIsStoppedOrTrusted` demanded that it does, and now repeats the command.
+A node that has refused connections before any acceptance counts as missing, as the command warns. No format changed.
+
+With a damaged table file, the wait has no end, and `status` only advised a check of the network. It now names the command, the restore and the wipe
+(`InconsistentStatusTest#namesRemediesForDamagedReplicaThatDelaysAnElection`).

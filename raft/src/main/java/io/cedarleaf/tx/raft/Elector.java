@@ -44,6 +44,7 @@ final class Elector {
     leaderContactTick = state.nowTick;
     election = null;
     failedElectionCount = 0;
+    state.damagedLogReports.clear();
     resetDeadline();
   }
 
@@ -82,6 +83,10 @@ final class Elector {
   void handleNodeDown(int nodeId, int successorIndex) {
     if (election != null) {
       election.handleNodeDown(nodeId);
+    }
+    if (!hasAcceptedLoss() && !awaitsDamagedReplica()) {
+      // A later acceptance covers the nodes that are down by then.
+      state.damagedLogReports.removeReport(nodeId);
     }
     if (nodeId != leaderId || nodeId == state.nodeId) {
       return;
@@ -154,7 +159,11 @@ final class Elector {
     }
   }
 
-  void handleRefusal(VoteRefusal refusal) {
+  void handleRefusal(int sourceId, VoteRefusal refusal) {
+    if (refusal.getRequestNonce() == state.nonce
+        && state.log.compareWith(refusal.getDamagedLogEnd()) < 0) {
+      state.damagedLogReports.addReport(sourceId);
+    }
     if (election != null) {
       election.handleRefusal(refusal);
     }
@@ -182,11 +191,13 @@ final class Elector {
     }
   }
 
-  /** A damaged replica cannot show its newer log by campaigning until its own loss is accepted. */
+  /**
+   * A damaged replica cannot show its newer log by campaigning until its own loss is accepted. If
+   * message is a start notice, which has no log position, its sender compares the logs.
+   */
   void reportNewerDamagedLog(RaftMessage message) {
     if (state.applier.getStoreState().isDamaged()
-        && !state.voter.isLost()
-        && state.voter.getProcess().trust() != Trust.DATA_LOSS_ACCEPTED
+        && !hasAcceptedLoss()
         && state.log.compareWith(message.getControl().getVoteRequest().getLastPosition()) > 0) {
       var refusal =
           VoteRefusal.newBuilder()
@@ -195,6 +206,15 @@ final class Elector {
       state.queueMessage(
           message.getSourceId(), ControlMessage.newBuilder().setVoteRefusal(refusal));
     }
+  }
+
+  /** Returns whether this replica's pre-vote waits for a damaged replica with a newer log. */
+  boolean awaitsDamagedReplica() {
+    return election != null && !state.damagedLogReports.isEmpty() && election.needsAcceptedLoss();
+  }
+
+  private boolean hasAcceptedLoss() {
+    return state.voter.getProcess().trust() == Trust.DATA_LOSS_ACCEPTED;
   }
 
   /** Moves from a won pre-vote to the vote. Returns the election once that is won too. */

@@ -84,7 +84,9 @@ public final class RaftReplica {
     if (isSuperseded()) {
       return;
     }
-    if (voter.isSenderSuperseded(message)) {
+    if (message.hasAppendRequest() && applier.isReplaceableAfterLoss(message.getTerm())) {
+      voter.discardAdmission(message.getTerm());
+    } else if (voter.isSenderSuperseded(message)) {
       if (!message.getControl().hasSupersededNotice() && !voter.mayBeAbandonedBy(message)) {
         state.queueSupersededNotice(message);
       }
@@ -95,6 +97,7 @@ public final class RaftReplica {
       return;
     }
     boolean isNewProcess = state.peerHistory.recordMessage(message);
+    state.damagedLogReports.observeMessage(message);
     if (message.getControl().hasVoteRequest()) {
       state.recordCandidate(message.getControl().getVoteRequest().getLastPosition());
     }
@@ -108,9 +111,13 @@ public final class RaftReplica {
     boolean isNewTerm = message.getTerm() > getTerm();
     observeTerm(message.getTerm());
     if (message.getControl().hasStartNotice()) {
+      if (getLeaderId() == NO_NODE) {
+        // A replica that lacks the map's committed position sends no vote request before its trust.
+        elector.reportNewerDamagedLog(message);
+      }
       handleStartNotice(message.getSourceId(), isNewProcess);
     } else if (message.getControl().hasVoteRefusal()) {
-      elector.handleRefusal(message.getControl().getVoteRefusal());
+      elector.handleRefusal(message.getSourceId(), message.getControl().getVoteRefusal());
     } else if (isNewTerm
         && !hasKnownLeader
         && message.hasControl()
@@ -392,10 +399,14 @@ public final class RaftReplica {
     return state.getVoterIds().stream().filter(this::isLostNode).toList();
   }
 
-  /** Returns whether no leader can be elected because the lost voters could have been a quorum. */
+  /**
+   * Returns whether no leader can be elected because the lost voters could have been a quorum, or
+   * because a damaged replica has a newer log.
+   */
   public boolean isBlockedByDataLoss() {
     return getLeaderId() == NO_NODE
-        && Quorum.couldHaveCommitted(state.getElectionMembership(), this::isLostNode);
+        && (Quorum.couldHaveCommitted(state.getElectionMembership(), this::isLostNode)
+            || elector.awaitsDamagedReplica());
   }
 
   /** Returns whether this replica is lost, damaged, or an erased sole voter. */
@@ -410,9 +421,13 @@ public final class RaftReplica {
    * Declares that this replica's disk is current and that no other process has its node ID, so that
    * it counts before it is admitted. That has no effect while it has a leader, which admits it.
    * Returns false, and changes nothing, if {@link #lacksData}, unless acceptDataLoss is set. With
-   * it, a demoted replica also completes any half of the voters.
+   * it, a demoted replica also completes any half of the voters, and a second call ends the wait
+   * for a damaged replica that no longer answers.
    */
   public boolean trustDisk(boolean acceptDataLoss) {
+    if (acceptDataLoss && getLeaderId() == NO_NODE) {
+      state.damagedLogReports.recordAcceptedLoss();
+    }
     if (!isRecovering() || getLeaderId() != NO_NODE) {
       return true;
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -199,6 +198,7 @@ final class DataLossTest {
 
     if (stopsHolder) {
       cluster.getNode(0).stop();
+      acceptDataLoss(cluster.getNode(1));
     } else {
       cluster.getNode(0).restartWith(cluster.getNode(0).disk);
       cluster.getNode(0).runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true));
@@ -219,13 +219,123 @@ final class DataLossTest {
 
     trustLostFollowersOfDamagedLeader(cluster, /* restartsHolder= */ false);
 
-    KnownBug.expectFailure(
-        "L45",
-        "vote requests",
-        () ->
-            assertThat(cluster.heldMessages)
-                .as("vote requests")
-                .noneMatch(message -> message.getControl().hasVoteRequest()));
+    assertNoVoteStarted(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void keepsTheCommitsOfADamagedVoterThatIsUnreachableDuringTheWait(
+      boolean restartsHolder, boolean stopsHolder) {
+    TestCluster cluster = TestCluster.startCluster(3);
+    long index = cluster.commitValue();
+    TestNode holder = cluster.getNode(0);
+    long expectedTerm = holder.replica.getTermAt(index);
+    cluster.drainIo();
+    FakeDisk salvagedDisk = holder.disk.createCopy();
+    trustLostFollowersOfDamagedLeader(cluster, restartsHolder);
+
+    if (stopsHolder) {
+      cluster.refusesConnections = true;
+      holder.stop();
+    } else {
+      cluster.partitionedNodes = Set.of(holder);
+    }
+    cluster.runTicks(1500);
+    assertNoVoteStarted(cluster);
+
+    cluster.healNetwork();
+    holder.restartWith(salvagedDisk);
+    acceptDataLoss(holder);
+    cluster.awaitConvergence(index);
+    assertThat(cluster.getLeader().replica.getTermAt(index)).isEqualTo(expectedTerm);
+  }
+
+  /** Node 0 is silent, as during its reload. After a move, no untrusted lost replica campaigns. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForASilentDamagedVoterUntilTheLossIsAcceptedAgain(boolean hasMoved) {
+    TestCluster cluster = TestCluster.startCluster(3);
+    cluster.commitValue();
+    List<TestNode> followers = cluster.nodes.subList(1, 3);
+    if (hasMoved) {
+      followers.forEach(node -> node.committedPosition = cluster.getNode(0).disk.getLastPosition());
+    }
+    wipeFollowersOfDamagedLeader(cluster, /* restartsHolder= */ false);
+    cluster.partitionedNodes = Set.of(cluster.getNode(0));
+
+    followers.forEach(node -> node.replica.reportCommittedEntry(0, 0));
+    followers.forEach(DataLossTest::acceptDataLoss);
+    cluster.runTicks(1500);
+    assertNoVoteStarted(cluster);
+    assertThat(followers).allMatch(node -> node.replica.isBlockedByDataLoss());
+
+    followers.forEach(DataLossTest::acceptDataLoss);
+    cluster.runTicks(200);
+    assertVoteStarted(cluster);
+  }
+
+  @Test
+  void waitsForNoDamagedVoterThatStoppedBeforeTheLossWasAccepted() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    wipeFollowersOfDamagedLeader(cluster, /* restartsHolder= */ false);
+    cluster.refusesConnections = true;
+    cluster.getNode(0).stop();
+    cluster.runTicks(200);
+
+    cluster.nodes.subList(1, 3).forEach(DataLossTest::acceptDataLoss);
+    cluster.runTicks(200);
+
+    assertVoteStarted(cluster);
+  }
+
+  @Test
+  void startsTheVoteOnceTheDamagedVoterIsWiped() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    trustLostFollowersOfDamagedLeader(cluster, /* restartsHolder= */ false);
+
+    restartAsLost(cluster, 1);
+    cluster.runTicks(200);
+
+    assertVoteStarted(cluster);
+  }
+
+  /** Node 2 has not restarted, so it needs no trust, and is the only possible winner. */
+  @Test
+  void endsTheWaitOfAnAdmittedCandidateOnceItAcceptsTheLossTwice() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    commitWithoutLastNode(cluster);
+    long oldTerm = cluster.getNode(0).replica.getTerm();
+    cluster.getNode(0).damageStore();
+    cluster.getNode(1).restartWith(cluster.getNode(1).disk.createLost());
+    cluster.blockedMessages = message -> message.getTerm() > oldTerm;
+    cluster.runTicks(200);
+    acceptDataLoss(cluster.getNode(1));
+    cluster.runTicks(200);
+    cluster.refusesConnections = true;
+    cluster.getNode(0).stop();
+
+    acceptDataLoss(cluster.getNode(2));
+    cluster.runTicks(1500);
+    assertNoVoteStarted(cluster);
+
+    acceptDataLoss(cluster.getNode(2));
+    cluster.runTicks(200);
+    assertVoteStarted(cluster);
+  }
+
+  /** Otherwise both would count as intact in an all-voter election. */
+  @Test
+  void keepsTrustedVotersLostIfTheyRestartDuringTheWait() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    cluster.commitValue();
+    trustLostFollowersOfDamagedLeader(cluster, /* restartsHolder= */ true);
+    List<TestNode> followers = cluster.nodes.subList(1, 3);
+
+    followers.forEach(node -> node.restartWith(node.disk));
+    cluster.runTicks(1500);
+
+    assertNoVoteStarted(cluster);
+    assertThat(followers).allMatch(node -> node.replica.isLost());
   }
 
   /** All voters have restarted, so only an all-voter election can succeed. */
@@ -365,6 +475,12 @@ final class DataLossTest {
   /** Blocks the messages of any vote, and runs beyond the longest timeout of a pre-vote. */
   private static void trustLostFollowersOfDamagedLeader(
       TestCluster cluster, boolean restartsHolder) {
+    wipeFollowersOfDamagedLeader(cluster, restartsHolder);
+    cluster.nodes.subList(1, 3).forEach(DataLossTest::acceptDataLoss);
+    cluster.runTicks(1500);
+  }
+
+  private static void wipeFollowersOfDamagedLeader(TestCluster cluster, boolean restartsHolder) {
     TestNode holder = cluster.getNode(0);
     long oldTerm = holder.replica.getTerm();
     cluster.blockedMessages = message -> message.getTerm() > oldTerm;
@@ -375,8 +491,18 @@ final class DataLossTest {
     List<TestNode> followers = cluster.nodes.subList(1, 3);
     followers.forEach(node -> node.restartWith(node.disk.createLost()));
     cluster.runTicks(200);
-    followers.forEach(node -> node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true)));
-    cluster.runTicks(1500);
+  }
+
+  private static void acceptDataLoss(TestNode node) {
+    node.runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true));
+  }
+
+  private static void assertNoVoteStarted(TestCluster cluster) {
+    assertThat(cluster.heldMessages).noneMatch(message -> message.getControl().hasVoteRequest());
+  }
+
+  private static void assertVoteStarted(TestCluster cluster) {
+    assertThat(cluster.heldMessages).anyMatch(message -> message.getControl().hasVoteRequest());
   }
 
   private static List<Integer> restartAsLost(TestCluster cluster, int lostCount) {

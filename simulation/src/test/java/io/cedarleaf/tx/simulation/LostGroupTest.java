@@ -3,6 +3,8 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.MoveSettings;
+import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,43 @@ class LostGroupTest {
 
     nodes.forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
     cluster.waitForLeader(0);
+  }
+
+  /** Node 1 hears from a leader, but receives none of the entries that it lacks. */
+  @Test
+  void keepsTheCommittedPositionOfAReplicaThatHasALeader() {
+    cluster.waitUntilReady();
+    SimulatedNode node = cluster.getNode(1);
+    NodeDisk oldDisk = node.copyDisk();
+    replaceNodeZero();
+    cluster.disableLeaderBalancing();
+    cluster.moveLeader(0, 2);
+    node.kill();
+    node.replaceDisk(oldDisk.withMap(cluster.getMap()));
+    SimulatedNetwork network = cluster.getNetwork();
+    network.dropMessages(Envelope.matching(SnapshotMessage.class, _ -> true));
+    network.dropMessages(
+        Envelope.matching(
+            RaftMessage.class,
+            message ->
+                message.getTargetId() == 1
+                    && message.hasAppendRequest()
+                    && message.getAppendRequest().entries().count() > 0));
+    node.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(node.getReplicaStatuses().getFirst().getLeaderId()).isEqualTo(2);
+
+    node.trustDisk(/* acceptDataLoss= */ true);
+    cluster.runFor(Duration.ofMillis(100));
+    List.of(2, 3).forEach(id -> cluster.getNode(id).setPaused(true));
+    MessageRule voteRequests =
+        network.dropMessages(
+            Envelope.matching(
+                RaftMessage.class,
+                message -> message.getGroup() == 0 && message.getControl().hasVoteRequest()));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(voteRequests.getMatchCount()).isZero();
   }
 
   @Test

@@ -296,7 +296,12 @@ final class ClusterProblems {
     }
     if (down.isEmpty() || group.recoveringNodeIds().isEmpty()) {
       return "An election is in progress. If this lasts, check that the nodes can reach each"
-          + " other's peer addresses.";
+          + " other's peer addresses."
+          + (damaged.isEmpty()
+              ? ""
+              : (" After 'cedartx node trust-disk --accept-data-loss' on other nodes, run it on nodes %s too."
+                      + " If that has no effect, restore a backup, or wipe those nodes, which discards their commits.")
+                  .formatted(damaged));
     }
     String command =
         "'cedartx %s --endpoints %s'"

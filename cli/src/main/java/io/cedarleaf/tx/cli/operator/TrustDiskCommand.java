@@ -48,17 +48,15 @@ final class TrustDiskCommand implements Callable<Integer> {
     String endpoint = endpoints.getEndpoints().getFirst();
     var admin = new AdminClient(endpoints);
     NodeStatus status = admin.fetchNodeStatus(endpoint);
-    List<ReplicaStatus> damaged =
-        status.getReplicasList().stream().filter(TrustDiskCommand::isUntrustworthy).toList();
+    List<ReplicaStatus> refused =
+        acceptDataLoss
+            ? status.getReplicasList().stream()
+                .filter(replica -> isQuarantinedWithoutSuccessor(replica, status.getNodeId()))
+                .toList()
+            : status.getReplicasList().stream().filter(TrustDiskCommand::isUntrustworthy).toList();
     List<ReplicaStatus> trusted =
-        status.getReplicasList().stream()
-            .filter(replica -> damaged.contains(replica) ? acceptDataLoss : replica.getRecovering())
-            .toList();
-    var result =
-        new Result(
-            status.getNodeId(),
-            listGroups(trusted),
-            acceptDataLoss ? List.of() : listGroups(damaged));
+        status.getReplicasList().stream().filter(this::isCovered).toList();
+    var result = new Result(status.getNodeId(), listGroups(trusted), listGroups(refused));
     String text =
         "Node %d has no recovering replica to trust; nothing changed.".formatted(result.nodeId());
     if (!trusted.isEmpty()) {
@@ -70,9 +68,8 @@ final class TrustDiskCommand implements Callable<Integer> {
     }
     if (!result.refusedGroups().isEmpty()) {
       text +=
-          (" Refused its replicas of groups %s, which have lost data or are damaged or inconsistent. Start the other"
-                  + " replicas, restore a backup, or pass --accept-data-loss.")
-              .formatted(result.refusedGroups());
+          " Refused its replicas of groups %s, which %s"
+              .formatted(result.refusedGroups(), explainRefusal());
     }
     output.printResult(result, text);
     return result.refusedGroups().isEmpty() ? 0 : 1;
@@ -80,6 +77,27 @@ final class TrustDiskCommand implements Callable<Integer> {
 
   static boolean isUntrustworthy(ReplicaStatus replica) {
     return replica.getLacksData() || replica.getInconsistent();
+  }
+
+  /** An admitted replica may wait for a damaged one that is gone. */
+  private boolean isCovered(ReplicaStatus replica) {
+    return isUntrustworthy(replica)
+        ? acceptDataLoss
+        : replica.getRecovering() || (acceptDataLoss && replica.getBlockedByDataLoss());
+  }
+
+  private static boolean isQuarantinedWithoutSuccessor(ReplicaStatus replica, int nodeId) {
+    return replica.getQuarantined()
+        && !isUntrustworthy(replica)
+        && (replica.getLeaderId() < 0 || replica.getLeaderId() == nodeId);
+  }
+
+  private String explainRefusal() {
+    return acceptDataLoss
+        ? "stay quarantined until they have led for 10 s. Start the other replicas, run this command on those that"
+            + " have lost data, and then repeat it on this node."
+        : "have lost data or are damaged or inconsistent. Start the other replicas, restore a backup, or pass"
+            + " --accept-data-loss.";
   }
 
   private void printInconsistencyWarning(List<ReplicaStatus> trusted) {

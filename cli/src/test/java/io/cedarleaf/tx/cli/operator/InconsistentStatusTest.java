@@ -45,6 +45,23 @@ class InconsistentStatusTest {
   }
 
   @Test
+  void namesRemediesForDamagedReplicaThatDelaysAnElection() {
+    var placement = GroupPlacement.newBuilder().addNodeIds(0).addNodeIds(1);
+    var map = ClusterMap.newBuilder().addShards(placement).setMetadata(placement);
+    map.addNodesBuilder().setNodeId(0);
+    map.addNodesBuilder().setNodeId(1);
+    var trusted = NodeStatus.newBuilder();
+    trusted.addReplicasBuilder().setRecovering(true);
+    var damaged = NodeStatus.newBuilder().setNodeId(1);
+    damaged.addReplicasBuilder().setDamage("a table file has a wrong checksum");
+    var statuses = Map.of(0, trusted.build(), 1, damaged.build());
+
+    assertThat(ClusterStatus.create(map.build(), statuses).problems())
+        .anySatisfy(
+            problem -> assertThat(problem).contains("run it on nodes [1] too", "wipe those nodes"));
+  }
+
+  @Test
   void namesShardWhoseReplicasHaveNoMajority() {
     var placement = GroupPlacement.newBuilder().addNodeIds(0);
     var map = ClusterMap.newBuilder().addNodes(NodeDescriptor.getDefaultInstance());

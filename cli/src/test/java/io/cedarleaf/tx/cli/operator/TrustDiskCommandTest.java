@@ -99,6 +99,28 @@ class TrustDiskCommandTest {
     assertThat(requests).extracting(TrustDiskRequest::getAcceptDataLoss).containsExactly(true);
   }
 
+  @Test
+  void sendsAnAcceptedLossToAnAdmittedReplicaThatIsBlocked() {
+    addReplica(ReplicaStatus.newBuilder().setBlockedByDataLoss(true));
+
+    assertThat(runTrustDisk("--yes").text()).contains("nothing changed");
+    assertThat(runTrustDisk("--accept-data-loss", "--yes").status()).isZero();
+
+    assertThat(requests).extracting(TrustDiskRequest::getAcceptDataLoss).containsExactly(true);
+  }
+
+  @Test
+  void reportsQuarantinedReplicasThatHaveNoOtherLeader() {
+    for (int leaderId : List.of(-1, 0, 1)) {
+      addReplica(ReplicaStatus.newBuilder().setQuarantined(true).setLeaderId(leaderId));
+    }
+
+    Reply reply = runTrustDisk("--accept-data-loss", "--yes");
+
+    assertThat(reply.status()).isOne();
+    assertThat(reply.text()).contains("groups [1, 2], which stay quarantined");
+  }
+
   /** The replica's group is the number of earlier calls. */
   private void addReplica(ReplicaStatus.Builder replica) {
     replicas.add(replica.setGroup(replicas.size()).setLastIndex(10).build());

@@ -165,14 +165,15 @@ final class ReplicaSet {
   }
 
   private void trustReplica(ReplicaDriver replica, boolean acceptDataLoss) {
-    if (replica.isRecovering()) {
-      if (acceptDataLoss && isRetainedByMove(replica.getGroup())) {
-        // The operator accepts that the entry at the map's committed position may be lost.
-        replica.getRaft().reportCommittedEntry(0, 0);
-      }
-      replica.getRaft().trustDisk(acceptDataLoss);
-      replica.markRaftChanged();
+    if (acceptDataLoss
+        && replica.isRecovering()
+        && replica.getLeaderId() == RaftReplica.NO_NODE
+        && isRetainedByMove(replica.getGroup())) {
+      // The operator accepts that the entry at the map's committed position may be lost.
+      replica.getRaft().reportCommittedEntry(0, 0);
     }
+    replica.getRaft().trustDisk(acceptDataLoss);
+    replica.markRaftChanged();
   }
 
   /** The loop does not tick until every checkpoint is loaded. */

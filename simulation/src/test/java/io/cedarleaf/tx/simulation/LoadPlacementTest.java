@@ -2,7 +2,6 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -43,15 +42,8 @@ class LoadPlacementTest {
     load.runLoad(15);
 
     assertThat(load.getEventCount("slowness_detected")).isZero();
-    long leaderCount = load.getLeaderCount(viralNodeId);
-    assertThat(leaderCount).isLessThan(initialCount);
-    assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(viralNodeId);
-    load.runLoad(5);
     assertThat(load.getLeaderCount(viralNodeId)).isLessThan(initialCount - 1);
-    KnownBug.tolerateFailure(
-        "P28",
-        "leaders after 15 s",
-        () -> assertThat(leaderCount).as("leaders after 15 s").isLessThan(initialCount - 1));
+    assertThat(cluster.waitForLeader(load.getViralShard())).isEqualTo(viralNodeId);
   }
 
   @Test

@@ -163,7 +163,7 @@ public final class LocalCluster {
     return nodes.get(nodeId);
   }
 
-  /** Starts the nodes that are down, waits until all have recovered, and returns their IDs. */
+  /** Starts the nodes that are down, waits for recovery and readiness, and returns their IDs. */
   public List<Integer> start(Duration timeout) throws IOException, InterruptedException {
     List<Integer> downNodeIds;
     // Concurrent starts would otherwise overwrite each other's process ID files.
@@ -190,7 +190,9 @@ public final class LocalCluster {
         }
       }
     }
-    ClusterStatus status = waitUntil(ClusterStatus::hasRecovered, timeout);
+    ClusterStatus status =
+        waitUntil(
+            current -> current.hasRecovered() && !awaitsReadiness(current, downNodeIds), timeout);
     for (int nodeId : downNodeIds) {
       // A founder without data asks only other founders for the map, and all may have left.
       if (isDecommissioned(status, nodeId) && !hasData(nodeId)) {
@@ -198,6 +200,21 @@ public final class LocalCluster {
       }
     }
     return downNodeIds.stream().filter(nodeId -> !isDecommissioned(status, nodeId)).toList();
+  }
+
+  /**
+   * Returns whether one of nodeIds has not been ready yet, as before its map is confirmed. Returns
+   * false during a move or a problem, which can keep a node unready indefinitely.
+   */
+  private boolean awaitsReadiness(ClusterStatus status, List<Integer> nodeIds) {
+    return status.problems().isEmpty()
+        && status.listMovingGroups().isEmpty()
+        && status.nodes().stream()
+            .filter(
+                node ->
+                    nodeIds.contains(node.nodeId()) && node.state() == ClusterStatus.NodeState.UP)
+            .map(node -> createAdminClient().fetchNodeStatus(node.address()))
+            .anyMatch(nodeStatus -> nodeStatus.getReadyTimeMillis() == 0);
   }
 
   /** Starts the process of a node that is down, and does not wait for it. */

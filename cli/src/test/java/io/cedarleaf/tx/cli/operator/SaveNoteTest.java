@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.stream.Stream;
@@ -104,20 +103,13 @@ class SaveNoteTest {
   @Test
   void servesHealthAndMetrics() throws Exception {
     assertThat(cluster.send(0, "GET", "/livez", "").status()).isEqualTo(200);
-    int firstStatus = cluster.send(0, "GET", "/readyz", "").status();
-    int status = firstStatus;
-    for (int retryCount = 0; status != 200 && retryCount < 100; retryCount++) {
-      Thread.sleep(100);
-      status = cluster.send(0, "GET", "/readyz", "").status();
-    }
-    assertThat(status).isEqualTo(200);
+    assertThat(cluster.send(0, "GET", "/readyz", "").status()).isEqualTo(200);
     assertThat(cluster.send(0, "GET", "/metrics", "").text())
         .contains(
             "cedartx_request_duration_seconds_bucket{request=\"commit\"",
             "cedartx_events_total{event=\"log_sync\"}",
             "cedartx_replica_applied_index{group=\"60\"}",
             "jvm_memory_used_bytes");
-    KnownBug.tolerateFailure("P29", "503", () -> assertThat(firstStatus).isEqualTo(200));
   }
 
   private static void assertOutcomesAreFinal(String[] save, Reply committed, String[] staleSave)

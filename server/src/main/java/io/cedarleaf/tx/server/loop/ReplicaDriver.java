@@ -49,6 +49,7 @@ final class ReplicaDriver implements ReplicatedLog {
   private final EntryMemory.Account memoryAccount;
   private final ReplicaHealth health;
   private final ValueSalvager salvager;
+  private final LeaderChangeTracker leaderChanges;
 
   private long leadingTerm = NOT_LEADING;
 
@@ -93,6 +94,7 @@ final class ReplicaDriver implements ReplicatedLog {
             context.getRandom(),
             stored,
             context.getEntryPool());
+    leaderChanges = new LeaderChangeTracker(context, raft);
     confirmations = new ConfirmationQueue(raft);
     peerReports = new PeerReports(context.getNowNanos());
     comparison = new ComparisonState(group, context, disk.getMarks());
@@ -211,6 +213,11 @@ final class ReplicaDriver implements ReplicatedLog {
     return raft.isRecovering();
   }
 
+  /** See {@link LeaderChangeTracker#hasLeaderOrTransfer}. */
+  boolean hasLeaderOrTransfer() {
+    return leaderChanges.hasLeaderOrTransfer();
+  }
+
   /** Returns whether this replica has recovered since its start, even if it no longer counts. */
   boolean wasAdmitted() {
     return wasAdmitted;
@@ -298,6 +305,7 @@ final class ReplicaDriver implements ReplicatedLog {
       confirmations.clear();
       stateMachine.stopLeading();
     }
+    leaderChanges.recordLeader();
     markDirty();
   }
 

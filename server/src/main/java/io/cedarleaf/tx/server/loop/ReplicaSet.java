@@ -123,9 +123,7 @@ final class ReplicaSet {
       return (addedGroups.contains(group) || replica.wasAdmitted())
           && !replica.getRaft().lacksData();
     }
-    return replica.isRunning()
-        && !replica.isRecovering()
-        && replica.getLeaderId() != RaftReplica.NO_NODE;
+    return replica.isRunning() && !replica.isRecovering() && replica.hasLeaderOrTransfer();
   }
 
   /**

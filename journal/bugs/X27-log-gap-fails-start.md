@@ -1,9 +1,30 @@
-# X27: a gap between two log entries fails a start
+# X27: recovery trusted the group, index and term of a damaged entry
 
-Open, with no attempt and no test.
+**Found by** the simulation: seed 5943 at `d1bddf9e`, the only failure among the first 65,000.
 
-**Found by** the simulation: seed 5943 at `d1bddf9e`, the only failure among the first 65,000. The replay fails in the same way.
+**Symptom.** Every start threw "index=4 does not follow lastIndex=2 in group=2". Unit tests showed a worse form: if the damaged entry was
+its group's last, the log dropped it and reported no loss.
 
-**Symptom.** `LogIndex.appendEntry` throws "index=4 does not follow lastIndex=2 in group=2" while `LogRecovery` replays a full segment.
+**Cause.** Two bit flips had hit the record of entry 3, and one changed its group from 2 to 3. The checksum corrects one wrong byte.
+With more, recovery used the group, type, index and term as it read them.
 
-**Cause.** Not known.
+**Fix.** No format changes, so a log that 0.6.0 refuses now opens, and its replica is lost unless the checkpoint covers the entry.
+
+- Recovery trusts those fields only if one wrong byte explains the checksum.
+- `UnverifiedEntries` compares any other damaged entry with the records around it. An entry that does not continue its group is a gap. Unless a later
+  record confirms the entry, each group whose entry it could be is incomplete.
+- A damaged entry whose term contradicts the checkpoint counts as a loss.
+- After any damaged entry, an entry that does not follow discards the earlier ones, as after a gap.
+
+**Rejected.** Treating every such record as a gap is simpler. But two wrong bytes in one value would then cost every idle group of the loop, even below the checkpoint.
+
+**Test.** `DamagedEntryPrefixTest` and `LogIndexTest#discardsTheEntriesBeforeADamagedEntryThatNamesAnotherGroup`. Both failed before the fix.
+Seed 5943 passes at `48eb7512` with the fix.
+
+**Cost.** Several wrong bytes in a group's last entry also cost an idle group of the loop that could have had an entry of that index and term.
+If the entry is its group's only one in the log, they cost that group even below the checkpoint.
+
+**Limits.** The loss of a group's last entry can still go unreported in two cases. Both need a checksum of the prefix, and so a new log format.
+
+- Two of the four fields are wrong and fit another group, while the tags and lengths between them are intact.
+- One field and other bytes are wrong, and the checksum equals that of one wrong byte. The calculated probability is 0.1% for a record of 16 KiB, and 6% for 1 MiB.

@@ -57,16 +57,39 @@ final class DamageLocator {
     // A CRC is linear, so running its register backward from the difference yields the error.
     int register = LogFormat.computeChecksum(payload) ^ expectedChecksum;
     for (int index = payload.limit() - 1; index >= 0; index--) {
-      for (int bit = 0; bit < Byte.SIZE; bit++) {
-        register =
-            register < 0 ? ((register ^ REFLECTED_CRC32C_POLYNOMIAL) << 1) | 1 : register << 1;
-      }
+      register = rewindRegister(register);
       if (register >>> Byte.SIZE == 0 && (acceptsAnyByte || Integer.bitCount(register) == 1)) {
         return isSectorWritten(payload, filePosition, index)
             && hasValidRecords(payload, index, register);
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether one wrong byte explains the checksum of record, which includes its header.
+   * Other damage passes with a probability of 255 in 2^32 for each byte of record.
+   */
+  static boolean hasSingleByteErrorInRecord(ByteBuffer record) {
+    int bodyBytes = record.limit() - LogFormat.RECORD_HEADER_BYTES;
+    int register =
+        LogFormat.computeChecksum(record.slice(LogFormat.RECORD_HEADER_BYTES, bodyBytes))
+            ^ record.getInt(Integer.BYTES);
+    for (int count = 0; count < bodyBytes; count++) {
+      register = rewindRegister(register);
+      if (register >>> Byte.SIZE == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Runs a CRC register backward by one byte. */
+  private static int rewindRegister(int register) {
+    for (int bit = 0; bit < Byte.SIZE; bit++) {
+      register = register < 0 ? ((register ^ REFLECTED_CRC32C_POLYNOMIAL) << 1) | 1 : register << 1;
+    }
+    return register;
   }
 
   /** A torn frame's checksum can match one wrong byte by chance, but its records' then do not. */

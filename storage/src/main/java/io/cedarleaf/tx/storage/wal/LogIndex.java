@@ -41,6 +41,9 @@ final class LogIndex {
 
   private boolean hasGap;
 
+  /** Whether the replay has applied a damaged record, which may be an entry of any group. */
+  private boolean hasDamagedRecord;
+
   void applyRecord(LogRecord record, Segment segment, long position) {
     GroupLog log = getOrCreateLog(record.getGroup());
     switch (record.getChangeCase()) {
@@ -92,6 +95,7 @@ final class LogIndex {
 
   /** Adds an entry whose data is unreadable. Returns false if it does not fit its group's log. */
   boolean applyDamagedEntry(LogRecord record, Segment segment, long position) {
+    hasDamagedRecord = true;
     GroupLog log = groups.get(record.getGroup());
     Entry entry = record.hasEntry() ? record.getEntry() : record.getCopiedEntry();
     long index = entry.getIndex();
@@ -132,6 +136,11 @@ final class LogIndex {
     // They may be those of an abandoned rewrite, and the gap the start of the next.
     discardCopies();
     groups.values().forEach(log -> log.setIncomplete(true));
+  }
+
+  /** Notes that an entry of group may be missing at this point of the replay. */
+  void markMissingEntries(int group) {
+    getOrCreateLog(group).mayLackEntries = true;
   }
 
   /** Notes, after the replay, that the oldest segments are missing. */
@@ -218,7 +227,7 @@ final class LogIndex {
     if (!log.locations.isEmpty() && (!follows || log.mayLackEntries)) {
       Location last = log.locations.getLast();
       checkArgument(
-          hasGap || log.mayLackEntries || last.isDamaged(),
+          hasGap || hasDamagedRecord || log.mayLackEntries || last.isDamaged(),
           "index=%s does not follow lastIndex=%s in group=%s",
           index,
           last.index(),

@@ -31,6 +31,7 @@ final class LogRecovery {
   private final NewestSegmentMark mark;
   private final LogEndFile endFile;
   private final LogIndex index;
+  private final UnverifiedEntries unverifiedEntries;
   private final RecoveryReader reader;
   private final List<Segment> segments = new ArrayList<>();
   private final List<String> unusedNames = new ArrayList<>();
@@ -50,6 +51,7 @@ final class LogRecovery {
     this.files = files;
     this.endFile = endFile;
     this.index = index;
+    unverifiedEntries = new UnverifiedEntries(index);
     reader = new RecoveryReader(directory.getBlockBytes());
   }
 
@@ -88,6 +90,7 @@ final class LogRecovery {
       recordProblem(getStartedSequence(), "is missing");
       index.markGap();
     }
+    unverifiedEntries.markCandidateGroups();
     index.discardCopies();
     return List.copyOf(segments);
   }
@@ -302,6 +305,7 @@ final class LogRecovery {
       LogRecord record = LogFormat.decodeRecord(payload);
       foundDamage |= record == null;
       if (record != null) {
+        unverifiedEntries.checkNextRecord(record);
         index.applyRecord(record, segment, position);
       } else if (!replayDamagedRecord(segment, position, payload.position(offset))) {
         markGap(segment);
@@ -315,12 +319,22 @@ final class LogRecovery {
   private boolean replayDamagedRecord(Segment segment, long position, ByteBuffer payload)
       throws IOException {
     recordProblem(segment.sequence, "has a damaged record at position " + position);
+    int offset = payload.position();
+    boolean isCorrected = DamageLocator.correctPrefix(payload, LogFormat::decodeRecord);
     LogRecord record =
-        DamageLocator.correctPrefix(payload, LogFormat::decodeRecord)
-            ? LogFormat.decodeRecord(payload)
-            : DamageLocator.decodeEntryPrefix(payload);
-    if (record == null || record.hasEntry() || record.hasCopiedEntry()) {
-      return record != null && index.applyDamagedEntry(record, segment, position);
+        isCorrected ? LogFormat.decodeRecord(payload) : DamageLocator.decodeEntryPrefix(payload);
+    if (record == null) {
+      return false;
+    }
+    if (isCorrected
+        || DamageLocator.hasSingleByteErrorInRecord(
+            payload.slice(offset, payload.position() - offset))) {
+      unverifiedEntries.checkNextRecord(record);
+    } else if (!unverifiedEntries.addRecord(record)) {
+      return false;
+    }
+    if (record.hasEntry() || record.hasCopiedEntry()) {
+      return index.applyDamagedEntry(record, segment, position);
     }
     index.applyRecord(record, segment, position);
     return true;

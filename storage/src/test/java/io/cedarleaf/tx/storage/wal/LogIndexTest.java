@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,18 @@ class LogIndexTest {
     applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 1)));
     index.markGap();
     applyRecord(LogRecord.newBuilder().setIncomplete(false));
+    applyRecord(LogRecord.newBuilder().setEntry(createEntry(3, 1)));
+
+    assertThat(index.getLocations(0)).extracting(Location::index).containsExactly(3L);
+  }
+
+  /** The damaged record was entry 2 of group 0, and its checksum suggests one wrong byte. */
+  @Test
+  void discardsTheEntriesBeforeADamagedEntryThatNamesAnotherGroup() {
+    applyRecord(LogRecord.newBuilder().setGroup(1).setHardState(HardState.newBuilder().setTerm(1)));
+    applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 1)));
+    LogRecord damaged = LogRecord.newBuilder().setGroup(1).setEntry(createEntry(2, 1)).build();
+    assertThat(index.applyDamagedEntry(damaged, segment, LogFormat.SEGMENT_HEADER_BYTES)).isTrue();
     applyRecord(LogRecord.newBuilder().setEntry(createEntry(3, 1)));
 
     assertThat(index.getLocations(0)).extracting(Location::index).containsExactly(3L);

@@ -45,8 +45,10 @@ Such an intent now only makes the search inconclusive, so its replica is not era
 step stays the last copy if the committing entry is damaged. So a matching step of an aborted transaction also delays a repair, and the release of that log, until the key is overwritten or deleted.
 While a value is missing, each search also reads the replica's staged steps.
 
+**An intent in a checkpoint of release 0.1.0** was not searched, so the repair could erase it. The search now converts it (`Format1ValueSearchTest`, which failed before).
+
 **Still open.** A copy that is only an unresolved intent or a staged step is kept, but not recovered. The expected failures are
-`#salvagesAnIntentWhoseResolutionItsReplicaLacks` and `#salvagesAValueThatAReplicaHasOnlyAsAStagedStep`. By reading, an intent in a checkpoint of release 0.1.0 is not searched either.
+`#salvagesAnIntentWhoseResolutionItsReplicaLacks` and `#salvagesAValueThatAReplicaHasOnlyAsAStagedStep`.
 
 With the stored data of today, these two histories look the same: the copy was committed, or a later request under its ID committed another value with its length and checksum.
 A salvage that takes the copy in the first history therefore serves an uncommitted value in the second, as the second attempt did. These further proofs were examined by reasoning, and none was built:
@@ -54,7 +56,7 @@ A salvage that takes the copy in the first history therefore serves an uncommitt
 | Proof | Limit |
 |---|---|
 | The resolution in a peer's log | The peers release it 2 minutes after their flush, so it exists only if the value was damaged on both of them within that time. It names an attempt, which a staged step lacks |
-| The fingerprint in the final record | It is a digest of all steps, and nothing keeps the other steps after the commit. It proves only a transaction whose steps are all staged on this one replica |
+| The fingerprint in the final record | It is a digest of all steps, and nothing keeps the other steps after the commit. It proves only a transaction whose steps are all staged on this one replica, and whose home is that shard. A staged step has no timestamp either, so a reply would have to carry every matching step, or be paged by a new message |
 | A cryptographic hash in each blob's row | It proves both kinds of copy, but only of later writes. It needs a new store format, and a hash of every large value |
 
 So no complete fix exists for data in today's format. Each case also needs two damaged replicas and a third that never received the commit.

@@ -61,6 +61,8 @@ The cost is that such a move waits until that voter answers or its node is stopp
 
 **Open for old voters that are down.** A demoted old voter is still removed without a comparison, since a move off dead nodes must end.
 `finishesOnceTheSurplusVotersWithoutDigestsAreKilled` asserts that it ends, and has the wrong read as an expected failure.
+All running replicas are then copies of one, so nothing in them tells a wrong source from a right one. A rule that refuses the first case also stops every such move off dead nodes.
+Keeping the removed replica's files would not help either: it returns at an older log index, as in the next variant.
 
 **Still open.** After 12 hours, or once the log exceeds its size limit, the snapshot still replaces that replica. `MoveHealthTest#keepsLastCorrectRowOfReplicaThatNeedsSnapshot` is the expected failure.
 Digests at different log indexes cannot be compared. Rejected by reasoning: refusing the snapshot leaves every such shard with two replicas for good, although a wrong row is rare.

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.transaction.proto.Format1.Resolution;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the protobuf entries of format 1, and the state rows that go with them. A log keeps its
@@ -58,6 +59,16 @@ final class Format1Migration {
       }
     }
     return true;
+  }
+
+  /** Returns an entry that validates the intent in row, or null if it is no intent of format 1. */
+  static @Nullable DirectBuffer convertIntentRow(StateRow row) {
+    if (row.table() != INTENT_TABLE) {
+      return null;
+    }
+    var migration = new Format1Migration();
+    migration.writeValidation(Protos.parse(Format1.StoredIntent.parser(), row.value()).getIntent());
+    return migration.entry.takeEntry();
   }
 
   private void writeCommand(ByteString bytes) {

@@ -52,6 +52,11 @@ public final class StoredValues {
     } else if (row.table() == ShardState.STAGED_INTENT_TABLE) {
       search.addStagedTransaction(Protos.parse(TransactionId.parser(), row.key()));
     }
+    // A replica that starts damaged has not converted its rows.
+    DirectBuffer convertedEntry = Format1Migration.convertIntentRow(row);
+    if (convertedEntry != null) {
+      searchCommands(convertedEntry, search);
+    }
   }
 
   public void searchEntry(ByteString data, ValueSearch search) {
@@ -59,6 +64,10 @@ public final class StoredValues {
     if (entry.getByte(0) == Format1Migration.FIRST_ENTRY_BYTE) {
       entry = new Format1Migration().convertEntry(entry, 0, entry.capacity());
     }
+    searchCommands(entry, search);
+  }
+
+  private void searchCommands(DirectBuffer entry, ValueSearch search) {
     var header = new CommandHeaderDecoder();
     for (int offset = 1; offset < entry.capacity(); ) {
       CommandType type =

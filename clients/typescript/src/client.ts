@@ -11,6 +11,7 @@ import {
   RefusalError,
 } from "./errors.js";
 import { HotSlots } from "./hot-slots.js";
+import { fetchOverHttp1 } from "./http1-fetch.js";
 import { generateId } from "./ids.js";
 import { resolveCursor } from "./paged-read.js";
 import { ResumePoint } from "./resume-point.js";
@@ -43,7 +44,7 @@ export interface ClientOptions {
   runTimeoutMillis?: number;
   /** Further requests fail with OVERLOADED. Each uses a connection. Default: 1,000. */
   maxOutstandingRequests?: number;
-  /** Replaces the global fetch, for example to trust a certificate authority. */
+  /** Replaces the global fetch, for example to trust a certificate authority. It must use HTTP/1.1. */
   fetch?: typeof fetch;
 }
 
@@ -87,7 +88,7 @@ export class CedartxClient {
       timeoutMillis / 3,
     );
     this.#dispatcher = new Dispatcher(
-      origins.map((origin) => new Endpoint(origin, options.fetch ?? fetch, binding)),
+      origins.map((origin) => new Endpoint(origin, options.fetch ?? fetchOverHttp1, binding)),
       binding,
       {
         timeoutMillis,

@@ -1,0 +1,50 @@
+// The client under a global fetch that negotiates HTTP/2, as that of Node.js 26 does.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createClient, createKey, fetchText } from "./cluster.js";
+
+/** Makes HTTP/2 the default of the global fetch, which it is from undici 8 on. */
+async function enableHttp2ByDefault(context: TestContext): Promise<void> {
+  if (Number.parseInt(process.versions.undici ?? "0") >= 8) return;
+  await fetchText(0, "/livez"); // Creates the global dispatcher.
+  const { constructor: Agent } = Reflect.get(
+    globalThis,
+    Symbol.for("undici.globalDispatcher.1"),
+  ) as {
+    constructor: new (options: { allowH2: boolean }) => object;
+  };
+  const dispatcher = new Agent({ allowH2: true });
+  const originalFetch = fetch;
+  globalThis.fetch = (url, init) => originalFetch(url, { dispatcher, ...init } as RequestInit);
+  context.after(() => (globalThis.fetch = originalFetch));
+}
+
+test("reconnects after its connections are silently dropped", async (context) => {
+  await enableHttp2ByDefault(context);
+  const sockets: Socket[] = [];
+  const proxy = createServer((clientSocket) => {
+    const nodeSocket = connect(Number(process.env.CLUSTER_BASE_PORT), "127.0.0.1");
+    for (const socket of [clientSocket, nodeSocket])
+      sockets.push(socket.on("error", () => undefined));
+    clientSocket.pipe(nodeSocket).pipe(clientSocket);
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => {
+    proxy.close();
+    sockets.forEach((socket) => socket.destroy());
+  });
+  const client = createClient({
+    endpoints: [`127.0.0.1:${(proxy.address() as AddressInfo).port}`],
+    timeoutMillis: 30_000,
+  });
+  await client.read([createKey()]);
+
+  await sleep(100); // The connections return to the pool.
+  const droppedSocketCount = sockets.length;
+  sockets.forEach((socket) => socket.unpipe());
+  await client.read([createKey()]);
+  assert.ok(sockets.length > droppedSocketCount);
+});

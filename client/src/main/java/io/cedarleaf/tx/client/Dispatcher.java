@@ -295,7 +295,7 @@ final class Dispatcher implements Transport.Listener {
       return;
     }
     Node node = router.chooseFirstNode(call, nowNanos);
-    if (node != null && node.window.shouldShed(node.callCount)) {
+    if (node != null && node.getWindow(call).shouldShed(node.getWindow(call).callCount)) {
       completeCall(
           call,
           Responses.createRefusal(
@@ -455,7 +455,7 @@ final class Dispatcher implements Transport.Listener {
     }
     if (call.firstNode == null) {
       call.firstNode = node;
-      node.callCount++;
+      node.getWindow(call).callCount++;
     }
     call.abandonSend();
     node.hasCalls = true;
@@ -486,8 +486,8 @@ final class Dispatcher implements Transport.Listener {
     if (!unknown && !response.hasRefusal()) {
       router.recordServed(call, node, response.hasLeaderHint(), nowNanos);
       limiter.recordCompletion();
-      Node firstNode = requireNonNull(call.firstNode);
-      firstNode.window.recordServed(firstNode.callCount - 1);
+      OverloadWindow window = requireNonNull(call.firstNode).getWindow(call);
+      window.recordServed(window.callCount - 1);
       completeCall(call, response);
       return;
     }
@@ -508,8 +508,8 @@ final class Dispatcher implements Transport.Listener {
       // The node has capacity, and the same steps would only conflict again.
       retryable = call.hasUnknownOutcome();
     } else if (code == RefusalCode.OVERLOADED) {
-      Node firstNode = requireNonNull(call.firstNode);
-      firstNode.window.recordOverload(firstNode.callCount);
+      OverloadWindow window = requireNonNull(call.firstNode).getWindow(call);
+      window.recordOverload(window.callCount);
       // Without the budget, a node that refuses its backlog would receive it twice more.
       retryable =
           call.hasUnknownOutcome()
@@ -546,7 +546,7 @@ final class Dispatcher implements Transport.Listener {
   private void completeCall(Call call, Response response) {
     calls.remove(call.sequenceNumber);
     if (call.firstNode != null) {
-      call.firstNode.callCount--;
+      call.firstNode.getWindow(call).callCount--;
     }
     limiter.release(call.serializedRequest);
     call.future.complete(call.adjustResponse(response));

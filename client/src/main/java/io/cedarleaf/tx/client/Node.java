@@ -37,10 +37,10 @@ final class Node {
   /** Whether a call has been sent to the node since its last connection broke. */
   boolean hasCalls;
 
-  final OverloadWindow window = new OverloadWindow();
+  private final OverloadWindow window = new OverloadWindow();
 
-  /** The outstanding calls whose first send went to this node. */
-  int callCount;
+  /** A node at its staging limit refuses stagings, and still serves all other calls. */
+  private final OverloadWindow stagingWindow = new OverloadWindow();
 
   /** Set if a call has waited here while the node served none. It then forwards no new call. */
   boolean stalled;
@@ -81,5 +81,9 @@ final class Node {
   /** Returns whether the answer to a new call would queue behind a long download. */
   boolean isBlockedByDownload() {
     return downloadNanos - Route.STALL_NANOS >= downloadStartNanos;
+  }
+
+  OverloadWindow getWindow(Call call) {
+    return call.stagesSteps ? stagingWindow : window;
   }
 }

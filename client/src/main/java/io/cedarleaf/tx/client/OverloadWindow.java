@@ -14,6 +14,9 @@ final class OverloadWindow {
   /** The window ends when it exceeds the outstanding calls by this factor. */
   private static final int UNUSED_FACTOR = 8;
 
+  /** The outstanding calls that count against this window since their first send. */
+  int callCount;
+
   private double excessRefusalCount;
   private double window = Double.POSITIVE_INFINITY;
 

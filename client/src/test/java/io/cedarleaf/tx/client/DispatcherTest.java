@@ -690,6 +690,25 @@ class DispatcherTest {
   }
 
   @Test
+  void shedsOnlyStagingsAfterRefusalsOfStagings() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> request.hasStage() ? OVERLOADED : COMMITTED;
+    for (int index = 0; index < 100; index++) {
+      var unused = client.stage(ID, index, STEPS.get(0));
+    }
+    cluster.advanceMillis(1_000);
+
+    cluster.sends.clear();
+    cluster.handler = request -> request.hasStage() ? null : COMMITTED;
+    for (int index = 0; index < 100; index++) {
+      var unused = client.stage(ID, index, STEPS.get(0));
+    }
+    cluster.advanceMillis(10);
+    assertThat(cluster.sends).hasSize(16);
+    assertThat(countFailures(client, 1_000)).isZero();
+  }
+
+  @Test
   void boundsOutstandingRequestsAndBytes() {
     cluster.handler = request -> COMMITTED;
     var options = ClientOptions.create(List.of("seed:1"));

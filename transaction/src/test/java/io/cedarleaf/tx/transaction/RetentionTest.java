@@ -2,14 +2,18 @@ package io.cedarleaf.tx.transaction;
 
 import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.proto.RefusalCode.EXPIRED;
+import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +34,7 @@ class RetentionTest extends Scenario {
   void purgedIdIsNeitherAppliedNorReportedAsAborted() {
     startCommit(id, add(KEY, 1)).awaitCommit();
     assertDrained();
+    cluster.advanceMillis(61_000);
     setRetention(60);
     // The horizon stays when retention is turned off, and across a restart and a new leader.
     setRetention(0);
@@ -113,13 +118,59 @@ class RetentionTest extends Scenario {
   }
 
   @Test
+  void commitBelowHorizonIsKeptForTheRetentionPeriod() {
+    Step staged = stage(0, add(KEY, 1));
+    setRetention(60);
+    long timestamp = startCommit(id, staged).awaitCommit();
+    home.replaceLeader();
+
+    cluster.advanceMillis(55_000);
+    assertThat(startCommit(id, staged).awaitCommit()).isEqualTo(timestamp);
+    assertThat(startGetStatus().awaitCommit()).isEqualTo(timestamp);
+    cluster.advanceMillis(15_000);
+    startCommit(id, staged).awaitRefusal(EXPIRED);
+    assertThat(read(KEY).getCounter()).isOne();
+  }
+
+  @Test
+  void commitJustAboveHorizonIsKeptForTheRetentionPeriod() {
+    setRetention(60);
+    TransactionId oldId =
+        TransactionIds.generateId(
+            HOME_KEY.getPartition(), cluster.getEpochMicros() / 1_000 - 59_000, new Random(1));
+    long timestamp = startCommit(oldId, add(KEY, 1)).awaitCommit();
+
+    cluster.advanceMillis(55_000);
+    assertThat(startCommit(oldId, add(KEY, 1)).awaitCommit()).isEqualTo(timestamp);
+  }
+
+  @Test
+  void abortBelowHorizonIsKeptForTheRetentionPeriod() throws Throwable {
+    stage(0, add(KEY, 1));
+    setRetention(60);
+    Outcome outcome = startAbort().awaitOutcome(TransactionStatus.ABORTED);
+
+    cluster.advanceMillis(55_000);
+    KnownBug.expectFailure(
+        "L46",
+        "EXPIRED",
+        () ->
+            assertThat(startGetStatus().awaitOutcome(TransactionStatus.ABORTED))
+                .isEqualTo(outcome));
+  }
+
+  @Test
   void unresolvedRecordIsNotPurged() {
     Filter resolutions = holdResolutions(PARTICIPANT);
+    Filter settlements = network.hold(TestNetwork.isCall(SETTLE, HOME));
     long timestamp = startCommit(id, add(KEY, 1)).awaitCommit();
-    setRetention(86_400);
+    cluster.advanceMillis(301_000);
+    // The horizon next advances after 15 s, so only the retry of a kept record can purge it.
+    setRetention(300);
     assertThat(startGetStatus().awaitCommit()).isEqualTo(timestamp);
 
     resolutions.release();
+    settlements.release();
     cluster.advanceMillis(5_000);
     startGetStatus().awaitRefusal(EXPIRED);
     assertThat(read(KEY).getCounter()).isOne();

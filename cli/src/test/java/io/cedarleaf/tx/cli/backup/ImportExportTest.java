@@ -185,12 +185,9 @@ class ImportExportTest {
     String id = "00000000-0001-7000-8000-000000000000";
     runOn(cluster, "add", "expired", "--delta", "1", "--id", id).parseJson();
     runOn(cluster, "retention", "--set=59s").assertFailure("expected 60 to");
-    assertThat(
-            runOn(cluster, "retention", "--set=30d", "--yes")
-                .parseJson()
-                .get("retention_seconds")
-                .asLong())
-        .isEqualTo(30 * 86_400);
+    runOn(cluster, "retention", "--set=60s", "--yes").parseJson();
+    // The outcome is kept for the retention period after its commit.
+    Thread.sleep(60_000);
 
     Result resend;
     int attemptCount = 0;
@@ -201,6 +198,12 @@ class ImportExportTest {
     assertThat(resend.exitCode()).isEqualTo(4);
     assertThat(resend.output()).contains("\"error\":\"EXPIRED\"");
     assertThat(readValue("expired")).isEqualTo("1");
+    assertThat(
+            runOn(cluster, "retention", "--set=30d", "--yes")
+                .parseJson()
+                .get("retention_seconds")
+                .asLong())
+        .isEqualTo(30 * 86_400);
 
     try (var client = CedartxClient.connect(cluster.createClientOptions());
         var http = HttpClient.newHttpClient()) {

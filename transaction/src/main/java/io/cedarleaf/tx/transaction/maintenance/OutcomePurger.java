@@ -38,6 +38,12 @@ public final class OutcomePurger {
   /** The horizon of the latest pass. Each pass starts at the lowest ID, to retry what was kept. */
   private long passHorizonMillis;
 
+  /**
+   * The latest pass keeps commits after this epoch time, even of IDs below its horizon, so that a
+   * client that lost the reply has the whole retention period to resend.
+   */
+  private long passCommitLimitMicros;
+
   /** Whether the latest pass met a record that stays until its participants report a watermark. */
   private boolean hasKeptRecord;
 
@@ -65,6 +71,10 @@ public final class OutcomePurger {
     if (cursor == null && (hasKeptRecord || passHorizonMillis < state.getOutcomeHorizonMillis())) {
       hasKeptRecord = false;
       passHorizonMillis = state.getOutcomeHorizonMillis();
+      // Commit timestamps follow the ticks, which can be far ahead of the wall clock.
+      passCommitLimitMicros =
+          Timestamps.toEpochMicros(leadership.ticks.getNewestTick())
+              - SECONDS.toMicros(state.getRetentionSeconds());
       cursor = ByteString.EMPTY;
     }
     if (cursor != null) {
@@ -92,13 +102,20 @@ public final class OutcomePurger {
     }
   }
 
+  private boolean isRecentCommit(StoredOutcome outcome) {
+    return outcome.getCommitTimestamp() != 0
+        && Timestamps.toEpochMicros(outcome.getCommitTimestamp()) > passCommitLimitMicros;
+  }
+
   private void purgePage(BackupPage page) {
     var purge = Purge.newBuilder();
     cursor = page.getCursor().isEmpty() ? null : page.getCursor();
     for (StoredOutcome outcome : page.getOutcomesList()) {
       if (TransactionIds.isCreatedBefore(
           outcome.getId().getHigh(), outcome.getId().getLow(), passHorizonMillis)) {
-        purge.addIds(outcome.getId());
+        if (!isRecentCommit(outcome)) {
+          purge.addIds(outcome.getId());
+        }
       } else if (outcome.getId().getHigh() >>> 16 >= passHorizonMillis) {
         // IDs are ordered by the 48 bits that hold a creation time.
         cursor = null;

@@ -6,7 +6,7 @@
 
 **Cause.** `Runtime.halt` calls `exit`, whose handler joins RocksDB's threads. One of them was reporting its own error to `CompactionFailureListener`, and waited for a lock of the stopped JVM.
 
-**Fix.** After a fatal error, the node calls `_exit`, which runs no handler. So does a stop by signal, which leaves the databases open during the start; that case has no test. The other exits close them first.
+**Fix.** After a fatal error, the node calls `_exit`, which runs no handler. So does a stop by signal, which leaves the databases open during the start. The other exits close them first.
 
 **Test.** `ProcessExitTest`, with the patch `halt-exit-handlers`.
 
@@ -34,4 +34,4 @@
 
 **Fix.** The hook calls `_exit` too. A node's one remaining `System.exit` follows the closing of its databases, also after a failed start.
 
-**Test.** `ProcessExitTest` covers `_exit`, but no test covers the hook's use of it.
+**Test.** `BlockedSyncShutdownTest#exitsWithZeroOnSigtermAlthoughAnExitHandlerBlocks` sends SIGTERM to a ready node, with the patch `halt-sigterm-exit-handlers`.

@@ -19,6 +19,21 @@ and `#retiresNoVoterBesideAnotherBlockedDisk` have the patches `raft-blocked-dis
 
 **Cost.** A blocked disk now has the stalls of a dead node ([H17](H17-stalls-for-safety.md)): if another voter dies before the demoted one is readmitted, the group waits.
 
-**Open.** That correction restored an older stall, which another tester, a model, showed in 2 of 2 runs. A voter that is silent for 25 s beside a blocked disk is retired by an entry that needs that disk,
-so its return does not help. To try: keep the exception for silent voters, but only beside a disk that has made no progress (`LoopDisk.isBlocked`).
-The expected failure is `DemotionTest#commitsWithAVoterThatReturnsBesideABlockedDisk`.
+## A silent voter beside a blocked disk
+
+That correction restored an older stall, which another tester, a model, showed in 2 of 2 runs. A voter that was silent for 25 s beside a blocked disk was retired by an entry that needed that disk,
+so its return did not help.
+
+**Fix.** If the other voters need a disk with a reported wait, the leader first appends an empty entry, and demotes only when that commits. A slow disk commits it.
+Beside a blocked disk, the silent voter's return does.
+
+**Tests.** `DemotionTest#commitsWithAVoterThatReturnsBesideABlockedDisk` failed before, and has the patch `raft-blocked-disk-empty-entry`. `#delaysEachDemotionUntilABlockedDiskResumes` covers a repeated absence.
+
+**Cost.** Beside a slow disk, a demotion takes one more sync.
+
+**Open.** The stall remains if the disk blocks so shortly before the demotion that it is not reported yet: by the timers, within 1.5 s, or 6.5 s in an idle loop.
+The expected failure is `DemotionTest#commitsWithAVoterThatReturnsBesideAnUnreportedBlockedDisk`.
+
+**Withdrawn attempt.** An empty entry before every demotion shortens that window to one sync. Its timing made `LastCopyTest#salvagesAValueThatADamagedReplicaHasOnlyInItsLog` meet an older, open bug:
+both damaged replicas discard the value after `--accept-data-loss`, but stay damaged. That occurred with 3 of 30 simulation seeds, and with 2 (17 and 19) without the empty entry.
+The suspected cause is that `ReplicaSet.restartDamagedReplica` does nothing if the group has a leader at that moment.

@@ -1,4 +1,4 @@
-# H87: SIGTERM does not end a node whose syncs block (open)
+# H87: SIGTERM does not end a node whose syncs block
 
 **Found by** an independent tester of the fix of [W55](W55-status-misses-blocked-disks.md), a model, on real processes. The code before that fix has the same bug.
 
@@ -7,11 +7,11 @@ It exited with 0 when the syncs resumed, and at once on a healthy disk.
 
 **Cause.** `Node.close` has a timeout for the handover, but none for `resources.close()`. There, `BackgroundTasks.close` waits for every running task of the log or the store.
 
-**Why it is open.** No fix was attempted, because no time remained for an independent test of one.
+**Fix.** `ShutdownDeadline` ends the process 8 s after SIGTERM, with code 0 and a warning. That is equivalent to SIGKILL, which loses no acknowledged commit. The stop of a decommissioned node has the same deadline, with code 81.
+The tester's script then saw an exit after 8.3 s.
 
-**Fix to try.** Give `NodeStartCommand.stopNode` a deadline, after which another thread calls `ProcessExit.exitImmediately`. That is equivalent to SIGKILL, which loses no acknowledged commit.
-A timeout in `BackgroundTasks.close` is unsafe: the store would free native memory that a running task still uses. A thread in uninterruptible kernel I/O delays any exit, with or without a fix.
+**Rejected.** A timeout in `BackgroundTasks.close`: the store would free native memory that a running task still uses.
 
-**Workaround.** Send SIGKILL.
+**Tests.** `BlockedSyncShutdownTest#exitsIfALogTaskBlocks` failed before, and has the patch `halt-sigterm-deadline`. `#failsReadinessAndExitsWithZeroOnSigtermIfSyncsBlock` sends the signal. The deadline after a decommission has no test.
 
-**Test.** `BlockedSyncShutdownTest#exitsIfALogTaskBlocks`, an expected failure. It blocks a background task of the log in a child process, calls the body of the shutdown hook, and waits 10 s for the exit.
+**Cost and limits.** A healthy stop that takes over 8 s is cut short too. A thread in uninterruptible kernel I/O delays any exit, also after SIGKILL.

@@ -1,4 +1,4 @@
-# W55: `status` found no problem while blocked disks failed every request (partly open)
+# W55: `status` found no problem while blocked disks failed every request
 
 **Found by** an independent tester of request histories, a model.
 
@@ -18,9 +18,7 @@ With two blocked disks, it named neither, and advised checking the network.
 
 **Tests.** `BlockedDiskReportTest` and `BlockedDiskStatusTest`, with the patches `operator-blocked-disk-*`, and "the status page is green only while the cluster serves" in `tests/status-page.test.ts`.
 
-**Cost and limits.** The report changes no decision of a node. A disk is not probed, so a loop without any I/O reports nothing. The metric of a leader whose followers alone are blocked stays 1.
-
-## Open: blocked range loads are not reported
+## Range loads, idle loops and blocked followers
 
 **Found by** an independent tester of this fix, a model, on real processes. The code before the fix has the same bug.
 
@@ -28,11 +26,17 @@ With two blocked disks, it named neither, and advised checking the network.
 With one blocked leader, 24 of 24 scans of its shard got 503, and it kept its leaderships for 30 s. In two runs of each case, `status` printed "No problems found" and exited with 0,
 `/readyz` answered 200, and `safe-to-stop` exited with 0. With point reads instead of scans, `status` named the disks.
 
-**Cause.** `AsyncStore.pollLoadProgress` counts `loadPoint`, but not `loadRange`. It is the only input about reads for both `disk_blocked` and the leadership handover.
+**Cause.** `AsyncStore.pollLoadProgress` counts only point loads, and any finished one hides a blocked one. Also, a loop without I/O reported nothing, and the metric of a leader ignored its followers' disks.
 
-**Why it is open.** No fix was attempted, because no time remained for an independent test of one.
+**Fix.**
 
-**Fix to try.** Track the progress of running range loads separately, so that cached point loads do not hide them. Count cursor steps and blob reads, not only completed loads:
-a long range load on a healthy disk must cause neither a report nor a handover.
+- Each running load task has a `LoadProgress`, which every read of a range load resets. A range load's wait for the writer counts too.
+- After 1 s without a log sync, `IdleDiskProbe` sets the modification time of the loop's directory, and syncs it.
+- Both waits count only from 5 s on. They then cause a report and a handover, like a blocked sync.
+- A leader lists the voters with a disk delay of 5 s and no progress in `blocked_disk_ids`. The metric is 0 if every majority needs one of them.
 
-**Test.** `LoadProgressTest#reportsNoProgressDuringABlockedRangeLoad`, an expected failure. It does not cover the two limits above.
+With the tester's script and one blocked leader, 2 scans got 503 before the handover, and `status` named the disk.
+
+**Tests.** `LoadProgressTest`, `BlockedDiskReportTest#reportsTheBlockedDisksOfIdleFollowersAlsoOnTheLeader` and `ServingMetricTest`, with the patches `operator-blocked-disk-*`.
+
+**Cost.** An idle loop syncs once a second. A single cursor step of 5 s counts as a blocked disk.

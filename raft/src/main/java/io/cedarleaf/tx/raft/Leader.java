@@ -34,7 +34,8 @@ final class Leader {
     this.state = state;
     log = state.log;
     peers = new ReplicatorSet(state);
-    planner = new MembershipPlanner(state, peers);
+    planner =
+        new MembershipPlanner(state, peers, () -> appendEntry(EntryKind.EMPTY, new UnsafeBuffer()));
     quorumMatchIndex = peers.createQuorumQuery(log::getDurableIndex, Replicator::getMatchIndex);
     quorumRound = peers.createQuorumQuery(() -> requestedRound, Replicator::getAcknowledgedRound);
     quorumRank = peers.createQuorumQuery(() -> Long.MAX_VALUE, Replicator::getRank);
@@ -256,7 +257,10 @@ final class Leader {
       commitAnnouncementDue = false;
       peers.getReplicators().forEach(Replicator::requestHeartbeat);
     }
-    membershipChanging = appendMembership(planner.planOwnChange()) || planner.hasUnnamedVoter();
+    membershipChanging =
+        appendMembership(planner.planOwnChange())
+            || planner.hasUnnamedVoter()
+            || planner.isQuorumCheckPending();
   }
 
   /** Returns false, and appends nothing, if membership is null. */

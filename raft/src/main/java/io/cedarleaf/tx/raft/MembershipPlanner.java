@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +23,15 @@ final class MembershipPlanner {
   private final ReplicaState state;
   private final RaftLog log;
   private final ReplicatorSet peers;
+  private final LongSupplier emptyEntryAppender;
+  // The empty entry whose commit must precede a demotion, or 0.
+  private long quorumCheckIndex;
   // The second entry of a requested removal.
   private @Nullable Membership pendingRemoval;
 
-  MembershipPlanner(ReplicaState state, ReplicatorSet peers) {
+  /** emptyEntryAppender appends an empty entry to the log, and returns its index. */
+  MembershipPlanner(ReplicaState state, ReplicatorSet peers, LongSupplier emptyEntryAppender) {
+    this.emptyEntryAppender = emptyEntryAppender;
     this.state = state;
     this.peers = peers;
     log = state.log;
@@ -107,7 +113,16 @@ final class MembershipPlanner {
               current.getDemotedIdsList(),
               id -> planRequestedChange(Memberships.restoreVoter(current, id)));
     }
+    // The commit of a membership entry renews the check for the next call.
+    if (next == null && log.getCommitIndex() >= quorumCheckIndex) {
+      quorumCheckIndex = 0;
+    }
     return next;
+  }
+
+  /** Returns whether planOwnChange must be called again as soon as the commit index advances. */
+  boolean isQuorumCheckPending() {
+    return quorumCheckIndex > 0;
   }
 
   /** Returns whether a running voter is not named, so that any response may enable a change. */
@@ -134,14 +149,32 @@ final class MembershipPlanner {
 
   private @Nullable Membership planSlotChange(int voterId) {
     if (!isVacant(voterId)) {
-      return !isNamed(voterId) || isDemotionDue(voterId) ? retireProcess(voterId) : null;
+      return !isNamed(voterId) || (isDemotionDue(voterId) && checkQuorum(voterId))
+          ? retireProcess(voterId)
+          : null;
     }
     if (canAdmit(voterId)) {
       return admitProcess(log.getMembership(), voterId);
     }
-    return isDemotionDue(voterId)
+    boolean lowersQuorum = state.getVoterIds().size() % 2 == 0;
+    return isDemotionDue(voterId) && (lowersQuorum || checkQuorum(voterId))
         ? keepNonces(Memberships.demoteVoter(log.getMembership(), voterId))
         : null;
+  }
+
+  /**
+   * Returns whether the voters other than voterId can commit. If they need a disk with a reported
+   * wait, only the commit of an empty entry, which this appends, shows that. If that entry waits
+   * for a blocked disk, the absent voter's return commits it, unlike a demotion.
+   */
+  private boolean checkQuorum(int voterId) {
+    if (canCommitWithout(voterId)) {
+      return true;
+    }
+    if (quorumCheckIndex == 0) {
+      quorumCheckIndex = emptyEntryAppender.getAsLong();
+    }
+    return log.getCommitIndex() >= quorumCheckIndex;
   }
 
   private Membership retireProcess(int voterId) {

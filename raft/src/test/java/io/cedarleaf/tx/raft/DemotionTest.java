@@ -89,10 +89,47 @@ final class DemotionTest {
     cluster.runTicks(200);
 
     long lastIndex = nodeA.replica.getLastIndex();
+    assertThat(nodeA.replica.getCommitIndex()).as("commitIndex").isEqualTo(lastIndex);
+  }
+
+  @Test
+  void commitsWithAVoterThatReturnsBesideAnUnreportedBlockedDisk() {
+    cluster.blockedMessages = message -> involvesNode(message, nodeC.id);
+    cluster.runTicks(DEMOTION_TICKS - 100);
+    nodeB.diskStalled = true;
+    cluster.runTicks(100);
+    nodeA.replica.reportDiskBlocked(nodeB.id, /* isBlocked= */ true);
+
+    cluster.healNetwork();
+    cluster.runTicks(200);
+
+    long lastIndex = nodeA.replica.getLastIndex();
     KnownBug.expectFailure(
         "H79",
         "commitIndex",
         () -> assertThat(nodeA.replica.getCommitIndex()).as("commitIndex").isEqualTo(lastIndex));
+  }
+
+  @Test
+  void delaysEachDemotionUntilABlockedDiskResumes() {
+    Membership expected = nodeA.replica.getMembership();
+    nodeB.diskStalled = true;
+    nodeA.replica.reportDiskBlocked(nodeA.id, /* isBlocked= */ true);
+    for (int absenceIndex = 0; absenceIndex < 2; absenceIndex++) {
+      cluster.healNetwork();
+      cluster.runTicks(200);
+      assertThat(nodeA.replica.getCommitIndex()).isEqualTo(nodeA.replica.getLastIndex());
+
+      long previousIndex = nodeA.replica.getLastIndex();
+      cluster.blockedMessages = message -> involvesNode(message, nodeC.id);
+      cluster.runTicks(2 * DEMOTION_TICKS);
+      assertThat(nodeA.replica.getMembership()).isEqualTo(expected);
+      assertThat(nodeA.replica.getLastIndex()).isEqualTo(previousIndex + 1);
+    }
+
+    nodeB.diskStalled = false;
+    cluster.runTicks(20);
+    assertThat(nodeA.replica.getMembership().getDemotedIdsList()).containsExactly(nodeC.id);
   }
 
   /**

@@ -34,7 +34,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -54,11 +57,14 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one NodeLoop on a Netty event loop, with the real clock, sockets and disk. */
 final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServer.FrameReceiver {
   private static final int MAX_QUEUED_SIBLING_FRAME_COUNT = 16_384;
   private static final int MAX_QUEUED_SIBLING_BYTES = 128 << 20;
+  private static final Logger logger = LoggerFactory.getLogger(LoopThread.class);
 
   private final LoopIdentity identity;
   private final LoopOptions options;
@@ -83,6 +89,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final LongAdder receivedByteCount = new LongAdder();
   private volatile @Nullable NodeLoop loop;
   private @Nullable WarmUpCluster inProcessNetwork;
+  private @Nullable Path loopDirectory;
   private volatile int publishedRequestCount;
   private volatile long publishedStoredBytes;
   private volatile boolean stopped;
@@ -120,6 +127,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
 
   /** Recovers the log and the store in directory, and starts the loop. Call close on a failure. */
   CompletableFuture<Void> start(Path directory, Path markDirectory, RocksResources resources) {
+    loopDirectory = directory;
     var result = new CompletableFuture<Void>();
     eventLoop.execute(
         () -> {
@@ -335,6 +343,22 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
           } catch (RuntimeException | Error e) {
             reportFatalError(e);
           }
+        });
+  }
+
+  @Override
+  public void probeDisk(Runnable callback) {
+    Path directory = requireNonNull(loopDirectory);
+    executeInBackground(
+        () -> {
+          try (FileChannel channel = FileChannel.open(directory)) {
+            // The sync of an unchanged inode need not reach the device.
+            Files.setLastModifiedTime(directory, FileTime.from(Instant.now()));
+            channel.force(true);
+          } catch (IOException e) {
+            logger.debug("The disk probe of {} failed", directory, e);
+          }
+          execute(callback);
         });
   }
 

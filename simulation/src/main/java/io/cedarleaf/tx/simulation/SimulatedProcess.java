@@ -8,6 +8,7 @@ import io.cedarleaf.tx.server.transport.FrameCopy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -240,6 +241,16 @@ final class SimulatedProcess {
     @Override
     public void schedule(long delayNanos, Runnable task) {
       events.schedule(delayNanos, () -> runTask(() -> cpu.submitTask(task)));
+    }
+
+    /** Draws no random number, and schedules no event unless the disk is stalled. */
+    @Override
+    public void probeDisk(Runnable callback) {
+      if (node.isDiskStalled()) {
+        schedule(Duration.ofMillis(10).toNanos(), () -> probeDisk(callback));
+      } else {
+        callback.run();
+      }
     }
 
     @Override

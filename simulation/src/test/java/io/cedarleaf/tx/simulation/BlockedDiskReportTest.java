@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BlockedDiskReportTest extends ScriptedTest {
@@ -21,5 +22,32 @@ class BlockedDiskReportTest extends ScriptedTest {
     cluster.getNodes().forEach(node -> node.setDiskStalled(false));
     cluster.runFor(SECOND);
     assertThat(cluster.getReplicaStatuses(0)).noneMatch(ReplicaStatus::getDiskBlocked);
+  }
+
+  @Test
+  void reportsTheBlockedDisksOfIdleFollowersAlsoOnTheLeader() {
+    startCluster(3, 1);
+    cluster.runFor(SECOND.multipliedBy(20));
+
+    List<SimulatedNode> followers = cluster.getNodes().subList(1, 3);
+    followers.forEach(node -> node.setDiskStalled(true));
+    cluster.runFor(SECOND.multipliedBy(4));
+    assertThat(cluster.getReplicaStatuses(0)).noneMatch(ReplicaStatus::getDiskBlocked);
+    assertThat(getLeaderStatus().getBlockedDiskIdsList()).isEmpty();
+    cluster.runFor(SECOND.multipliedBy(3));
+    assertThat(cluster.getReplicaStatuses(0)).filteredOn(ReplicaStatus::getDiskBlocked).hasSize(2);
+    assertThat(getLeaderStatus().getBlockedDiskIdsList()).containsExactlyInAnyOrder(1, 2);
+
+    followers.forEach(node -> node.setDiskStalled(false));
+    cluster.runFor(SECOND.multipliedBy(2));
+    assertThat(cluster.getReplicaStatuses(0)).noneMatch(ReplicaStatus::getDiskBlocked);
+    assertThat(getLeaderStatus().getBlockedDiskIdsList()).isEmpty();
+  }
+
+  private ReplicaStatus getLeaderStatus() {
+    return cluster.getReplicaStatuses(0).stream()
+        .filter(ReplicaStatus::getServing)
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -18,9 +18,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Moves the writes and loads of one loop to background threads, in batches.
@@ -44,10 +48,18 @@ final class AsyncStore {
     T run(View view) throws IOException;
   }
 
-  /** If query finds damage, damageCallback runs in place of callback. */
-  private record Load<T>(Query<T> query, Consumer<T> callback, Runnable damageCallback) {
-    Runnable run(View view) throws IOException {
-      T result = query.run(view);
+  /**
+   * If query finds damage, damageCallback runs in place of callback. viewSelector maps the task's
+   * prefix view to the view that query reads.
+   */
+  private record Load<T>(
+      BiFunction<LoadProgress, View, View> viewSelector,
+      Query<T> query,
+      Consumer<T> callback,
+      Runnable damageCallback) {
+    Runnable run(View view, LoadProgress progress) throws IOException {
+      progress.recordProgress();
+      T result = query.run(viewSelector.apply(progress, view));
       return () -> callback.accept(result);
     }
   }
@@ -57,6 +69,7 @@ final class AsyncStore {
     final List<Load<?>> pointLoads = new ArrayList<>();
     final List<Load<?>> rangeLoads = new ArrayList<>();
     final List<Consumer<KeyValueStore>> barriers = new ArrayList<>();
+    long headTicks;
 
     Batch(WriteBatch writes) {
       this.writes = writes;
@@ -78,6 +91,7 @@ final class AsyncStore {
   private final GarbageLocations garbageLocations;
   private final AtomicLong submittedBytes = new AtomicLong();
   private final WriteBatchPool writeBatches = new WriteBatchPool();
+  private final Set<LoadProgress> runningLoads = ConcurrentHashMap.newKeySet();
 
   /** The head is being written. Guarded by itself. */
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
@@ -132,6 +146,7 @@ final class AsyncStore {
     pendingPointLoadCount++;
     openBatch.pointLoads.add(
         new Load<>(
+            (_, view) -> view,
             query,
             result -> {
               finishPointLoad();
@@ -143,7 +158,15 @@ final class AsyncStore {
 
   /** Runs a query that may read many rows, on workers that point loads do not depend on. */
   <T> void loadRange(Query<T> query, Consumer<T> callback) {
-    openBatch.rangeLoads.add(new Load<>(query, callback, () -> {}));
+    openBatch.rangeLoads.add(new Load<>(LoadProgress::trackReads, query, callback, () -> {}));
+    requestSubmit();
+  }
+
+  /** Like loadRange, but query reads snapshot, which an earlier barrier has opened. */
+  <T> void loadSnapshot(Supplier<View> snapshot, Query<T> query, Consumer<T> callback) {
+    openBatch.rangeLoads.add(
+        new Load<>(
+            (progress, _) -> progress.trackReads(snapshot.get()), query, callback, () -> {}));
     requestSubmit();
   }
 
@@ -170,9 +193,10 @@ final class AsyncStore {
   <T> void loadOrdered(byte[] endKey, Query<T> query, Consumer<T> callback) {
     var snapshot = new AtomicReference<View>();
     openBatch.barriers.add(_ -> snapshot.set(store.openSnapshot(endKey)));
-    loadRange(
-        _ -> {
-          try (View view = requireNonNull(snapshot.get())) {
+    loadSnapshot(
+        () -> requireNonNull(snapshot.get()),
+        view -> {
+          try (view) {
             return query.run(view);
           }
         },
@@ -245,6 +269,23 @@ final class AsyncStore {
     boolean progressed = pointLoadFinished || pendingPointLoadCount == 0;
     pointLoadFinished = false;
     return progressed;
+  }
+
+  /**
+   * Returns the longest time for which one load has made no progress, even if others finish. That
+   * includes a range load's wait for one batch of writes. Must be called once per tick.
+   */
+  long pollStalledLoadTicks() {
+    long stalledTicks = 0;
+    synchronized (submittedBatches) {
+      if (submittedBatches.stream().anyMatch(batch -> !batch.rangeLoads.isEmpty())) {
+        stalledTicks = submittedBatches.element().headTicks++;
+      }
+    }
+    for (LoadProgress progress : runningLoads) {
+      stalledTicks = Math.max(stalledTicks, progress.pollStalledTicks());
+    }
+    return stalledTicks;
   }
 
   void close() {
@@ -320,15 +361,19 @@ final class AsyncStore {
 
   private void runLoads(List<Load<?>> loads) throws IOException {
     var completions = new ArrayList<Runnable>(loads.size());
+    var progress = new LoadProgress();
+    runningLoads.add(progress);
     try (View view = store.openPrefixView()) {
       for (Load<?> load : loads) {
         try {
-          completions.add(load.run(view));
+          completions.add(load.run(view, progress));
         } catch (DamageException damage) {
           store.reportDamage(damage);
           completions.add(load.damageCallback());
         }
       }
+    } finally {
+      runningLoads.remove(progress);
     }
     environment.execute(() -> completions.forEach(Runnable::run));
   }

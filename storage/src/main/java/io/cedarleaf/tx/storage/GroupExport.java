@@ -46,8 +46,9 @@ final class GroupExport implements ReplicaStore.Export {
   public void readChunk(int maxBytes, Consumer<ByteString> callback) {
     checkState(!reading && !closed, "export has reading=%s and closed=%s", reading, closed);
     reading = true;
-    store.loadRange(
-        _ -> readRowsOrRelease(maxBytes),
+    store.loadSnapshot(
+        () -> requireNonNull(snapshot),
+        view -> readRowsOrRelease(view, maxBytes),
         chunk -> {
           reading = false;
           if (closed) {
@@ -96,9 +97,9 @@ final class GroupExport implements ReplicaStore.Export {
   }
 
   /** After damage no callback runs, so nothing else would release the snapshot. */
-  private ByteString readRowsOrRelease(int maxBytes) {
+  private ByteString readRowsOrRelease(View view, int maxBytes) {
     try {
-      return readRows(maxBytes);
+      return readRows(view, maxBytes);
     } catch (DamageException damage) {
       requireNonNull(snapshot).close();
       throw damage;
@@ -116,13 +117,13 @@ final class GroupExport implements ReplicaStore.Export {
     }
   }
 
-  private ByteString readRows(int maxBytes) {
+  private ByteString readRows(View view, int maxBytes) {
     var chunk = createChunk();
     byte[] checkpointKey = keys.createCheckpointKey();
     long sizeBytes = 0;
     while (sizeBytes <= maxBytes && !remainingTables.isEmpty()) {
       Table table = remainingTables.element();
-      Cursor cursor = requireNonNull(snapshot).getCursor(table);
+      Cursor cursor = view.getCursor(table);
       byte[] key = tableStarted ? cursor.next() : cursor.seek(keys.createStart());
       tableStarted = key != null;
       if (key == null) {

@@ -160,6 +160,11 @@ public final class LoopStore implements AutoCloseable {
     return store.pollLoadProgress();
   }
 
+  /** Returns the longest time for which one load has made no progress. Call it once per tick. */
+  public long pollStalledLoadTicks() {
+    return store.pollStalledLoadTicks();
+  }
+
   /** Waits for running background tasks and closes the key-value store. Does not flush. */
   @Override
   public void close() {

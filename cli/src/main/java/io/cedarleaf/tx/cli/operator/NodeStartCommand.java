@@ -59,7 +59,9 @@ final class NodeStartCommand implements Callable<Integer> {
         // The hook would replace any other exit code with 0.
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
       }
-      node.close();
+      try (var _ = new ShutdownDeadline(DECOMMISSIONED_EXIT_CODE)) {
+        node.close();
+      }
     } catch (DecommissionedException e) {
       // The stored map already says so.
     } catch (SupersededException e) {
@@ -82,7 +84,7 @@ final class NodeStartCommand implements Callable<Integer> {
 
   /** node is null during the start, which may end at any point, as it does in a crash. */
   private static void stopNode(@Nullable Node node) {
-    try {
+    try (var _ = new ShutdownDeadline(0)) {
       if (node != null) {
         node.close();
       }

@@ -1,16 +1,20 @@
 package io.cedarleaf.tx.cli.operator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.server.Node;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.storage.BackgroundTasks;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,12 +27,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** Runs the body of the SIGTERM shutdown hook on a real node in a child process. */
+/** Stops a real node in a child process, by SIGTERM or by the body of its shutdown hook. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BlockedSyncShutdownTest {
   private static final String SHUTDOWN_MESSAGE = "calling stopNode";
+  private static final String TRIGGER_FILE = "block-syncs";
 
   private final List<Process> processes = new ArrayList<>();
+  private int clientPort;
 
   @AfterEach
   void killProcesses() throws InterruptedException {
@@ -44,35 +50,93 @@ class BlockedSyncShutdownTest {
 
   @Test
   void exitsIfALogTaskBlocks(@TempDir Path volume) throws Exception {
-    boolean hasExited = startShutdown(volume, /* blocksLogTask= */ true).waitFor(10, SECONDS);
+    Process process = startShutdown(volume, /* blocksLogTask= */ true);
 
-    KnownBug.expectFailure(
-        "H87", "hasExited", () -> assertThat(hasExited).as("hasExited").isTrue());
+    assertThat(process.waitFor(10, SECONDS)).as("hasExited").isTrue();
+    assertThat(process.exitValue()).isZero();
   }
 
-  /** Starts a NodeProcess, and returns when its shutdown begins. */
-  private Process startShutdown(Path volume, boolean blocksLogTask) throws IOException {
+  @Test
+  void exitsWithZeroOnSigtermAlthoughAnExitHandlerBlocks(@TempDir Path volume) throws Exception {
+    assertSigtermExit(startPreloadedNode(volume));
+  }
+
+  @Test
+  void failsReadinessAndExitsWithZeroOnSigtermIfSyncsBlock(@TempDir Path volume) throws Exception {
+    Process process = startPreloadedNode(volume);
+
+    Files.createFile(volume.resolve(TRIGGER_FILE));
+    waitForReadinessCode(process, 503);
+
+    assertSigtermExit(process);
+  }
+
+  private static void assertSigtermExit(Process process) throws InterruptedException {
+    process.toHandle().destroy();
+    assertThat(process.waitFor(20, SECONDS)).as("hasExited").isTrue();
+    assertThat(process.exitValue()).isZero();
+  }
+
+  /** Runs `node start` with blocked_syncs.c, and returns when the node is ready. */
+  private Process startPreloadedNode(Path volume) throws Exception {
+    String source = Path.of(getClass().getResource("/blocked_syncs.c").toURI()).toString();
+    String library = volume.resolve("blocked_syncs.so").toString();
+    var compiler = new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library, source);
+    assertThat(compiler.start().waitFor()).as("exit code of cc").isZero();
+    ProcessBuilder builder =
+        createNodeBuilder(volume, Main.class.getName(), "node", "start", "--warm-up=0s");
+    builder.environment().put("LD_PRELOAD", library);
+    builder.environment().put("BLOCKED_SYNCS_TRIGGER", volume.resolve(TRIGGER_FILE).toString());
+    Process process = builder.redirectOutput(volume.resolve("node.log").toFile()).start();
+    processes.add(process);
+    waitForReadinessCode(process, 200);
+    return process;
+  }
+
+  private void waitForReadinessCode(Process process, int expectedCode) throws InterruptedException {
+    while (getReadinessCode() != expectedCode) {
+      assertThat(process.waitFor(100, MILLISECONDS)).as("hasExited").isFalse();
+    }
+  }
+
+  /** Returns 0 if the node does not respond. */
+  private int getReadinessCode() {
+    try {
+      var uri = URI.create("http://127.0.0.1:" + clientPort + "/readyz");
+      return ((HttpURLConnection) uri.toURL().openConnection()).getResponseCode();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private ProcessBuilder createNodeBuilder(Path volume, String... launchArguments)
+      throws IOException {
     Path dataDirectory = volume.resolve("data");
     DataDirectory.requestFounding(dataDirectory);
-    int clientPort = Ports.findFreeRange(2);
+    clientPort = Ports.findFreeRange(2);
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("--"))
         .forEach(command::add);
+    command.addAll(List.of("-Xmx1g", "--class-path=" + System.getProperty("java.class.path")));
+    command.addAll(List.of(launchArguments));
     command.addAll(
         List.of(
-            "-Xmx1g",
-            "-DblocksLogTask=" + blocksLogTask,
-            "--class-path=" + System.getProperty("java.class.path"),
-            NodeProcess.class.getName(),
             "--data-directory=" + dataDirectory,
             "--client-address=127.0.0.1:" + clientPort,
             "--peer-address=127.0.0.1:" + (clientPort + 1),
             "--shards=1",
             "--loops=1",
             "--store-memory-mib=64"));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    return new ProcessBuilder(command).redirectErrorStream(true);
+  }
+
+  /** Starts a NodeProcess, and returns when its shutdown begins. */
+  private Process startShutdown(Path volume, boolean blocksLogTask) throws IOException {
+    Process process =
+        createNodeBuilder(volume, "-DblocksLogTask=" + blocksLogTask, NodeProcess.class.getName())
+            .start();
     processes.add(process);
     var output = new StringBuilder();
     while (output.indexOf(SHUTDOWN_MESSAGE) < 0) {

@@ -72,6 +72,12 @@ public final class SlownessDetector {
     return slowness;
   }
 
+  /** Returns the disk delay in the last probe reply of nodeId, or 0 if none is recent. */
+  public long getPeerDiskDelayNanos(int nodeId) {
+    Peer peer = peersByNodeId.get(nodeId);
+    return peer == null ? 0 : peer.delays.getDiskNanos();
+  }
+
   public boolean isSlow() {
     return slowness.getResource() != Resource.NONE;
   }

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.server.transport.RecordKind;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,14 @@ final class HealthMonitor {
 
   long getDiskWaitNanos() {
     return diskWaitNanos;
+  }
+
+  /** Returns the other voters of replica that wait for their disk, and have a delay of 5 s. */
+  List<Integer> listBlockedDiskIds(ReplicaDriver replica) {
+    return replica.getVoterIds().stream()
+        .filter(replica.getPeerReports()::isWaitingForDisk)
+        .filter(id -> detector.getPeerDiskDelayNanos(id) >= LoopDisk.PROGRESS_TIMEOUT_NANOS)
+        .toList();
   }
 
   boolean isSlow() {

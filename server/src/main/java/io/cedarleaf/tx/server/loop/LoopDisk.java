@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** The log and the store of one loop: one log sync per turn, and their delays. */
 final class LoopDisk implements AutoCloseable {
-  private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final Logger logger = LoggerFactory.getLogger(LoopDisk.class);
 
@@ -36,6 +36,7 @@ final class LoopDisk implements AutoCloseable {
   private final LogLimits logLimits;
   private final CatchUpPacer catchUpPacer;
   private final DiskSpaceMonitor spaceMonitor;
+  private final IdleDiskProbe idleProbe;
   private final Queue<Runnable> durabilityCallbacks = new ArrayDeque<>();
   private final Runnable finishSyncTask = this::finishSync;
 
@@ -58,9 +59,11 @@ final class LoopDisk implements AutoCloseable {
       LoopContext context,
       LogDirectory directory,
       KeyValueStore keyValueStore,
-      LogDirectory markDirectory)
+      LogDirectory markDirectory,
+      IdleDiskProbe idleProbe)
       throws IOException {
     this.context = context;
+    this.idleProbe = idleProbe;
     marks = new ReplicaMarks(context, markDirectory);
     catchUpPacer = new CatchUpPacer(context);
     logLimits =
@@ -180,7 +183,9 @@ final class LoopDisk implements AutoCloseable {
 
   /**
    * Returns the longest wait for a sync, for store backlog capacity or for any point load to end,
-   * including waits in progress, or 0 if there was none. Must be called once per tick.
+   * including waits in progress, or 0 if there was none. The wait of a single load or of the idle
+   * probe counts only from PROGRESS_TIMEOUT_NANOS on, because peers have no comparable sample. Must
+   * be called once per tick.
    */
   long pollDelayNanos() {
     long nowNanos = context.getTaskStartNanos();
@@ -200,6 +205,12 @@ final class LoopDisk implements AutoCloseable {
       storeProgressNanos = nowNanos;
     }
     polledBacklogBytes = backlogBytes;
+    long stalledNanos =
+        Math.max(store.pollStalledLoadTicks(), idleProbe.pollStalledTicks()) * NodeLoop.TICK_NANOS;
+    if (stalledNanos >= PROGRESS_TIMEOUT_NANOS) {
+      blocked = true;
+      return Math.max(stalledNanos, Math.max(storeNanos, syncNanos));
+    }
     blocked =
         Math.max(Math.max(pendingNanos, loadNanos), nowNanos - storeProgressNanos)
             >= PROGRESS_TIMEOUT_NANOS;
@@ -220,6 +231,7 @@ final class LoopDisk implements AutoCloseable {
   }
 
   private void finishSync() {
+    idleProbe.recordSync();
     for (; reportedSyncCount < log.getSyncCount(); reportedSyncCount++) {
       context.countEvent(LoopEvent.LOG_SYNC);
     }

@@ -52,6 +52,14 @@ public interface LoopEnvironment {
     executeInBackground(task);
   }
 
+  /**
+   * Writes to this loop's disk and syncs it, without blocking and without changing stored data.
+   * Runs callback on this loop when that has succeeded or failed.
+   */
+  default void probeDisk(Runnable callback) {
+    callback.run();
+  }
+
   /** Runs task on this loop after delayNanos. */
   void schedule(long delayNanos, Runnable task);
 

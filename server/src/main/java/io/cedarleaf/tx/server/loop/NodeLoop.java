@@ -95,7 +95,8 @@ public final class NodeLoop implements AutoCloseable {
     this.identity = identity;
     this.environment = environment;
     context = new LoopContext(identity, map, options, environment, this::endTurn);
-    disk = new LoopDisk(context, logDirectory, store, markDirectory);
+    disk =
+        new LoopDisk(context, logDirectory, store, markDirectory, new IdleDiskProbe(environment));
     inbox = new RequestInbox(this, context);
     frameBudget = new FrameBudget(context);
     outbox = new Outbox(context, environment, frameBudget);
@@ -243,7 +244,11 @@ public final class NodeLoop implements AutoCloseable {
 
   public List<ReplicaStatus> getReplicaStatuses() {
     return replicasByGroup.values().stream()
-        .map(ReplicaDriver::getStatus)
+        .map(
+            replica ->
+                replica.getStatus().toBuilder()
+                    .addAllBlockedDiskIds(health.listBlockedDiskIds(replica))
+                    .build())
         .map(status -> isDiskBlocked() ? status.toBuilder().setDiskBlocked(true).build() : status)
         .toList();
   }

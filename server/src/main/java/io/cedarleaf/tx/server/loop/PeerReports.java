@@ -13,7 +13,8 @@ final class PeerReports {
 
   private static final long MAX_AGE_NANOS = Duration.ofMillis(1200).toNanos();
 
-  private record Received(ReplicaReport report, long receivedNanos, long acceptingSinceNanos) {}
+  private record Received(
+      ReplicaReport report, long receivedNanos, long acceptingSinceNanos, long previousIndex) {}
 
   private final Map<Integer, Received> reportsByNodeId = new HashMap<>();
   private final long startNanos;
@@ -31,7 +32,7 @@ final class PeerReports {
 
   void addReport(int nodeId, ReplicaReport report, long nowNanos) {
     long sinceNanos = nowNanos - Math.max(0, getAcceptingNanos(nodeId, nowNanos));
-    reportsByNodeId.put(nodeId, new Received(report, nowNanos, sinceNanos));
+    reportsByNodeId.put(nodeId, new Received(report, nowNanos, sinceNanos, getIndex(nodeId)));
     if (report.getSlow()) {
       slowNodeId = nodeId;
     } else if (nodeId == slowNodeId || !hasCurrentReport(slowNodeId, nowNanos)) {
@@ -48,6 +49,16 @@ final class PeerReports {
   /** Returns the index that nodeId last reported, or 0. */
   long getIndex(int nodeId) {
     return getReport(nodeId).getIndex();
+  }
+
+  /**
+   * Returns whether the last report of nodeId has disk_blocked, and no higher index than before.
+   */
+  boolean isWaitingForDisk(int nodeId) {
+    Received received = reportsByNodeId.get(nodeId);
+    return received != null
+        && received.report().getDiskBlocked()
+        && received.report().getIndex() <= received.previousIndex();
   }
 
   /** Returns a replica that reports being slow, or NO_NODE. */

@@ -28,7 +28,7 @@ final class ReportMetrics {
           new ReplicaGauge(
               "serving",
               "1 if the replica leads and accepts requests",
-              r -> toBit(r.getServing() && !r.getDiskBlocked())),
+              r -> toBit(r.getServing() && !r.getDiskBlocked() && !needsBlockedFollower(r))),
           new ReplicaGauge(
               "recovering", "1 if the replica may not vote yet", r -> toBit(r.getRecovering())),
           new ReplicaGauge(
@@ -186,6 +186,15 @@ final class ReportMetrics {
         .help(help)
         .labelNames(labelNames)
         .register(registry);
+  }
+
+  private static boolean needsBlockedFollower(ReplicaStatus leader) {
+    long availableCount =
+        leader.getVoterIdsList().stream()
+            .filter(id -> !leader.getBlockedDiskIdsList().contains(id))
+            .filter(id -> !leader.getSilentIdsList().contains(id))
+            .count();
+    return leader.getBlockedDiskIdsCount() > 0 && availableCount <= leader.getVoterIdsCount() / 2;
   }
 
   private static int toBit(boolean value) {

@@ -476,6 +476,35 @@ class LastCopyTest extends ScriptedTest {
         .allMatch(status -> status.getDamage().isEmpty() && status.getLostKeysCount() == 0);
   }
 
+  /** The failure depends on the timing that the seed gives, so a pass is tolerated. */
+  @Test
+  void restartsDamagedReplicasAfterOneAcceptanceOfTheLoss() throws IOException {
+    cluster = new SimulatedCluster(ClusterConfig.create(3, 2), 17);
+    client = cluster.createClient();
+    cluster.waitUntilReady();
+    for (int group = 0; group < 3; group++) {
+      cluster.moveLeader(group, group);
+    }
+    writeValue(0, ITEM);
+    cluster.runFor(SECOND);
+    cluster.getNode(2).kill();
+    cluster.runFor(FLUSH_TIME);
+    damageValue(0, ITEM);
+    damageValue(1, ITEM);
+    acceptLoss();
+    cluster.runFor(Duration.ofSeconds(5));
+    RefusalCode code = readValue().getRefusal().getCode();
+
+    // The check of the history needs a serving group.
+    for (int attemptIndex = 0; attemptIndex < 6; attemptIndex++) {
+      cluster.getNode(attemptIndex % 2).trustDisk(/* acceptDataLoss= */ true);
+      cluster.runFor(Duration.ofSeconds(5));
+    }
+    writeValue(0, ITEM);
+    KnownBug.tolerateFailure(
+        "H90", "UNAVAILABLE", () -> assertThat(code).isEqualTo(RefusalCode.VALUE_LOST));
+  }
+
   private void writeBothValues() {
     writeValue(0, OTHER_ITEM);
     writeValue(0, ITEM);

@@ -5,7 +5,7 @@ Fixed.
 **Found by** `SaveNoteTest#servesHealthAndMetrics`, in one of three full test runs. Release 0.6.0 tolerated that failure.
 
 **Symptom.** Three real nodes with 60 shards were started six times, and `/readyz` was polled every 2 ms until 4 s after `cluster start` had returned.
-After its first 200, each node went back to 503 between 2 and 16 times, for up to 318 ms.
+After its first 200, each node went back to 503 between 2 and 16 times, for up to 318 ms. With the fix, no node did in six starts.
 
 **Causes.**
 

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
@@ -10,7 +11,9 @@ import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +24,8 @@ class MoveSpaceTest extends ScriptedTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final int RESERVE_MIB = 1024;
   private static final int START_THRESHOLD_MIB = RESERVE_MIB * 3 / 2;
+
+  private record RebuildResult(int startCount, long minAvailableMib) {}
 
   private List<Integer> spareIds = List.of();
   private int sourceId;
@@ -95,6 +100,65 @@ class MoveSpaceTest extends ScriptedTest {
         () -> assertThat(voterIds).as("the voters").doesNotContainAnyElementsOf(spareIds));
   }
 
+  /** Models a shard of 256 MiB at the default rate of 32 MiB/s, and disks of 1,000 MiB. */
+  @Test
+  void withdrawsMoveBeforeSmallDiskReachesItsReserve() {
+    startLoadedCluster(/* rebuildDelayMillis= */ 2_000);
+
+    RebuildResult result =
+        runRebuild(/* reserveMib= */ 100, /* initialAvailableMib= */ 162, /* mibPerSecond= */ 32);
+
+    assertThat(result.startCount()).isPositive();
+    KnownBug.expectFailure(
+        "H85",
+        "available MiB",
+        () -> assertThat(result.minAvailableMib()).as("available MiB").isGreaterThanOrEqualTo(100));
+  }
+
+  /** Models a shard of 480 MiB, which would leave its target 1.04 reserves. */
+  @Test
+  void doesNotRestartMoveOfUnderestimatedShardRepeatedly() {
+    startLoadedCluster(/* rebuildDelayMillis= */ 2_000);
+
+    RebuildResult result =
+        runRebuild(RESERVE_MIB, START_THRESHOLD_MIB + 12, /* mibPerSecond= */ 60);
+
+    assertThat(result.startCount()).isPositive();
+    KnownBug.expectFailure(
+        "H85",
+        "started moves",
+        () -> assertThat(result.startCount()).as("started moves").isLessThanOrEqualTo(3));
+  }
+
+  /**
+   * Kills the source and runs for a minute. While the map lists a spare node, its copy grows by
+   * mibPerSecond for the 8 s that the transfer takes.
+   */
+  private RebuildResult runRebuild(int reserveMib, int initialAvailableMib, int mibPerSecond) {
+    long[] startNanos = new long[cluster.getNodes().size()];
+    cluster.getNode(sourceId).kill();
+    Set<Integer> targetIds = new HashSet<>();
+    int startCount = 0;
+    long minAvailableMib = initialAvailableMib;
+    for (long endNanos = getNowNanos() + MINUTE.toNanos(); getNowNanos() < endNanos; ) {
+      for (int nodeId : spareIds) {
+        if (!Sharding.getReplicaNodes(cluster.getMap(), 0).contains(nodeId)) {
+          targetIds.remove(nodeId);
+          startNanos[nodeId] = getNowNanos();
+        } else if (targetIds.add(nodeId)) {
+          startCount++;
+        }
+        double copySeconds = Math.min(8, (getNowNanos() - startNanos[nodeId]) / 1e9);
+        long availableMib = initialAvailableMib - Math.round(mibPerSecond * copySeconds);
+        setDiskSpace(nodeId, reserveMib, availableMib);
+        minAvailableMib = Math.min(minAvailableMib, availableMib);
+      }
+      cluster.runFor(Duration.ofMillis(10));
+    }
+    spareIds.forEach(nodeId -> setAvailableMib(nodeId, 5 * RESERVE_MIB));
+    return new RebuildResult(startCount, minAvailableMib);
+  }
+
   private void startLoadedCluster(int rebuildDelayMillis) {
     MoveSettings settings =
         MoveSettings.newBuilder()
@@ -118,8 +182,12 @@ class MoveSpaceTest extends ScriptedTest {
   }
 
   private void setAvailableMib(int nodeId, long availableMib) {
+    setDiskSpace(nodeId, RESERVE_MIB, availableMib);
+  }
+
+  private void setDiskSpace(int nodeId, int reserveMib, long availableMib) {
     for (var directory : cluster.getNode(nodeId).getDisk().logs()) {
-      directory.setCapacityBytes((10L * RESERVE_MIB) << 20);
+      directory.setCapacityBytes((10L * reserveMib) << 20);
       directory.setForeignBytes(0);
       directory.setForeignBytes(directory.getAvailableBytes() - (availableMib << 20));
     }

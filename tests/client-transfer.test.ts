@@ -76,7 +76,8 @@ test("a node that answers only probes gets no requests until it serves again", a
   const endpoints = [
     ...(await startNode(context, answerRead)),
     ...(await startNode(context, (request, response) => {
-      if (request.method === "POST") readCount++;
+      const isStallQuery = request.url === "/v1/read?timeout_millis=5000";
+      if (request.method === "POST" && !isStallQuery) readCount++;
       if (!partitioned) answerRead(request, response);
     })),
   ];
@@ -170,4 +171,16 @@ test("an upload that delays the probes by 1 s is sent once", async (context) => 
     { op: "append", partition: "note/7", value: "x".repeat(8 << 20) },
   ]);
   assert.equal(sendCount, 1);
+});
+
+test("EXPIRED after a lost reply is an unknown outcome, and a refusal in the next call", async (context) => {
+  let sendCount = 0;
+  const endpoints = await startNode(context, (_, response) => {
+    if (++sendCount === 1) response.destroy();
+    else response.writeHead(410).end('{"error": "EXPIRED", "message": "the outcome is purged"}');
+  });
+  const transaction = new CedartxClient({ endpoints }).begin();
+  transaction.add({ partition: "counter" }, 1);
+  await assert.rejects(transaction.commit(), { name: "UnknownOutcomeError" });
+  await assert.rejects(transaction.commit(), { name: "RefusalError", code: "EXPIRED" });
 });

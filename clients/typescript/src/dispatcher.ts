@@ -3,8 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { drawDelayMillis } from "./backoff.js";
 import { CLUSTER_ID_HEADER, type ClusterBinding } from "./cluster-binding.js";
 import { type Endpoint, type HttpReply, UPLOAD_ID_HEADER } from "./endpoint.js";
-import { convertToUnknownOutcome, RefusalError } from "./errors.js";
-import { generateId } from "./ids.js";
+import { convertToUnknownOutcome, RefusalError, UnknownOutcomeError } from "./errors.js";
 import { formatBody } from "./request-body.js";
 
 const INITIAL_BACKOFF_MILLIS = 25;
@@ -133,6 +132,9 @@ export class Dispatcher {
       const delayMillis = drawDelayMillis(INITIAL_BACKOFF_MILLIS, retryCount);
       // A send that has no time to be answered would only turn a refusal into an unknown outcome.
       if (!retryable || performance.now() + delayMillis + marginMillis >= deadlineMillis) {
+        // A RefusalError would state that this call changed nothing. The next call gets one.
+        if (inDoubtId !== undefined && refusal.code === "EXPIRED")
+          throw new UnknownOutcomeError(inDoubtId, refusal);
         throw inDoubtId === undefined ? refusal : convertToUnknownOutcome(inDoubtId, refusal);
       }
       await sleep(delayMillis);
@@ -305,14 +307,18 @@ export class Dispatcher {
       : createUnansweredResult(response);
   }
 
-  /** Inspects an unused ID, which only a leader can answer and which changes nothing. */
+  /**
+   * Reads an unused key at a new snapshot. Like a commit, that needs a shard leader and the oracle,
+   * so a node in a minority partition cannot answer it even for a shard that it leads.
+   */
   async #sendStallQuery(endpoint: Endpoint, headers: Record<string, string>): Promise<void> {
     if (performance.now() < endpoint.nextStallQueryMillis) return;
     endpoint.nextStallQueryMillis = performance.now() + STALL_QUERY_INTERVAL_MILLIS;
     const response = await sendQuery(
       endpoint,
-      `/v1/transactions/${generateId()}?timeout_millis=${STALL_QUERY_TIMEOUT_MILLIS}`,
+      `/v1/read?timeout_millis=${STALL_QUERY_TIMEOUT_MILLIS}`,
       headers,
+      JSON.stringify({ keys: [{ partition: `cedartx-probe/${randomUUID()}` }] }),
     );
     if (response?.clusterId && "answer" in classifyResponse(response)) endpoint.recordServed();
   }
@@ -346,17 +352,19 @@ export class Dispatcher {
   }
 }
 
-/** Sends one GET request, and returns undefined if it fails or exceeds STALL_QUERY_TIMEOUT_MILLIS. */
+/** Sends one GET, or a POST of body, and returns undefined if it fails or exceeds STALL_QUERY_TIMEOUT_MILLIS. */
 async function sendQuery(
   endpoint: Endpoint,
   path: string,
   headers: Record<string, string>,
+  body?: string,
 ): Promise<HttpReply | undefined> {
   const controller = new AbortController();
   const timer = setTimeout(() => {
     controller.abort();
   }, STALL_QUERY_TIMEOUT_MILLIS).unref();
-  const response = await endpoint.sendRequest(path, { headers }, controller, () => undefined);
+  const init = body === undefined ? { headers } : { method: "POST", headers, body };
+  const response = await endpoint.sendRequest(path, init, controller, () => undefined);
   clearTimeout(timer);
   return response;
 }

@@ -86,6 +86,11 @@ test("the status page follows a cluster under load through a node's failure", as
   assert.match(response?.headers()["content-security-policy"] ?? "", /default-src 'none'/);
   await submitToken(page, "wrong");
   await waitForText(page, "#health", "unknown or revoked");
+  await page.route("**/status.json", (route) => route.fulfill({ status: 403, json: {} }), {
+    times: 1,
+  });
+  await submitToken(page, "monitor");
+  await waitForText(page, "#health", "lacks the right to read");
   await submitToken(page, readToken("reader"));
 
   await waitForText(page, "#health", "12 of 12 shards have a leader. All nodes are up.");

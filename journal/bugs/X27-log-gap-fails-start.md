@@ -24,7 +24,4 @@ Seed 5943 passes at `48eb7512` with the fix.
 **Cost.** Several wrong bytes in a group's last entry also cost an idle group of the loop that could have had an entry of that index and term.
 If the entry is its group's only one in the log, they cost that group even below the checkpoint.
 
-**Limits.** The loss of a group's last entry can still go unreported in two cases. Both need a checksum of the prefix, and so a new log format.
-
-- Two of the four fields are wrong and fit another group, while the tags and lengths between them are intact.
-- One field and other bytes are wrong, and the checksum equals that of one wrong byte. The calculated probability is 0.1% for a record of 16 KiB, and 6% for 1 MiB.
+Two rarer forms stay open as [L47](L47-damaged-entry-fits-another-group.md).

@@ -19,7 +19,6 @@ Independent testers and fixers, all models, reported these from reading or from 
 | A blocked disk | `status` reported a cut link that did not exist, and one commit took 20 s during that node's decommission |
 | Java client and commands | They cannot connect to a host name with an underscore. Load shedding may refuse commits at the staging limit |
 | HTTP | A pipelined upgrade to HTTP/2 dropped the preceding commit's response |
-| Status page | After a `monitor` token, the token form stays hidden until a reload |
 | Point loads | Those of small requests that have timed out have no bound on a slow disk |
 | Validation | Staged values that wait for a dead home's intent keep their memory charge until their timeout, unless their own home's node refuses a commit |
 | A dead shard | Inspections, staging reservations, and commits that reach it only through staged digests may hold the memory or admission credits of healthy shards |
@@ -28,7 +27,6 @@ Independent testers and fixers, all models, reported these from reading or from 
 | `/readyz` | In a partition of two from three nodes, at most one of the five was ready, so a load balancer could remove all |
 | `countMissingHeads` | It counts steps, so nine appends to one key count as nine loads |
 | `restore` | Against nodes of 0.5.0, it fails only after the whole load, and `status` advises a rerun |
-| Commands | The error for a repeated `--value=` contains NUL bytes |
 | Allocation | It has [doubled for each save](../../docs/performance.md#the-cost-of-all-fixes-since-040) since 0.4.0 |
 | Java client | Two reads of 8 MiB, 1 s apart at 10 Mbit/s, often both time out, although one takes 7 s |
 | Demotion | A voter with blocked reads but a working log may be retired and readmitted every 25 s |

@@ -21,8 +21,8 @@ async function pollReport() {
       headers,
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
     });
-    if (response.status === 401) {
-      requestToken();
+    if (response.status === 401 || response.status === 403) {
+      requestToken(response.status === 401 ? "is unknown or revoked" : "lacks the right to read");
       return;
     }
     const body = await response.json();
@@ -35,13 +35,13 @@ async function pollReport() {
   setTimeout(pollReport, POLL_INTERVAL_MILLIS);
 }
 
-function requestToken() {
+function requestToken(refusalReason) {
   if (location.protocol !== "https:") {
     showProblem(`This node requires TLS. Open https://${location.host}/status/`);
     return;
   }
   showProblem(
-    headers.authorization ? "The token is unknown or revoked." : "This node requires a token.",
+    headers.authorization ? `The token ${refusalReason}.` : "This node requires a token.",
   );
   form.hidden = false;
 }

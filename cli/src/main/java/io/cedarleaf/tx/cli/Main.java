@@ -6,6 +6,7 @@ import io.cedarleaf.tx.cli.backup.ExportCommand;
 import io.cedarleaf.tx.cli.backup.ImportCommand;
 import io.cedarleaf.tx.cli.backup.RestoreCommand;
 import io.cedarleaf.tx.cli.backup.RetentionCommand;
+import io.cedarleaf.tx.cli.data.AttachedText;
 import io.cedarleaf.tx.cli.data.DataCommand;
 import io.cedarleaf.tx.cli.data.GetCommand;
 import io.cedarleaf.tx.cli.data.ScanCommand;
@@ -128,7 +129,9 @@ public final class Main {
 
   private static int reportUsageError(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
-    command.getErr().println("error: " + exception.getMessage());
+    command
+        .getErr()
+        .println(("error: " + exception.getMessage()).replace(AttachedText.ESCAPE_PREFIX, ""));
     UnmatchedArgumentException.printSuggestions(exception, command.getErr());
     if (command.getSubcommands().isEmpty() || exception instanceof UnmatchedArgumentException) {
       command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");

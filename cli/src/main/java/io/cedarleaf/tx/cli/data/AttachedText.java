@@ -12,9 +12,9 @@ import picocli.CommandLine.Model.CommandSpec;
  * TEXT that names an option. Its setting allowOptionsAsOptionParameters would also accept "--value
  * --json", in which the value is missing.
  */
-final class AttachedText implements IParameterPreprocessor, ITypeConverter<String> {
+public final class AttachedText implements IParameterPreprocessor, ITypeConverter<String> {
   /** No argument of a process contains this. */
-  private static final String ESCAPE_PREFIX = "\0";
+  public static final String ESCAPE_PREFIX = "\0";
 
   @Override
   public boolean preprocess(

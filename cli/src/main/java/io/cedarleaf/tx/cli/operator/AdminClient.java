@@ -154,6 +154,13 @@ public final class AdminClient {
                 node.getNodeId(),
                 "has an expired or untrusted certificate (%s). Renew it with 'cedartx security add-node' before any restart."
                     .formatted(Throwables.getRootCause(e).getMessage()));
+      } else if (List.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED)
+          .contains(Status.fromThrowable(e).getCode())) {
+        replies
+            .failures()
+            .put(
+                node.getNodeId(),
+                "runs, but refuses this command's token, so it only counts as down here. Copy the current file 'tokens' to it.");
       }
     }
   }

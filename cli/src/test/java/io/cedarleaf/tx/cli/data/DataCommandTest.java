@@ -65,6 +65,7 @@ class DataCommandTest {
     "delete p, 2, --expected-version",
     "put p --expected-version any, 2, --value",
     "append p --value --json, 2, Expected parameter",
+    "append p --value=x --value=y, 2, --value=y",
     "txn --status, 2, ID",
     "delete p -Vq9 --expected-version any, 2, -Vq9",
     "delete p -V --expected-version any, 2, put -- before",

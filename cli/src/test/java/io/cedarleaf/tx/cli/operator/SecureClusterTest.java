@@ -291,6 +291,20 @@ class SecureClusterTest {
   }
 
   @Test
+  void statusNamesNodeThatRefusesTheToken() throws IOException {
+    var map =
+        cluster.processes.createAdminClient().fetchClusterMap(cluster.processes.getEndpoints());
+    String authority = Files.readString(store.resolve("ca.crt"));
+
+    for (Credentials credentials :
+        List.of(Credentials.create(() -> authority, () -> "wrong"), loadCredentials("monitor"))) {
+      NodeReplies replies = new AdminClient(credentials).fetchNodeReplies(map);
+      assertThat(ClusterStatus.create(replies).problems().getFirst())
+          .contains("Node 0", "refuses this command's token");
+    }
+  }
+
+  @Test
   void backupAndMembershipCommandsNeedAdmin() {
     String endpoints = "--endpoints=" + cluster.getEndpoint(0);
     String writer = "--credentials=" + store.resolve("clients/write");

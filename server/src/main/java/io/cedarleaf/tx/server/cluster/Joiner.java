@@ -83,6 +83,7 @@ public final class Joiner {
     if (!description.hasClusterMap() || findNodeId(map, config).isPresent()) {
       return map;
     }
+    checkSingleCluster(address, map.getClusterId());
     NodeConfig.checkOption("--shards", config.shardCount(), map.getShardsCount());
     NodeDescriptor node =
         config.createDescriptor().toBuilder().setFoundingNonce(foundingNonce).build();
@@ -91,6 +92,24 @@ public final class Joiner {
       throw new ConfigurationException("the cluster refuses the join: " + answer.getJoinRefusal());
     }
     return answer.getClusterMap();
+  }
+
+  /** A node that has lost its disk must not join a cluster that has reused a --join address. */
+  private void checkSingleCluster(String address, String clusterId) {
+    List<CompletableFuture<PeerDescription>> answers =
+        config.joinAddresses().stream()
+            .map(describePeer)
+            .map(answer -> answer.exceptionally(_ -> PeerDescription.getDefaultInstance()))
+            .toList();
+    for (int index = 0; index < answers.size(); index++) {
+      ClusterMap map = answers.get(index).join().getClusterMap();
+      if (map.getVersion() > 0 && !map.getClusterId().equals(clusterId)) {
+        throw new ConfigurationException(
+            "--join lists %s of cluster %s and %s of cluster %s; remove the wrong cluster's addresses"
+                .formatted(
+                    address, clusterId, config.joinAddresses().get(index), map.getClusterId()));
+      }
+    }
   }
 
   /** An outdated map may list this address under an ID that has been decommissioned since. */

@@ -1,11 +1,15 @@
 package io.cedarleaf.tx.server.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.testing.KnownBug;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,17 +45,57 @@ class JoinerTest {
     assertThat(map.getNodes(newId).getFoundingNonce()).isEqualTo(NONCE);
   }
 
+  @Test
+  void refusesAddressesOfTwoClusters() {
+    assertThatThrownBy(() -> obtainMapBesideForeignCluster(/* isMemberRunning= */ true))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("--join", "foreign", BootstrapTest.EXISTING_MAP.getClusterId());
+  }
+
+  @Test
+  void joinsNoForeignClusterWhileItsOwnIsDown() throws InterruptedException {
+    ClusterMap map = obtainMapBesideForeignCluster(/* isMemberRunning= */ false);
+
+    KnownBug.expectFailure(
+        "W60", "foreign", () -> assertThat(map.getClusterId()).isNotEqualTo("foreign"));
+  }
+
+  /** Node 2 has an empty disk, and another cluster has reused the first of its two addresses. */
+  private static ClusterMap obtainMapBesideForeignCluster(boolean isMemberRunning)
+      throws InterruptedException {
+    ClusterMap ownMap = BootstrapTest.EXISTING_MAP;
+    ClusterMap foreignMap = Placement.createMap("foreign", List.of(ownMap.getNodes(0)), 8);
+    String reusedAddress = ownMap.getNodes(0).getPeerAddress();
+    return new Joiner(
+            createJoinConfig(
+                BootstrapTest.createConfig(2), reusedAddress, ownMap.getNodes(1).getPeerAddress()),
+            NONCE,
+            address -> {
+              if (address.equals(reusedAddress)) {
+                return completedFuture(createDescription(foreignMap));
+              }
+              return isMemberRunning
+                  ? completedFuture(createDescription(ownMap))
+                  : failedFuture(new IOException("connection refused"));
+            },
+            (_, node) ->
+                completedFuture(
+                    createDescription(
+                        foreignMap.toBuilder().addNodes(node.toBuilder().setNodeId(1)).build())))
+        .obtainMap();
+  }
+
   private static PeerDescription createDescription(ClusterMap map) {
     return PeerDescription.newBuilder().setClusterMap(map).build();
   }
 
-  private static NodeConfig createJoinConfig(NodeConfig founder, String joinAddress) {
+  private static NodeConfig createJoinConfig(NodeConfig founder, String... joinAddresses) {
     return new NodeConfig(
         Path.of("unused"),
         founder.client(),
         founder.peer(),
         List.of(),
-        List.of(joinAddress),
+        List.of(joinAddresses),
         founder.zone(),
         founder.machineId(),
         /* shardCount= */ null,

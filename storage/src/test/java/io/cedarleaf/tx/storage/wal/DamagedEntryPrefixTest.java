@@ -7,6 +7,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -91,6 +92,21 @@ class DamagedEntryPrefixTest {
     syncLog();
     openLog(directory);
     assertThat(log.hasLostData(2, checkpoint)).isFalse();
+  }
+
+  @Test
+  void reportsALastEntryWhoseGroupAndIndexFitAnotherGroup() throws IOException {
+    appendEntry(2, 3);
+    appendEntry(2, 4);
+    DataLocation location = findEntries().getLast();
+    damageEntry(directory, location, GROUP_OFFSET, 3);
+    damageEntry(directory, location, INDEX_OFFSET, 3);
+
+    openLog(directory);
+
+    boolean hasLostData = log.hasLostData(2, createCheckpoint(2, 2));
+    KnownBug.expectFailure(
+        "L47", "hasLostData", () -> assertThat(hasLostData).as("hasLostData").isTrue());
   }
 
   /** Entry 3 could be the next of every group, but entry 4 confirms its group. */

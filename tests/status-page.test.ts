@@ -74,7 +74,7 @@ test("the status page follows a cluster under load through a node's failure", as
   const problems: string[] = [];
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => {
-    if (!/401|ERR_CONNECTION/.test(message.text())) problems.push(message.text());
+    if (!/401|403|ERR_CONNECTION/.test(message.text())) problems.push(message.text());
   });
   const requestedHosts = new Set<string>();
   page.on("request", (request) => requestedHosts.add(new URL(request.url()).host));

@@ -7,4 +7,4 @@
 - **Test.** `RetentionTest#commitBelowHorizonIsKeptForTheRetentionPeriod` and `#commitJustAboveHorizonIsKeptForTheRetentionPeriod` failed before. Three tests committed under an ID from 1970 and expected an immediate purge. They now wait for the period.
 - **Second fix.** A timeout above the retention period still allowed that `RefusalError`. The call with the unanswered send now throws `UnknownOutcomeError`. A later call gets the refusal, so resend loops end. The test is "EXPIRED after a lost reply" in `tests/client-transfer.test.ts`.
 - **Cost.** Each pass rereads the kept records below the horizon. `ImportExportTest` takes a minute longer.
-- **Not covered.** Aborts ([L46](L46-late-abort-outcome-purged.md)), and a shard whose leader runs an earlier release.
+- **Not covered.** Aborts ([W57](W57-late-abort-outcome-purged.md)), and a shard whose leader runs an earlier release.

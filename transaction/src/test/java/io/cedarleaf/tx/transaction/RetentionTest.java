@@ -152,7 +152,7 @@ class RetentionTest extends Scenario {
 
     cluster.advanceMillis(55_000);
     KnownBug.expectFailure(
-        "L46",
+        "W57",
         "EXPIRED",
         () ->
             assertThat(startGetStatus().awaitOutcome(TransactionStatus.ABORTED))

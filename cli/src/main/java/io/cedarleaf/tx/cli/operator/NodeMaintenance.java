@@ -57,8 +57,11 @@ public final class NodeMaintenance {
       throw new CommandException("refused: " + unsafeReason.get());
     }
     waitUntil(
-        node -> node.leaderCount() == 0,
-        node -> "leads %d groups".formatted(node.leaderCount()),
+        node -> node.state() != NodeState.DOWN && node.leaderCount() == 0,
+        node ->
+            node.state() == NodeState.DOWN
+                ? "does not answer"
+                : "leads %d groups".formatted(node.leaderCount()),
         timeout);
   }
 

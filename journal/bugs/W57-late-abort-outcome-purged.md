@@ -1,4 +1,4 @@
-# L46: an abort below the retention horizon loses its outcome early
+# W57: an abort below the retention horizon loses its outcome early
 
 - **Status.** Open.
 - **Found by** a model, while fixing [W56](W56-late-commit-outcome-purged.md).

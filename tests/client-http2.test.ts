@@ -6,7 +6,11 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createClient, createKey, fetchText } from "./cluster.js";
 
-/** Makes HTTP/2 the default of the global fetch, which it is from undici 8 on. */
+interface Dispatcher {
+  dispatch(options: { allowH2?: boolean }, handler: unknown): boolean;
+}
+
+/** Emulates undici 8, whose global dispatcher uses HTTP/2 unless a request sets allowH2 to false. */
 async function enableHttp2ByDefault(context: TestContext): Promise<void> {
   if (Number.parseInt(process.versions.undici ?? "0") >= 8) return;
   await fetchText(0, "/livez"); // Creates the global dispatcher.
@@ -14,9 +18,16 @@ async function enableHttp2ByDefault(context: TestContext): Promise<void> {
     globalThis,
     Symbol.for("undici.globalDispatcher.1"),
   ) as {
-    constructor: new (options: { allowH2: boolean }) => object;
+    constructor: new (options: { allowH2: boolean }) => Dispatcher;
   };
-  const dispatcher = new Agent({ allowH2: true });
+  const http1Agent = new Agent({ allowH2: false });
+  const http2Agent = new Agent({ allowH2: true });
+  const dispatcher: unknown = {
+    dispatch: (options, handler) =>
+      (options.allowH2 === false ? http1Agent : http2Agent).dispatch(options, handler),
+  } satisfies Dispatcher;
+  Reflect.set(globalThis, Symbol.for("undici.globalDispatcher.2"), dispatcher);
+  Object.defineProperty(process.versions, "undici", { value: "8.0.0" });
   const originalFetch = fetch;
   globalThis.fetch = (url, init) => originalFetch(url, { dispatcher, ...init } as RequestInit);
   context.after(() => (globalThis.fetch = originalFetch));
@@ -24,6 +35,8 @@ async function enableHttp2ByDefault(context: TestContext): Promise<void> {
 
 test("reconnects after its connections are silently dropped", async (context) => {
   await enableHttp2ByDefault(context);
+  // An older undici package stores an agent here that the global fetch cannot use.
+  Reflect.set(globalThis, Symbol.for("undici.globalDispatcher.1"), {});
   const sockets: Socket[] = [];
   const proxy = createServer((clientSocket) => {
     const nodeSocket = connect(Number(process.env.CLUSTER_BASE_PORT), "127.0.0.1");

@@ -6,7 +6,7 @@
 
 **Cause.** `Joiner` requested the join from the first address that answered, and compared it with no other.
 
-**Fix.** Before a join, the node asks every `--join` address, and refuses to start if two clusters answer.
+**Fix.** A node with an empty disk asks every `--join` address, and refuses to start if two clusters answer. The first version skipped that check if the foreign map listed the node's address, which a tester of the fix, a model, showed.
 
 **Still open** if none of its own cluster's addresses answers. In history A, the silent addresses are those of the node's own cluster. In history B, the node is new, and they are failed members of the answering cluster, listed by an alias. The node has no stored data and receives the same bytes, and must join in B.
 Requiring every address to answer would end that for a stricter rule than the manual's, under which any one member suffices. A separate certificate authority for each cluster supplies the missing fact.

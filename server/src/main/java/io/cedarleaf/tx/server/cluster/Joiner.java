@@ -77,13 +77,16 @@ public final class Joiner {
   private ClusterMap joinThrough(String address) {
     PeerDescription description = describePeer.apply(address).join();
     ClusterMap map = description.getClusterMap();
-    if (findNodeId(map, config).isPresent()) {
-      map = fetchNewestMap(map);
-    }
-    if (!description.hasClusterMap() || findNodeId(map, config).isPresent()) {
+    if (!description.hasClusterMap()) {
       return map;
     }
     checkSingleCluster(address, map.getClusterId());
+    if (findNodeId(map, config).isPresent()) {
+      map = fetchNewestMap(map);
+    }
+    if (findNodeId(map, config).isPresent()) {
+      return map;
+    }
     NodeConfig.checkOption("--shards", config.shardCount(), map.getShardsCount());
     NodeDescriptor node =
         config.createDescriptor().toBuilder().setFoundingNonce(foundingNonce).build();

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinerTest {
   private static final long NONCE = 7;
@@ -45,26 +47,30 @@ class JoinerTest {
     assertThat(map.getNodes(newId).getFoundingNonce()).isEqualTo(NONCE);
   }
 
-  @Test
-  void refusesAddressesOfTwoClusters() {
-    assertThatThrownBy(() -> obtainMapBesideForeignCluster(/* isMemberRunning= */ true))
+  /** With three nodes, the foreign map lists the joiner's address too. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void refusesAddressesOfTwoClusters(int foreignNodeCount) {
+    assertThatThrownBy(
+            () -> obtainMapBesideForeignCluster(foreignNodeCount, /* isMemberRunning= */ true))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("--join", "foreign", BootstrapTest.EXISTING_MAP.getClusterId());
   }
 
   @Test
   void joinsNoForeignClusterWhileItsOwnIsDown() throws InterruptedException {
-    ClusterMap map = obtainMapBesideForeignCluster(/* isMemberRunning= */ false);
+    ClusterMap map = obtainMapBesideForeignCluster(1, /* isMemberRunning= */ false);
 
     KnownBug.expectFailure(
         "W60", "foreign", () -> assertThat(map.getClusterId()).isNotEqualTo("foreign"));
   }
 
   /** Node 2 has an empty disk, and another cluster has reused the first of its two addresses. */
-  private static ClusterMap obtainMapBesideForeignCluster(boolean isMemberRunning)
-      throws InterruptedException {
+  private static ClusterMap obtainMapBesideForeignCluster(
+      int foreignNodeCount, boolean isMemberRunning) throws InterruptedException {
     ClusterMap ownMap = BootstrapTest.EXISTING_MAP;
-    ClusterMap foreignMap = Placement.createMap("foreign", List.of(ownMap.getNodes(0)), 8);
+    ClusterMap foreignMap =
+        Placement.createMap("foreign", ownMap.getNodesList().subList(0, foreignNodeCount), 8);
     String reusedAddress = ownMap.getNodes(0).getPeerAddress();
     return new Joiner(
             createJoinConfig(

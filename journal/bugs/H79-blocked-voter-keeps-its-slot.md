@@ -34,6 +34,6 @@ Beside a blocked disk, the silent voter's return does.
 **Open.** The stall remains if the disk blocks so shortly before the demotion that it is not reported yet: by the timers, within 1.5 s, or 6.5 s in an idle loop.
 The expected failure is `DemotionTest#commitsWithAVoterThatReturnsBesideAnUnreportedBlockedDisk`.
 
-**Withdrawn attempt.** An empty entry before every demotion shortens that window to one sync. Its timing made `LastCopyTest#salvagesAValueThatADamagedReplicaHasOnlyInItsLog` meet an older, open bug, H90:
+**Withdrawn attempt.** An empty entry before every demotion shortens that window to one sync. Its timing made `LastCopyTest#salvagesAValueThatADamagedReplicaHasOnlyInItsLog` meet an older bug, [H97](H97-damaged-replica-accepts-leadership-transfer.md):
 both damaged replicas discard the value after `--accept-data-loss`, but stay damaged. That occurred with 3 of 30 simulation seeds, and with 2 (17 and 19) without the empty entry.
-The suspected cause is that `ReplicaSet.restartDamagedReplica` does nothing if the group has a leader at that moment. Its test is `LastCopyTest#restartsDamagedReplicasAfterOneAcceptanceOfTheLoss`.
+H97 has since been fixed, but the attempt was not repeated.

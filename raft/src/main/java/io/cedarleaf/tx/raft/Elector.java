@@ -137,7 +137,9 @@ final class Elector {
 
   void handleTimeoutNow(TimeoutNow transfer) {
     boolean isNamed = Memberships.getNonce(state.log.getMembership(), state.nodeId) == state.nonce;
-    if (isNamed && canCampaign()) {
+    // With a Failing store, this replica would lead without serving or sending a snapshot. The
+    // sender of transfer holds all of its entries, so no other replica needs it as the leader.
+    if (isNamed && canCampaign() && !state.applier.getStoreState().isDamaged()) {
       startVote(Election.createTransferVote(state, transfer));
     }
   }

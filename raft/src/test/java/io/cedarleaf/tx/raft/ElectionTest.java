@@ -72,6 +72,23 @@ final class ElectionTest {
   }
 
   @Test
+  void ignoresATransferToAReplicaWithAFailingStore() {
+    nodeA.runTurn(
+        raft -> {
+          assertThat(raft.transferLeadership(nodeC.id)).isTrue();
+          raft.reportStoreFailing("checksum mismatch");
+        });
+    cluster.drainIo();
+    assertThat(nodeC.isLeader()).isTrue();
+    long term = nodeC.replica.getTerm();
+
+    nodeC.runTurn(raft -> assertThat(raft.transferLeadership(nodeA.id)).isTrue());
+    cluster.drainIo();
+    assertThat(nodeA.replica.getLeaderId()).isEqualTo(nodeC.id);
+    assertThat(nodeA.replica.getTerm()).isEqualTo(term);
+  }
+
+  @Test
   void handsOverWhenOnlyItsOwnDiskStalls() {
     nodeA.diskStalled = true;
     nodeA.propose();

@@ -476,10 +476,11 @@ class LastCopyTest extends ScriptedTest {
         .allMatch(status -> status.getDamage().isEmpty() && status.getLostKeysCount() == 0);
   }
 
-  /** The failure depends on the timing that the seed gives, so a pass is tolerated. */
-  @Test
-  void restartsDamagedReplicasAfterOneAcceptanceOfTheLoss() throws IOException {
-    cluster = new SimulatedCluster(ClusterConfig.create(3, 2), 17);
+  /** H97: with each seed, node 1 starts a transfer to node 0 while both stores are Failing. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {17, 19})
+  void restartsDamagedReplicasAfterOneAcceptanceOfTheLoss(int seed) throws IOException {
+    cluster = new SimulatedCluster(ClusterConfig.create(3, 2), seed);
     client = cluster.createClient();
     cluster.waitUntilReady();
     for (int group = 0; group < 3; group++) {
@@ -493,16 +494,9 @@ class LastCopyTest extends ScriptedTest {
     damageValue(1, ITEM);
     acceptLoss();
     cluster.runFor(Duration.ofSeconds(5));
-    RefusalCode code = readValue().getRefusal().getCode();
 
-    // The check of the history needs a serving group.
-    for (int attemptIndex = 0; attemptIndex < 6; attemptIndex++) {
-      cluster.getNode(attemptIndex % 2).trustDisk(/* acceptDataLoss= */ true);
-      cluster.runFor(Duration.ofSeconds(5));
-    }
+    assertThat(readValue().getRefusal().getCode()).isEqualTo(RefusalCode.VALUE_LOST);
     writeValue(0, ITEM);
-    KnownBug.tolerateFailure(
-        "H90", "UNAVAILABLE", () -> assertThat(code).isEqualTo(RefusalCode.VALUE_LOST));
   }
 
   private void writeBothValues() {

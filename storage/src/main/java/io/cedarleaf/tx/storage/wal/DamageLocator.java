@@ -14,7 +14,7 @@ final class DamageLocator {
   /** Covers any header, any record without an entry, and an entry's group, index and term. */
   private static final int CORRECTED_PREFIX_BYTES = 48;
 
-  /** Of 2^32 checksums, so one torn frame in 1,024 at most passes as having one wrong byte. */
+  /** Of 2^32 checksums, so other damage passes as one wrong byte in about 1 of 1,024 cases. */
   private static final long MAX_ERROR_PATTERN_COUNT = 1 << 22;
 
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
@@ -25,6 +25,8 @@ final class DamageLocator {
   interface Decoder<T> {
     @Nullable T decodeBytes(ByteBuffer bytes) throws IOException;
   }
+
+  private record ByteError(int index, int mask) {}
 
   private DamageLocator() {}
 
@@ -45,43 +47,42 @@ final class DamageLocator {
 
   /**
    * Returns whether one wrong byte, which no torn write explains, is why payload lacks
-   * expectedChecksum. Above 16 KiB only one wrong bit counts, and above 512 KiB nothing does.
+   * expectedChecksum.
    */
   static boolean hasSingleByteError(ByteBuffer payload, long filePosition, int expectedChecksum)
       throws IOException {
-    long length = payload.remaining();
-    boolean acceptsAnyByte = 0xFF * length <= MAX_ERROR_PATTERN_COUNT;
-    if (Byte.SIZE * length > MAX_ERROR_PATTERN_COUNT) {
-      return false;
-    }
-    // A CRC is linear, so running its register backward from the difference yields the error.
-    int register = LogFormat.computeChecksum(payload) ^ expectedChecksum;
-    for (int index = payload.limit() - 1; index >= 0; index--) {
-      register = rewindRegister(register);
-      if (register >>> Byte.SIZE == 0 && (acceptsAnyByte || Integer.bitCount(register) == 1)) {
-        return isSectorWritten(payload, filePosition, index)
-            && hasValidRecords(payload, index, register);
-      }
-    }
-    return false;
+    ByteError error = findSingleByteError(payload, expectedChecksum);
+    return error != null
+        && isSectorWritten(payload, filePosition, error.index())
+        && hasValidRecords(payload, error.index(), error.mask());
+  }
+
+  /** Returns whether one wrong byte explains the checksum of record, which includes its header. */
+  static boolean hasSingleByteErrorInRecord(ByteBuffer record) {
+    int bodyBytes = record.limit() - LogFormat.RECORD_HEADER_BYTES;
+    ByteBuffer body = record.slice(LogFormat.RECORD_HEADER_BYTES, bodyBytes);
+    return findSingleByteError(body, record.getInt(Integer.BYTES)) != null;
   }
 
   /**
-   * Returns whether one wrong byte explains the checksum of record, which includes its header.
-   * Other damage passes with a probability of 255 in 2^32 for each byte of record.
+   * Returns the one wrong byte that explains why bytes lack expectedChecksum, or null. Above 16 KiB
+   * only one wrong bit counts, and above 512 KiB nothing does.
    */
-  static boolean hasSingleByteErrorInRecord(ByteBuffer record) {
-    int bodyBytes = record.limit() - LogFormat.RECORD_HEADER_BYTES;
-    int register =
-        LogFormat.computeChecksum(record.slice(LogFormat.RECORD_HEADER_BYTES, bodyBytes))
-            ^ record.getInt(Integer.BYTES);
-    for (int count = 0; count < bodyBytes; count++) {
+  private static @Nullable ByteError findSingleByteError(ByteBuffer bytes, int expectedChecksum) {
+    long length = bytes.remaining();
+    boolean acceptsAnyByte = 0xFF * length <= MAX_ERROR_PATTERN_COUNT;
+    if (Byte.SIZE * length > MAX_ERROR_PATTERN_COUNT) {
+      return null;
+    }
+    // A CRC is linear, so running its register backward from the difference yields the error.
+    int register = LogFormat.computeChecksum(bytes) ^ expectedChecksum;
+    for (int index = bytes.limit() - 1; index >= 0; index--) {
       register = rewindRegister(register);
-      if (register >>> Byte.SIZE == 0) {
-        return true;
+      if (register >>> Byte.SIZE == 0 && (acceptsAnyByte || Integer.bitCount(register) == 1)) {
+        return new ByteError(index, register);
       }
     }
-    return false;
+    return null;
   }
 
   /** Runs a CRC register backward by one byte. */

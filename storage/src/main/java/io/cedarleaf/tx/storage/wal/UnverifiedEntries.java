@@ -20,11 +20,15 @@ final class UnverifiedEntries {
   /**
    * An unverified record that no later one has confirmed.
    *
+   * @param continuesLog whether it has the next index and the same or a higher term in its group
    * @param followsLastEntry whether it has the next index and the same term in its group
    * @param candidateGroups the groups whose last entry it may be
    */
   private record PendingRecord(
-      LogRecord record, boolean followsLastEntry, Set<Integer> candidateGroups) {}
+      LogRecord record,
+      boolean continuesLog,
+      boolean followsLastEntry,
+      Set<Integer> candidateGroups) {}
 
   private final LogIndex index;
   private final List<PendingRecord> pendingRecords = new ArrayList<>();
@@ -49,13 +53,14 @@ final class UnverifiedEntries {
     }
     Entry entry = getEntry(record);
     LogPosition last = getLastPosition(record.getGroup());
-    boolean followsLastEntry =
+    boolean continuesLog =
         groupsWithEntries.contains(record.getGroup())
             && entry.getIndex() == last.getIndex() + 1
-            && entry.getTerm() == last.getTerm();
+            && entry.getTerm() >= last.getTerm();
+    boolean followsLastEntry = continuesLog && entry.getTerm() == last.getTerm();
     var candidateGroups = new HashSet<>(Set.of(record.getGroup()));
     if (record.hasEntry()) {
-      if (!followsLastEntry && !index.getLocations(record.getGroup()).isEmpty()) {
+      if (!continuesLog && !index.getLocations(record.getGroup()).isEmpty()) {
         return false;
       }
       for (int group : index.getGroups()) {
@@ -66,7 +71,7 @@ final class UnverifiedEntries {
       }
     }
     checkNextRecord(record);
-    pendingRecords.add(new PendingRecord(record, followsLastEntry, candidateGroups));
+    pendingRecords.add(new PendingRecord(record, continuesLog, followsLastEntry, candidateGroups));
     previousRecord = record;
     return true;
   }
@@ -111,11 +116,15 @@ final class UnverifiedEntries {
     }
     boolean isSuccessor = next.getEntry().getIndex() == entryIndex + 1;
     if (pending.record().hasEntry() && group == pending.record().getGroup()) {
-      if (pending.followsLastEntry() && (isSuccessor || next.getReleasedIndex() == entryIndex)) {
+      if (pending.continuesLog() && (isSuccessor || next.getReleasedIndex() == entryIndex)) {
         return true;
       }
       if (!pending.followsLastEntry() && next.hasReleasedIndex()) {
         // The true index may be above the released one.
+        index.markMissingEntries(group);
+      }
+      if (pending.continuesLog() && !pending.followsLastEntry() && next.hasEntry()) {
+        // The first entry of a term may have replaced entries, if its true index is lower.
         index.markMissingEntries(group);
       }
     } else if (isSuccessor

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Damages the data of an entry's record, and also its group, type, index or term. */
@@ -109,6 +110,70 @@ class DamagedEntryPrefixTest {
         "L47", "hasLostData", () -> assertThat(hasLostData).as("hasLostData").isTrue());
   }
 
+  /** In a record of 8 MB, a wrong group and a random wrong bit often have such a checksum. */
+  @ParameterizedTest(name = "paddingBytes={0}, errorMask={1}")
+  @CsvSource({"17000, 3", "530000, 1"})
+  void reportsALargeLastEntryWhoseWrongGroupPassesAsOneWrongDataByte(
+      int paddingBytes, int errorMask) throws IOException {
+    ByteString data = ByteString.copyFromUtf8(DATA + "y".repeat(paddingBytes));
+    log.appendEntries(2, List.of(Entry.newBuilder().setIndex(3).setTerm(2).setData(data).build()));
+    syncLog();
+    DataLocation location = findEntries().getLast();
+    LogDirectory.LogFile file = directory.openFile(location.fileName());
+    // The tag precedes the group, and each of the two lengths takes two more bytes.
+    int prefixBytes = -GROUP_OFFSET + 5;
+    int bodyPosition = location.position() - prefixBytes;
+    var body = ByteBuffer.allocate(prefixBytes + data.size());
+    file.read(bodyPosition, body);
+    assertThat(body.get(1)).as("group").isEqualTo((byte) 2);
+    file.write(bodyPosition, body.put(1, (byte) 3).clear());
+    body.clear().put(body.limit() - 1, (byte) ('y' ^ errorMask));
+    file.write(
+        bodyPosition - Integer.BYTES,
+        ByteBuffer.allocate(Integer.BYTES).putInt(0, LogFormat.computeChecksum(body)));
+
+    openLog(directory);
+
+    assertThat(log.hasLostData(2, createCheckpoint(2, 2))).isTrue();
+  }
+
+  @Test
+  void losesNoOtherGroupToTheDamagedFirstEntryOfATermBeforeALaterEntry() throws IOException {
+    incrementTerm(2);
+    appendEntry(2, 3);
+    DataLocation location = findEntries().getLast();
+    appendEntry(2, 4);
+
+    assertDamagedDataCostsOneEntry(location, 3);
+  }
+
+  @Test
+  void reportsAReplacingEntryWhoseWrongIndexFollowsTheReplacedEntry() throws IOException {
+    incrementTerm(2);
+    appendEntry(2, 2);
+    DataLocation location = findEntries().getLast();
+    appendEntry(2, 3);
+
+    assertNoUnreportedLoss(location, INDEX_OFFSET, 3);
+  }
+
+  @Test
+  void losesNoOtherGroupToDamagedDataOfAReplacingEntry() throws IOException {
+    incrementTerm(2);
+    appendEntry(2, 2);
+    DataLocation location = findEntries().getLast();
+    appendEntry(2, 3);
+
+    expectLossOfIntactGroup("H98", location);
+  }
+
+  @Test
+  void losesNoOtherGroupToDamagedDataOfALastEntry() throws IOException {
+    appendEntry(2, 3);
+
+    expectLossOfIntactGroup("H99", findEntries().getLast());
+  }
+
   /** Entry 3 could be the next of every group, but entry 4 confirms its group. */
   @Test
   void losesNoOtherGroupToDamagedDataBeforeALaterEntry() throws IOException {
@@ -171,6 +236,14 @@ class DamagedEntryPrefixTest {
         .filteredOn(group -> log.hasLostData(group, createCheckpoint(group, 2)))
         .containsExactly(2);
     assertThat(log.hasLostData(2, createCheckpoint(2, entryIndex))).isFalse();
+  }
+
+  private void expectLossOfIntactGroup(String bugId, DataLocation location) throws IOException {
+    damageEntry(directory, location, DAMAGE_OFFSET + 1, 0);
+    openLog(directory);
+    boolean hasLostData = log.hasLostData(1, createCheckpoint(1, 2));
+    KnownBug.expectFailure(
+        bugId, "hasLostData", () -> assertThat(hasLostData).as("hasLostData").isFalse());
   }
 
   private void assertNoUnreportedLoss(DataLocation location, int offset, int value)

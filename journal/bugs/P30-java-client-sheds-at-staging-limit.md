@@ -5,4 +5,5 @@
 - **Cause.** All calls to a node shared one overload window. Refused stagings lowered it, and occupied it during their backoff.
 - **Fix.** Stagings have their own window and count for each node.
 - **Test.** `DispatcherTest#shedsOnlyStagingsAfterRefusalsOfStagings`, which failed before.
+- **Regression.** A tester of the fix, a model, showed that only a served staging ended that window, so the next burst lost 452 of 500 stagings on an idle cluster. Any served call now relaxes a window without outstanding calls (`#shedsNoStagingsOnceCommitsAreServedAfterTheOverload`).
 - **Cost.** Under general overload, the lowest bound of a client that also stages is 32 calls to a node instead of 16. Retries of stagings still use the common resend budget.

@@ -8,9 +8,12 @@
 
 **Fix.** A node with an empty disk asks every `--join` address, and refuses to start if two clusters answer. The first version skipped that check if the foreign map listed the node's address, which a tester of the fix, a model, showed.
 
-**Still open** if none of its own cluster's addresses answers. In history A, the silent addresses are those of the node's own cluster. In history B, the node is new, and they are failed members of the answering cluster, listed by an alias. The node has no stored data and receives the same bytes, and must join in B.
-Requiring every address to answer would end that for a stricter rule than the manual's, under which any one member suffices. A separate certificate authority for each cluster supplies the missing fact.
+**Still open,** with fixes that were not tried:
 
-**Tests.** `JoinerTest#refusesAddressesOfTwoClusters`, with the patch `founding-join-single-cluster`. `#joinsNoForeignClusterWhileItsOwnIsDown` is the expected failure.
+- None of the node's `--join` addresses answers for its own cluster. I argued that it then cannot tell itself from a new node, and the tester of the fix refuted that: its counter file survives outside the data directory, and a member connects within 0.3 s with its cluster ID.
+  Neither is conclusive, since that directory may hold the counters of other nodes, and a reused address draws the connections of a foreign cluster too.
+- A node with `--peers` adopts the first map that it receives, even if another peer has a different cluster's. The tester showed that in 2 of 2 runs, with a retired cluster that had the same `--peers`. The node did not become ready.
+
+**Tests.** `JoinerTest#refusesAddressesOfTwoClusters`, with the patch `founding-join-single-cluster`. `#joinsNoForeignClusterWhileItsOwnIsDown` and `BootstrapTest#wipedNodeAdoptsNoMapOfAForeignCluster` are the expected failures.
 
 **Cost.** A join waits for the timeout of a silent `--join` address.

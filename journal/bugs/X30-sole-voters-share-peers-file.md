@@ -10,4 +10,6 @@
 
 **Tests.** `GrowthRecordTest#joinerThatIsASoleVoterDoesNotWriteTheFileOfTheFounder` and `#upgradedJoinerReadsOnlyTheAddressesOfTheSharedFile`, with the patches `founding-growth-record-node-id` and `founding-growth-record-shared-file`.
 
+**Regression.** A tester of the fix, a model, showed that an old copy from 0.6.0 whose `node.meta` names no file no longer waited for the peers in the shared one. It now reads that file until it has its own (`#joinerWithoutARecordedFileReadsTheSharedFileUntilItHasItsOwn`).
+
 **Cost.** None.

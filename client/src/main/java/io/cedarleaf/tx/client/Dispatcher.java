@@ -486,8 +486,7 @@ final class Dispatcher implements Transport.Listener {
     if (!unknown && !response.hasRefusal()) {
       router.recordServed(call, node, response.hasLeaderHint(), nowNanos);
       limiter.recordCompletion();
-      OverloadWindow window = requireNonNull(call.firstNode).getWindow(call);
-      window.recordServed(window.callCount - 1);
+      requireNonNull(call.firstNode).recordServedCall(call);
       completeCall(call, response);
       return;
     }

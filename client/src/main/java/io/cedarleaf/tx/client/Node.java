@@ -86,4 +86,13 @@ final class Node {
   OverloadWindow getWindow(Call call) {
     return call.stagesSteps ? stagingWindow : window;
   }
+
+  /** A window without outstanding calls is relaxed too, or it would outlive the overload. */
+  void recordServedCall(Call call) {
+    getWindow(call).recordServed(getWindow(call).callCount - 1);
+    OverloadWindow otherWindow = call.stagesSteps ? window : stagingWindow;
+    if (otherWindow.callCount == 0) {
+      otherWindow.recordServed(0);
+    }
+  }
 }

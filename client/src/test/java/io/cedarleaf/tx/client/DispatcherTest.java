@@ -709,6 +709,25 @@ class DispatcherTest {
   }
 
   @Test
+  void shedsNoStagingsOnceCommitsAreServedAfterTheOverload() {
+    var client = cluster.createConnectedClient();
+    cluster.handler = request -> request.hasStage() ? OVERLOADED : COMMITTED;
+    for (int index = 0; index < 100; index++) {
+      var unused = client.stage(ID, index, STEPS.get(0));
+    }
+    cluster.advanceMillis(1_000);
+    assertThat(countFailures(client, 10)).isZero();
+
+    cluster.sends.clear();
+    cluster.handler = request -> null;
+    for (int index = 0; index < 100; index++) {
+      var unused = client.stage(ID, index, STEPS.get(0));
+    }
+    cluster.advanceMillis(10);
+    assertThat(cluster.sends).hasSize(100);
+  }
+
+  @Test
   void boundsOutstandingRequestsAndBytes() {
     cluster.handler = request -> COMMITTED;
     var options = ClientOptions.create(List.of("seed:1"));

@@ -38,13 +38,15 @@ final class GrowthRecord {
   /** Names another directory than the parent of the data directory, which may be read-only. */
   static final String DIRECTORY_VARIABLE = "CEDARTX_GROWTH_DIRECTORY";
 
+  private final Path founderFile;
   private final Path currentFile;
   private final List<String> recordedFiles;
 
   /** recordedFiles is the list in node.meta, which is empty before format version 2. */
   GrowthRecord(Path dataDirectory, String clusterId, int nodeId, List<String> recordedFiles) {
-    String fileName = "cedartx-" + clusterId + (nodeId == 0 ? "" : "-" + nodeId) + ".peers";
-    currentFile = resolveExternalDirectory(dataDirectory).resolve(fileName);
+    Path prefix = resolveExternalDirectory(dataDirectory).resolve("cedartx-" + clusterId);
+    founderFile = Path.of(prefix + ".peers");
+    currentFile = nodeId == 0 ? founderFile : Path.of(prefix + "-" + nodeId + ".peers");
     this.recordedFiles = recordedFiles;
   }
 
@@ -66,10 +68,13 @@ final class GrowthRecord {
     return List.copyOf(files);
   }
 
-  /** Includes node 0's file if this node has recorded it, as joiners did before release 0.7.0. */
+  /** Includes founderFile if this node may have used it, as joiners did before release 0.7.0. */
   Set<Path> listAddressFiles() {
     Set<Path> files = new LinkedHashSet<>(listFiles());
     files.addAll(listRecordedFiles());
+    if (recordedFiles.isEmpty() && !mayExist(currentFile)) {
+      files.add(founderFile);
+    }
     return files;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -48,6 +49,15 @@ class BootstrapTest {
     isFoundingRequested = false;
     startPeer(2).setClusterMap(EXISTING_MAP);
     assertThat(createBootstrap(0).obtainMap()).isEqualTo(EXISTING_MAP);
+  }
+
+  @Test
+  void wipedNodeAdoptsNoMapOfAForeignCluster() throws InterruptedException {
+    startPeer(0).setClusterMap(EXISTING_MAP.toBuilder().setClusterId("foreign"));
+    startPeer(2).setClusterMap(EXISTING_MAP);
+    String clusterId = createBootstrap(1).obtainMap().getClusterId();
+
+    KnownBug.expectFailure("W60", "foreign", () -> assertThat(clusterId).isNotEqualTo("foreign"));
   }
 
   @Test

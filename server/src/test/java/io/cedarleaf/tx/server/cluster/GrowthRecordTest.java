@@ -169,6 +169,17 @@ class GrowthRecordTest {
     }
   }
 
+  @Test
+  void joinerWithoutARecordedFileReadsTheSharedFileUntilItHasItsOwn() throws Exception {
+    Files.writeString(getGrowthFile(firstVolume), "127.0.0.1:1002\nend\n");
+    String clusterId = oldCopy.getClusterMap().getClusterId();
+    var growth = new GrowthRecord(firstVolume.resolve("joiner"), clusterId, 1, List.of());
+    assertThat(growth.readAddresses()).containsExactly("127.0.0.1:1002");
+
+    growth.writeAddresses(PEERS, 0);
+    assertThat(growth.readAddresses()).containsExactlyElementsOf(PEERS);
+  }
+
   /** Records a move to a joiner, and stores a map in which every group has both nodes. */
   private void growCluster(Path volume) throws IOException {
     ClusterMap firstMap = oldCopy.getClusterMap();

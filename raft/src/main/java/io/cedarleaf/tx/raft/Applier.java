@@ -79,17 +79,12 @@ final class Applier {
     boolean useful =
         log.containsEntry(index, metadata.getTerm())
             ? needsSnapshot()
-            : index > log.getCommitIndex() || isReplaceableAfterLoss(metadata.getTerm());
+            : index > log.getCommitIndex();
     if (store instanceof Installing || !useful) {
       return false;
     }
     store = new Installing(metadata, store.damage());
     return true;
-  }
-
-  /** Returns whether the store needs a snapshot, and one of term may lack this log's commits. */
-  boolean isReplaceableAfterLoss(long term) {
-    return needsSnapshot() && log.precedesAcceptedLoss(term);
   }
 
   void finishInstall() {

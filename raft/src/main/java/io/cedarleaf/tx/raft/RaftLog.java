@@ -79,14 +79,6 @@ final class RaftLog {
     return comparePositions(getPosition(lastIndex), position);
   }
 
-  /**
-   * Returns whether term shows an accepted data loss after this log's last commit. The term skip
-   * may have started below this log's term, so half of it suffices.
-   */
-  boolean precedesAcceptedLoss(long term) {
-    return term - getTermAt(commitIndex) > Election.DATA_LOSS_TERM_INCREMENT / 2;
-  }
-
   static int comparePositions(LogPosition first, LogPosition second) {
     int termOrder = Long.compare(first.getTerm(), second.getTerm());
     return termOrder != 0 ? termOrder : Long.compare(first.getIndex(), second.getIndex());
@@ -147,10 +139,6 @@ final class RaftLog {
   void restoreCheckpoint(SnapshotMetadata checkpoint) {
     long index = checkpoint.getIndex();
     if (!containsEntry(index, checkpoint.getTerm())) {
-      if (precedesAcceptedLoss(checkpoint.getTerm())) {
-        // The checkpoint's history may lack any of this log's commits, and end below commitIndex.
-        commitIndex = 0;
-      }
       writes.addReset(checkpoint, commitIndex);
       terms.clear();
       terms.putRun(index, checkpoint.getTerm());

@@ -84,9 +84,7 @@ public final class RaftReplica {
     if (isSuperseded()) {
       return;
     }
-    if (message.hasAppendRequest() && applier.isReplaceableAfterLoss(message.getTerm())) {
-      voter.discardAdmission(message.getTerm());
-    } else if (voter.isSenderSuperseded(message)) {
+    if (voter.isSenderSuperseded(message)) {
       if (!message.getControl().hasSupersededNotice() && !voter.mayBeAbandonedBy(message)) {
         state.queueSupersededNotice(message);
       }

@@ -194,22 +194,12 @@ final class VoterTracker {
 
   /**
    * Returns whether the term of message shows an accepted data loss after this log's last commit.
-   * The sender's admission index may then belong to another log.
+   * The sender's admission index may then belong to another log. The term skip may have started
+   * below this log's term, so half of it suffices.
    */
   boolean mayBeAbandonedBy(RaftMessage message) {
-    return log.precedesAcceptedLoss(message.getTerm());
-  }
-
-  /**
-   * Ends an admission whose index may mean nothing in the log of leaderTerm, where it could make
-   * this process appear superseded. The next admission needs an entry of that term or a later one.
-   */
-  void discardAdmission(long leaderTerm) {
-    if (unnamedPosition.getTerm() < leaderTerm) {
-      unnamedPosition = LogPosition.newBuilder().setTerm(leaderTerm).build();
-    }
-    admissionIndex = 0;
-    revokeAdmission();
+    return message.getTerm() - log.getTermAt(log.getCommitIndex())
+        > Election.DATA_LOSS_TERM_INCREMENT / 2;
   }
 
   void encodeSender(HeaderEncoder header) {

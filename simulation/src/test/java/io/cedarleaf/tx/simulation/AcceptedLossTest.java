@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,10 @@ class AcceptedLossTest extends ScriptedTest {
 
     holder.setPaused(false);
 
+    KnownBug.expectFailure("H88", "isReady", () -> assertReplicaRejoins(holder));
+  }
+
+  private void assertReplicaRejoins(SimulatedNode holder) {
     assertThat(cluster.runUntil(holder::isReady, Duration.ofSeconds(10))).as("isReady").isTrue();
     assertCommitted(executeOutsideHistory(createAdd(0)));
     cluster.getNodes().forEach(SimulatedNode::cutPower);

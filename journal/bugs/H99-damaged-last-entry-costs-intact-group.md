@@ -9,3 +9,4 @@ Open. **Found by** an independent tester of the log, a model. The fix of [X27](X
 **Why it is open.** In this log format, recovery cannot distinguish the record from an entry of the other group with a wrong group field. Trusting that field lost commits (X27), which is worse than a refusal. A fix needs a separate checksum of the group, type, index and term, and so a new format, which was not built.
 
 **Test.** `DamagedEntryPrefixTest#losesNoOtherGroupToDamagedDataOfALastEntry` is the expected failure.
+`ByteFlipTest` is unchanged, and can meet this bug by chance. With flips biased toward last entries, the tester saw 1 of 72 seeds time out, and estimated 1% of ordinary runs.

@@ -14,7 +14,10 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,6 +109,52 @@ class LongOutageReadTest extends Scenario {
         () -> assertThat(response.hasReadResult()).as("%s", response).isTrue());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriesReadIfIntentResolvesAfterStaleOffer(boolean readsTwoShards) {
+    commit(OTHER, put(OTHER_KEY, OLD, ANY));
+    read(KEY);
+    strandIntent(add(KEY, 1));
+    commit(PARTICIPANT, add(KEY, 100));
+    cluster.advanceMillis(60_000);
+    Filter offers = network.hold(LongOutageReadTest::isStaleOffer);
+    PendingResponse pending = readsTwoShards ? startStaleRead(KEY, OTHER_KEY) : startStaleRead(KEY);
+    cluster.advanceMillis(300);
+    assertThat(offers.getMessageCount()).isPositive();
+    long expectedTotal = resolveStrandedIntent();
+    assertThat(pending.isDone()).isFalse();
+
+    offers.release();
+
+    ReadResult result = pending.awaitRead();
+    assertThat(result.getRecords(0).getCounter()).isEqualTo(expectedTotal);
+    if (readsTwoShards) {
+      assertThat(result.getRecords(1).getValue()).isEqualTo(OLD);
+    }
+  }
+
+  @Test
+  void retriesReadOnceIfSameSnapshotExpiresAgain() {
+    strandIntent(add(KEY, 1));
+    commit(PARTICIPANT, add(KEY, 100));
+    cluster.advanceMillis(60_000);
+    Filter offers = network.duplicate(LongOutageReadTest::isStaleOffer);
+    // Both shards refuse the stale snapshot, because each has an absent key.
+    PendingResponse pending = startStaleRead(KEY, createKey(PARTICIPANT, "absent"), OTHER_KEY);
+    Filter delayedReplies =
+        network.hold(
+            envelope -> envelope.message().getGroup() == OTHER && envelope.message().isReply());
+    cluster.advanceMillis(300);
+    assertThat(delayedReplies.getMessageCount()).isPositive();
+
+    delayedReplies.release();
+
+    assertThat(pending.isDone()).isFalse();
+    pending.awaitRefusal(RefusalCode.SNAPSHOT_EXPIRED);
+    cluster.advanceMillis(1_000);
+    assertThat(offers.getMessageCount()).as("one offer per attempt").isEqualTo(2);
+  }
+
   @Test
   void readsWithShortTimeoutGetEnoughCredits() {
     strandIntent(add(KEY, 1));
@@ -136,6 +185,18 @@ class LongOutageReadTest extends Scenario {
     startCommit(id, step);
     network.hold(TestNetwork.isTo(home.getLeader()));
     assertThat(participant.getLeader().getStatus().getValidatedIntentCount()).isOne();
+  }
+
+  /** Makes the home available under a new leader, and returns the total of the counter KEY. */
+  private long resolveStrandedIntent() {
+    home.replaceLeader();
+    home.releaseCommits();
+    return read(KEY).getCounter();
+  }
+
+  private static boolean isStaleOffer(Envelope envelope) {
+    return envelope.message().getType() == MessageType.REPLY
+        && envelope.message().getReply().hasBlockedTimestamp();
   }
 
   private PendingResponse startStaleRead(Key... keys) {

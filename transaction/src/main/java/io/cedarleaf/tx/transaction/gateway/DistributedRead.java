@@ -47,6 +47,15 @@ final class DistributedRead implements TickWaiter {
 
   private boolean isSequential;
 
+  /** Whether snapshot comes from a shard's offer, which requires allow_stale. */
+  private boolean isSnapshotStale;
+
+  /** The stale snapshot at which the previous attempt expired, or 0 in the first attempt. */
+  private long expiredSnapshot;
+
+  /** Whether a later attempt serves the client, which voids this attempt's calls. */
+  private boolean isSuperseded;
+
   DistributedRead(ReadSender sender, ClientRequest client) {
     this.sender = sender;
     this.client = client;
@@ -69,7 +78,7 @@ final class DistributedRead implements TickWaiter {
 
   @Override
   public boolean isActive() {
-    return client.isActive();
+    return !isSuperseded && client.isActive();
   }
 
   boolean isActiveAt(long callSnapshot) {
@@ -95,7 +104,10 @@ final class DistributedRead implements TickWaiter {
   void receiveReply(TransactionMessage reply, int firstIndex) {
     if (reply.getReply().hasBlockedTimestamp()) {
       client.resetStartTime();
+      isSnapshotStale = true;
       readAt(reply.getReply().getBlockedTimestamp() - 1);
+    } else if (isRetryableExpiry(reply)) {
+      retryAtFreshSnapshot();
     } else if (reply.getType() != MessageType.READ_RESULT) {
       receiveRefusal(reply.getReply().getResponse(), firstIndex);
     } else if (merger == null && hasOneShard()) {
@@ -103,6 +115,26 @@ final class DistributedRead implements TickWaiter {
     } else {
       mergeResult(reply, firstIndex);
     }
+  }
+
+  /**
+   * A stale snapshot expires if the intent that retained it resolves after the offer. A new attempt
+   * then gets a higher snapshot. If it does not, the expiry has another cause and is final.
+   */
+  private boolean isRetryableExpiry(TransactionMessage reply) {
+    return isSnapshotStale
+        && snapshot > expiredSnapshot
+        && reply.getReply().getResponse().getRefusal().getCode() == RefusalCode.SNAPSHOT_EXPIRED;
+  }
+
+  /** Uses a new instance, since the next attempt may repeat a snapshot that has calls pending. */
+  private void retryAtFreshSnapshot() {
+    isSuperseded = true;
+    merger = null;
+    client.releaseResult();
+    var nextAttempt = new DistributedRead(sender, client);
+    nextAttempt.expiredSnapshot = snapshot;
+    nextAttempt.start(sender.ticks);
   }
 
   private void receiveRefusal(Response refusal, int firstIndex) {

@@ -70,9 +70,10 @@ final class ReadSender {
     }
   }
 
+  final TickClient ticks;
+
   private final LoopContext context;
   private final Router router;
-  private final TickClient ticks;
   private final ReadCallEncoder encoder = new ReadCallEncoder();
   private final ArrayDeque<ShardRead> unsentReads = new ArrayDeque<>();
   private final Map<EncodedRead, ShardRead> unsentReadsByContent = new Object2ObjectHashMap<>();

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. A digest names no shard, so `ClientRequest.creditedShards` omits the dead one. The commits hold the healthy shard's credits up to `CreditQueue.maxCredits`.
 
-**Fix.** None was attempted; the bug is open.
+A scripted scenario showed a second cause, with inline steps. A request acquires its credits only after its last queue, and does not check the earlier ones again. While the dead shard had a free credit, 224 commits passed its queue and waited for the home's credits. All of them then started, and held the healthy shard's maximum of 256 together with 32 earlier ones. This was not tried on real processes.
 
-**Test.** None.
+**Fix.** None was attempted; the bug is open. The entry loop does not know the shards of staged steps, so charging them needs a protocol change. Releasing the credits of commits that wait long would remove the bound on started requests that overload control relies on.
+
+**Test.** `StalledCommitTest#admitsAHealthyCommitWhileManySmallStagedCommitsWait` is an expected failure, with at most 256 credits. `#admitsAHealthyCommitWhileManySmallInlineCommitsWait` is its control, and passes. The second cause has no test.

@@ -4,6 +4,7 @@ import static io.cedarleaf.tx.api.Steps.add;
 import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.Versions.ANY;
 import static io.cedarleaf.tx.api.proto.AbortReason.ABORT_REASON_UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
@@ -12,7 +13,10 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.testing.KnownBug;
+import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Commits that are not large forwarded calls wait for the silent shard OTHER. */
@@ -81,6 +85,48 @@ class StalledCommitTest extends Scenario {
     PendingResponse retry = startCommit(healthyId, createReference(step));
 
     KnownBug.expectFailure("H26", "committing other large staged values", retry::awaitCommit);
+  }
+
+  /** The staged step's digest names no shard, so the commits need no credit of OTHER. */
+  @Test
+  void admitsAHealthyCommitWhileManySmallStagedCommitsWait() {
+    PendingResponse healthy = startCommitAfterStalledCommits(/* isStaged= */ true);
+
+    KnownBug.expectFailure("H96", "faster than the leader of shard", healthy::awaitCommit);
+  }
+
+  @Test
+  void admitsAHealthyCommitWhileManySmallInlineCommitsWait() {
+    startCommitAfterStalledCommits(/* isStaged= */ false).awaitCommit();
+  }
+
+  /** Stalls as many commits on one gateway as the maximum credits of a shard. */
+  private PendingResponse startCommitAfterStalledCommits(boolean isStaged) {
+    int maxCredits = 256;
+    var options = new TransactionOptions(Duration.ofSeconds(20), 4 * maxCredits, 256 << 20, 8, 12);
+    Step step = add(OTHER_KEY, 1);
+    List<TransactionId> stalledIds =
+        Stream.generate(() -> createId(HOME)).limit(maxCredits).toList();
+    outage.release();
+    if (isStaged) {
+      for (TransactionId stalledId : stalledIds) {
+        var staging = Steps.createStageRequest(0, List.of(step)).setId(stalledId);
+        var response = submit(Request.newBuilder().setStage(staging)).awaitResponse();
+        assertThat(response.hasRefusal()).as("%s", response).isFalse();
+      }
+    }
+    var _ = network.hold(TestNetwork.isTo(cluster.getGroup(OTHER).getLeader()));
+    TestNode gateway = cluster.addGateway(options);
+    // A new gateway treats every shard as if it had just replied.
+    cluster.advanceMillis(1_000);
+    for (TransactionId stalledId : stalledIds) {
+      var commit = createCommit(stalledId, isStaged ? createReference(step) : step, add(KEY, 1));
+      var _ = submit(gateway, commit.setTimeoutMillis(15_000));
+    }
+    cluster.advanceMillis(4_000);
+    var commit =
+        createCommit(createId(PARTICIPANT), put(createKey(PARTICIPANT, "healthy"), NEW, ANY));
+    return submit(gateway, commit.setTimeoutMillis(2_000));
   }
 
   private PendingResponse startStalledCommit(TransactionId stalledId, Step step) {

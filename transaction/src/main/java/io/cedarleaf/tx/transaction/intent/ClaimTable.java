@@ -14,10 +14,8 @@ import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,7 +29,7 @@ public final class ClaimTable {
 
   private final Leadership leadership;
   private final KeyCache keys;
-  private final Map<Claim, RangeIndex<Claim>> rangesByClaim = new LinkedHashMap<>();
+  private final RangeClaimIndex rangeClaims = new RangeClaimIndex();
   private final Set<RangeIndex<RangeCheck>> rangeChecks = new LinkedHashSet<>();
 
   /** Validated intents by transaction. Home intents are not included. */
@@ -91,14 +89,12 @@ public final class ClaimTable {
   }
 
   public boolean hasRangeUses() {
-    return !rangesByClaim.isEmpty();
+    return !rangeClaims.isEmpty();
   }
 
   /** Passes each claim whose ranges have one of writtenKeys to action, at least once. */
   public void findRangeClaims(NavigableSet<EncodedKey> writtenKeys, Consumer<Claim> action) {
-    for (RangeIndex<Claim> ranges : rangesByClaim.values()) {
-      ranges.visitMatches(writtenKeys, (_, claim) -> action.accept(claim));
-    }
+    rangeClaims.findClaims(writtenKeys).forEach(action);
   }
 
   /** Returns the range checks of each running validation, which are told of committed writes. */
@@ -125,7 +121,7 @@ public final class ClaimTable {
   }
 
   public void addRangeUse(Claim claim, EncodedKey range) {
-    rangesByClaim.computeIfAbsent(claim, _ -> new RangeIndex<>()).putRange(range.copy(), claim);
+    rangeClaims.addRange(claim, range.copy());
   }
 
   /** Adds a validated intent, and reads effects to their end. Calls must be in log order. */
@@ -226,7 +222,7 @@ public final class ClaimTable {
       keys.releaseKey(use.key);
     }
     if (hasRangeUses()) {
-      rangesByClaim.remove(claim);
+      rangeClaims.removeClaim(claim);
     }
     if (claim instanceof Intent intent && !intent.isHomeIntent) {
       intents.remove(intent.idHigh, intent.idLow);

@@ -41,3 +41,15 @@ A node that has refused connections before any acceptance counts as missing, as 
 
 With a damaged table file, the wait has no end, and `status` only advised a check of the network. It now names the command, the restore and the wipe
 (`InconsistentStatusTest#namesRemediesForDamagedReplicaThatDelaysAnElection`).
+
+**Two further variants** were found by an independent tester of those fixes, a model, on real processes. Each lost 24 of 24 keys in 2 of 2 runs, and 0.6.0 has both.
+
+- The damaged node reboots between the commands on the two wiped nodes. The second, which was not trusted yet, dropped its report.
+- A second damaged replica, which lags, is trusted while the first is paused. Its reload discarded its reports.
+
+In both, the other voter granted its vote despite its own report. A voter that has accepted the loss now refuses a recovering candidate whose log is older than a reported one.
+A replica also retains the report of a stopped node once any peer has accepted the loss. A first version refused only trusted candidates, and the test still failed, since a pre-vote keeps the grants from before the trust.
+
+`DataLossTest#keepsTheCommitsOfADamagedVoterIfTheCandidateLacksItsReport` failed in both forms before the fix. The patch is `raft-accepted-loss-voter-report`.
+The cost is that the command must be repeated on each trusted node of the quorum, as the manual already said. Two tests repeated it on one node, and now do so on both.
+Reports are not stored. If all nodes that hold one restart while the damaged node is down, it counts as missing, as the command warns.

@@ -84,7 +84,7 @@ final class Elector {
     if (election != null) {
       election.handleNodeDown(nodeId);
     }
-    if (!hasAcceptedLoss() && !awaitsDamagedReplica()) {
+    if (!hasAcceptedLoss() && !state.damagedLogReports.hasPeerAcceptedLoss()) {
       // A later acceptance covers the nodes that are down by then.
       state.damagedLogReports.removeReport(nodeId);
     }
@@ -164,7 +164,7 @@ final class Elector {
   void handleRefusal(int sourceId, VoteRefusal refusal) {
     if (refusal.getRequestNonce() == state.nonce
         && state.log.compareWith(refusal.getDamagedLogEnd()) < 0) {
-      state.damagedLogReports.addReport(sourceId);
+      state.damagedLogReports.addReport(sourceId, refusal.getDamagedLogEnd());
     }
     if (election != null) {
       election.handleRefusal(refusal);
@@ -210,9 +210,21 @@ final class Elector {
     }
   }
 
-  /** Returns whether this replica's pre-vote waits for a damaged replica with a newer log. */
+  /** Returns whether this replica waits for a damaged replica with a newer log. */
   boolean awaitsDamagedReplica() {
-    return election != null && !state.damagedLogReports.isEmpty() && election.needsAcceptedLoss();
+    return !state.damagedLogReports.isEmpty()
+        && (hasAcceptedLoss() || (election != null && election.needsAcceptedLoss()));
+  }
+
+  /**
+   * A recovering candidate may have dropped or never received a report that this replica holds. An
+   * admitted one gets the grant, and then waits because of its own reports.
+   */
+  private boolean isBlockedByDamagedLog(RaftMessage request) {
+    return hasAcceptedLoss()
+        && request.isRecovering()
+        && state.damagedLogReports.hasLogNewerThan(
+            request.getControl().getVoteRequest().getLastPosition());
   }
 
   private boolean hasAcceptedLoss() {
@@ -268,6 +280,9 @@ final class Elector {
       return;
     }
     state.voter.detectLostLog(request, state.getElectionMembership());
+    if (isBlockedByDamagedLog(message)) {
+      return;
+    }
     if (request.getPreVote()) {
       boolean isRecovering = state.voter.isRecovering();
       boolean candidateHasPriority =

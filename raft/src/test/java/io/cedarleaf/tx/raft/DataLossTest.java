@@ -198,7 +198,7 @@ final class DataLossTest {
 
     if (stopsHolder) {
       cluster.getNode(0).stop();
-      acceptDataLoss(cluster.getNode(1));
+      cluster.nodes.subList(1, 3).forEach(DataLossTest::acceptDataLoss);
     } else {
       cluster.getNode(0).restartWith(cluster.getNode(0).disk);
       cluster.getNode(0).runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true));
@@ -271,6 +271,40 @@ final class DataLossTest {
 
     followers.forEach(DataLossTest::acceptDataLoss);
     cluster.runTicks(200);
+    assertVoteStarted(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheCommitsOfADamagedVoterIfTheCandidateLacksItsReport(boolean reloadsCandidate) {
+    TestCluster cluster = TestCluster.startCluster(3);
+    long index = cluster.commitValue();
+    TestNode holder = cluster.getNode(0);
+    long expectedTerm = holder.replica.getTermAt(index);
+    cluster.drainIo();
+    FakeDisk salvagedDisk = holder.disk.createCopy();
+
+    trustCandidateWithoutReport(cluster, reloadsCandidate);
+    assertNoVoteStarted(cluster);
+
+    cluster.healNetwork();
+    holder.restartWith(salvagedDisk);
+    acceptDataLoss(holder);
+    cluster.awaitConvergence(index);
+    assertThat(cluster.getLeader().replica.getTermAt(index)).isEqualTo(expectedTerm);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void grantsThePreVoteOnceEachVoterAcceptsTheLossTwice(boolean reloadsCandidate) {
+    TestCluster cluster = TestCluster.startCluster(3);
+    trustCandidateWithoutReport(cluster, reloadsCandidate);
+    assertNoVoteStarted(cluster);
+    assertThat(cluster.getNode(1).replica.isBlockedByDataLoss()).isTrue();
+
+    cluster.nodes.subList(1, 3).forEach(DataLossTest::acceptDataLoss);
+    cluster.runTicks(400);
+
     assertVoteStarted(cluster);
   }
 
@@ -477,6 +511,24 @@ final class DataLossTest {
       TestCluster cluster, boolean restartsHolder) {
     wipeFollowersOfDamagedLeader(cluster, restartsHolder);
     cluster.nodes.subList(1, 3).forEach(DataLossTest::acceptDataLoss);
+    cluster.runTicks(1500);
+  }
+
+  /** Node 0 becomes unreachable after the acceptance on node 1, and before the one on node 2. */
+  private static void trustCandidateWithoutReport(TestCluster cluster, boolean reloadsCandidate) {
+    wipeFollowersOfDamagedLeader(cluster, /* restartsHolder= */ false);
+    acceptDataLoss(cluster.getNode(1));
+    cluster.runTicks(200);
+    TestNode candidate = cluster.getNode(2);
+    if (reloadsCandidate) {
+      cluster.partitionedNodes = Set.of(cluster.getNode(0));
+      candidate.restartWith(candidate.disk);
+    } else {
+      cluster.refusesConnections = true;
+      cluster.getNode(0).stop();
+    }
+    cluster.runTicks(200);
+    acceptDataLoss(candidate);
     cluster.runTicks(1500);
   }
 

@@ -42,7 +42,7 @@ class AcceptedLossTest extends ScriptedTest {
     SimulatedNode holder = cluster.getNode(0);
     holder.setPaused(true);
     cluster.runFor(SECOND);
-    cluster.getNode(1).trustDisk(/* acceptDataLoss= */ true);
+    cluster.getNodes().subList(1, 3).forEach(node -> node.trustDisk(/* acceptDataLoss= */ true));
     cluster.waitForLeader(0);
     cluster.runFor(Duration.ofSeconds(3));
     assertCommitted(executeOutsideHistory(createAdd(0)));

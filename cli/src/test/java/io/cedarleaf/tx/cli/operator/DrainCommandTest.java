@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,7 @@ class DrainCommandTest {
         GrpcService.builder().addService(new FakeAdminService()).addService(new FakeMapService());
     try (Server server =
         Server.builder()
-            .http(new InetSocketAddress(Ports.HOST, 0))
+            .http(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .service(service.build())
             .build()) {
       server.start().join();

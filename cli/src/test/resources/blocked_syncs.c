@@ -1,7 +1,10 @@
 // For LD_PRELOAD. Blocks every sync while the file $BLOCKED_SYNCS_TRIGGER exists, and registers an
 // exit handler that never returns, so that only _exit or a fatal signal ends the process.
+// Every sync of the path to which the link $FAILED_SYNC_LINK points fails with EIO.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,8 +17,19 @@ __attribute__((constructor)) static void register_exit_handler(void) {
   atexit(block_exit);
 }
 
+static int is_failure_target(int descriptor) {
+  struct stat target, file;
+  const char *link_path = getenv("FAILED_SYNC_LINK");
+  return link_path && stat(link_path, &target) == 0 && fstat(descriptor, &file) == 0 &&
+         target.st_dev == file.st_dev && target.st_ino == file.st_ino;
+}
+
 static int run_sync(long syscall_number, int descriptor) {
   while (access(getenv("BLOCKED_SYNCS_TRIGGER"), F_OK) == 0) usleep(10000);
+  if (is_failure_target(descriptor)) {
+    errno = EIO;
+    return -1;
+  }
   return syscall(syscall_number, descriptor);
 }
 

@@ -66,13 +66,15 @@ function summarizeGroup(placement, index, reports) {
 function needsBlockedDisk(leader, replicas) {
   const { voterIds, silentIds, diskBlocked } = leader.status;
   const voters = replicas.filter((replica) => voterIds.includes(replica.nodeId));
+  const hasBlockedWrites = (status) => status?.diskBlocked && !status.onlyLoadsBlocked;
   const availableCount = voters.filter(
     ({ nodeId, status }) =>
-      !status?.diskBlocked && !status?.recovering && !silentIds.includes(nodeId),
+      !hasBlockedWrites(status) && !status?.recovering && !silentIds.includes(nodeId),
   ).length;
   return (
     diskBlocked ||
-    (voters.some((voter) => voter.status?.diskBlocked) && availableCount <= voterIds.length / 2)
+    (voters.some((voter) => hasBlockedWrites(voter.status)) &&
+      availableCount <= voterIds.length / 2)
   );
 }
 

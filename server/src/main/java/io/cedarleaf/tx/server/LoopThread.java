@@ -354,8 +354,13 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
           try (FileChannel channel = FileChannel.open(directory)) {
             // The sync of an unchanged inode need not reach the device.
             Files.setLastModifiedTime(directory, FileTime.from(Instant.now()));
-            channel.force(true);
+            try {
+              channel.force(true);
+            } catch (IOException e) {
+              reportFatalError("cannot sync " + directory, e);
+            }
           } catch (IOException e) {
+            // No sync has failed. The process may lack descriptors, or the disk may be full.
             logger.debug("The disk probe of {} failed", directory, e);
           }
           execute(callback);

@@ -3,7 +3,9 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BlockedDiskReportTest extends ScriptedTest {
@@ -42,6 +44,46 @@ class BlockedDiskReportTest extends ScriptedTest {
     cluster.runFor(SECOND.multipliedBy(2));
     assertThat(cluster.getReplicaStatuses(0)).noneMatch(ReplicaStatus::getDiskBlocked);
     assertThat(getLeaderStatus().getBlockedDiskIdsList()).isEmpty();
+  }
+
+  @Test
+  void distinguishesABlockedLoadFromBlockedSyncs() throws ReflectiveOperationException {
+    startCluster(3, 1);
+    cluster.runFor(SECOND.multipliedBy(20));
+    SimulatedNode follower = cluster.getNodes().get(2);
+
+    registerStalledLoad(follower);
+    cluster.runFor(SECOND.multipliedBy(8));
+    assertThat(getLeaderStatus().getBlockedDiskIdsList()).isEmpty();
+    assertThat(cluster.getReplicaStatuses(0))
+        .filteredOn(ReplicaStatus::getDiskBlocked)
+        .singleElement()
+        .matches(ReplicaStatus::getOnlyLoadsBlocked);
+
+    follower.setDiskStalled(true);
+    cluster.runFor(SECOND.multipliedBy(8));
+    assertThat(getLeaderStatus().getBlockedDiskIdsList()).containsExactly(2);
+    assertThat(cluster.getReplicaStatuses(0)).noneMatch(ReplicaStatus::getOnlyLoadsBlocked);
+    follower.setDiskStalled(false);
+  }
+
+  /** Adds a running load without progress to loop 0. A simulated task cannot block midway. */
+  private static void registerStalledLoad(SimulatedNode node) throws ReflectiveOperationException {
+    Object value = ((SimulatedProcess) readField(node, "process")).getLoopOf(0);
+    for (String fieldName : List.of("disk", "store", "store", "runningLoads")) {
+      value = readField(value, fieldName);
+    }
+    var constructor =
+        Class.forName("io.cedarleaf.tx.storage.LoadProgress").getDeclaredConstructor();
+    constructor.setAccessible(true);
+    Set.class.getMethod("add", Object.class).invoke(value, constructor.newInstance());
+  }
+
+  private static Object readField(Object owner, String fieldName)
+      throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(fieldName);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   private ReplicaStatus getLeaderStatus() {

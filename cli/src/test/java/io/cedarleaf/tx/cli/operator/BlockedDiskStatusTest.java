@@ -43,7 +43,22 @@ class BlockedDiskStatusTest {
     assertThat(status.problems()).singleElement().asString().contains("Blocked disk", "nodes [2]");
   }
 
+  @Test
+  void reportsAnOutageForBlockedLoadsOnlyOnTheLeader() {
+    ClusterStatus status = createStatus(Set.of(2), Set.of(1), /* onlyLoadsBlocked= */ true);
+
+    assertThat(status.serving()).isTrue();
+    assertThat(status.problems()).anyMatch(problem -> problem.startsWith("Blocked disk"));
+    assertThat(createStatus(Set.of(LEADER_ID), Set.of(), /* onlyLoadsBlocked= */ true).serving())
+        .isFalse();
+  }
+
   private static ClusterStatus createStatus(Set<Integer> blockedIds, Set<Integer> recoveringIds) {
+    return createStatus(blockedIds, recoveringIds, /* onlyLoadsBlocked= */ false);
+  }
+
+  private static ClusterStatus createStatus(
+      Set<Integer> blockedIds, Set<Integer> recoveringIds, boolean onlyLoadsBlocked) {
     var placement = GroupPlacement.newBuilder().addAllNodeIds(NODE_IDS);
     var map = ClusterMap.newBuilder().addShards(placement).setMetadata(placement);
     Map<Integer, NodeStatus> statuses = new HashMap<>();
@@ -56,6 +71,7 @@ class BlockedDiskStatusTest {
             .addAllVoterIds(NODE_IDS)
             .setServing(nodeId == LEADER_ID)
             .setRecovering(recoveringIds.contains(nodeId))
+            .setOnlyLoadsBlocked(onlyLoadsBlocked && blockedIds.contains(nodeId))
             .setDiskBlocked(blockedIds.contains(nodeId));
       }
       statuses.put(nodeId, node.build());

@@ -32,6 +32,7 @@ import picocli.CommandLine;
 class BlockedSyncShutdownTest {
   private static final String SHUTDOWN_MESSAGE = "calling stopNode";
   private static final String TRIGGER_FILE = "block-syncs";
+  private static final String FAILED_SYNC_LINK = "failed-sync";
 
   private final List<Process> processes = new ArrayList<>();
   private int clientPort;
@@ -71,6 +72,18 @@ class BlockedSyncShutdownTest {
     assertSigtermExit(process);
   }
 
+  @Test
+  void haltsIfTheSyncOfTheIdleProbeFails(@TempDir Path volume) throws Exception {
+    Process process = startPreloadedNode(volume);
+    Path loopDirectory = volume.resolve("data/loop-0");
+
+    Files.createSymbolicLink(volume.resolve(FAILED_SYNC_LINK), loopDirectory);
+
+    assertThat(process.waitFor(30, SECONDS)).as("hasExited").isTrue();
+    assertThat(process.exitValue()).isEqualTo(70);
+    assertThat(volume.resolve("node.log")).content().contains("cannot sync " + loopDirectory);
+  }
+
   private static void assertSigtermExit(Process process) throws InterruptedException {
     process.toHandle().destroy();
     assertThat(process.waitFor(20, SECONDS)).as("hasExited").isTrue();
@@ -87,6 +100,7 @@ class BlockedSyncShutdownTest {
         createNodeBuilder(volume, Main.class.getName(), "node", "start", "--warm-up=0s");
     builder.environment().put("LD_PRELOAD", library);
     builder.environment().put("BLOCKED_SYNCS_TRIGGER", volume.resolve(TRIGGER_FILE).toString());
+    builder.environment().put("FAILED_SYNC_LINK", volume.resolve(FAILED_SYNC_LINK).toString());
     Process process = builder.redirectOutput(volume.resolve("node.log").toFile()).start();
     processes.add(process);
     waitForReadinessCode(process, 200);

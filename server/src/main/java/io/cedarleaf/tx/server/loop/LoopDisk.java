@@ -52,7 +52,8 @@ final class LoopDisk implements AutoCloseable {
   private long loadWaitTicks;
   private long storeProgressNanos;
   private long polledBacklogBytes;
-  private boolean blocked;
+  private boolean writesBlocked;
+  private boolean loadsBlocked;
 
   /** Blocks while the log is recovered. */
   LoopDisk(
@@ -205,21 +206,27 @@ final class LoopDisk implements AutoCloseable {
       storeProgressNanos = nowNanos;
     }
     polledBacklogBytes = backlogBytes;
-    long stalledNanos =
-        Math.max(store.pollStalledLoadTicks(), idleProbe.pollStalledTicks()) * NodeLoop.TICK_NANOS;
+    long singleLoadNanos = store.pollStalledLoadTicks() * NodeLoop.TICK_NANOS;
+    long probeNanos = idleProbe.pollStalledTicks() * NodeLoop.TICK_NANOS;
+    loadsBlocked = Math.max(loadNanos, singleLoadNanos) >= PROGRESS_TIMEOUT_NANOS;
+    writesBlocked =
+        Math.max(Math.max(pendingNanos, probeNanos), nowNanos - storeProgressNanos)
+            >= PROGRESS_TIMEOUT_NANOS;
+    long stalledNanos = Math.max(singleLoadNanos, probeNanos);
     if (stalledNanos >= PROGRESS_TIMEOUT_NANOS) {
-      blocked = true;
       return Math.max(stalledNanos, Math.max(storeNanos, syncNanos));
     }
-    blocked =
-        Math.max(Math.max(pendingNanos, loadNanos), nowNanos - storeProgressNanos)
-            >= PROGRESS_TIMEOUT_NANOS;
     return Math.max(storeNanos, syncNanos);
   }
 
   /** Returns whether a wait had exceeded PROGRESS_TIMEOUT_NANOS at the last pollDelayNanos. */
   boolean isBlocked() {
-    return blocked;
+    return writesBlocked || loadsBlocked;
+  }
+
+  /** Returns whether isBlocked holds only because of loads, which a follower does not need. */
+  boolean areOnlyLoadsBlocked() {
+    return loadsBlocked && !writesBlocked;
   }
 
   @Override

@@ -54,7 +54,8 @@ public interface LoopEnvironment {
 
   /**
    * Writes to this loop's disk and syncs it, without blocking and without changing stored data.
-   * Runs callback on this loop when that has succeeded or failed.
+   * Runs callback on this loop when the sync has succeeded or could not be started. A failed sync
+   * halts the node.
    */
   default void probeDisk(Runnable callback) {
     callback.run();

@@ -248,6 +248,7 @@ public final class NodeLoop implements AutoCloseable {
             replica ->
                 replica.getStatus().toBuilder()
                     .addAllBlockedDiskIds(health.listBlockedDiskIds(replica))
+                    .setOnlyLoadsBlocked(disk.areOnlyLoadsBlocked())
                     .build())
         .map(status -> isDiskBlocked() ? status.toBuilder().setDiskBlocked(true).build() : status)
         .toList();

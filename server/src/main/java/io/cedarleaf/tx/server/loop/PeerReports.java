@@ -52,12 +52,14 @@ final class PeerReports {
   }
 
   /**
-   * Returns whether the last report of nodeId has disk_blocked, and no higher index than before.
+   * Returns whether the last report of nodeId has disk_blocked without only_loads_blocked, and no
+   * higher index than before.
    */
   boolean isWaitingForDisk(int nodeId) {
     Received received = reportsByNodeId.get(nodeId);
     return received != null
         && received.report().getDiskBlocked()
+        && !received.report().getOnlyLoadsBlocked()
         && received.report().getIndex() <= received.previousIndex();
   }
 

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.server.Node;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.storage.BackgroundTasks;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
@@ -84,20 +85,54 @@ class BlockedSyncShutdownTest {
     assertThat(volume.resolve("node.log")).content().contains("cannot sync " + loopDirectory);
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void exitsAfterItsDecommissionIfSyncsBlock(@TempDir Path volume) throws Exception {
+    var founders = new TestCluster(Files.createDirectory(volume.resolve("founders")), 3, 1);
+    try {
+      founders.start();
+      Process process =
+          startPreloadedNode(
+              volume, "--join=" + String.join(",", founders.processes.getPeerBindAddresses()));
+      Files.createFile(volume.resolve(TRIGGER_FILE));
+
+      TestCluster.Reply reply =
+          TestCluster.runCommand(
+              "node", "decommission", "--node=3", "--endpoints=" + founders.getEndpoint(0));
+
+      assertThat(reply.text()).contains("Node 3 is decommissioned");
+      KnownBug.expectFailure(
+          "H87",
+          "hasExited",
+          () -> {
+            assertThat(process.waitFor(20, SECONDS)).as("hasExited").isTrue();
+            assertThat(process.exitValue()).isEqualTo(81);
+          });
+    } finally {
+      founders.processes.kill();
+    }
+  }
+
   private static void assertSigtermExit(Process process) throws InterruptedException {
     process.toHandle().destroy();
     assertThat(process.waitFor(20, SECONDS)).as("hasExited").isTrue();
     assertThat(process.exitValue()).isZero();
   }
 
-  /** Runs `node start` with blocked_syncs.c, and returns when the node is ready. */
   private Process startPreloadedNode(Path volume) throws Exception {
+    DataDirectory.requestFounding(volume.resolve("data"));
+    return startPreloadedNode(volume, "--shards=1");
+  }
+
+  /** Runs `node start` with blocked_syncs.c, and returns when the node is ready. */
+  private Process startPreloadedNode(Path volume, String clusterOption) throws Exception {
     String source = Path.of(getClass().getResource("/blocked_syncs.c").toURI()).toString();
     String library = volume.resolve("blocked_syncs.so").toString();
     var compiler = new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library, source);
     assertThat(compiler.start().waitFor()).as("exit code of cc").isZero();
     ProcessBuilder builder =
-        createNodeBuilder(volume, Main.class.getName(), "node", "start", "--warm-up=0s");
+        createNodeBuilder(
+            volume, Main.class.getName(), "node", "start", "--warm-up=0s", clusterOption);
     builder.environment().put("LD_PRELOAD", library);
     builder.environment().put("BLOCKED_SYNCS_TRIGGER", volume.resolve(TRIGGER_FILE).toString());
     builder.environment().put("FAILED_SYNC_LINK", volume.resolve(FAILED_SYNC_LINK).toString());
@@ -126,7 +161,6 @@ class BlockedSyncShutdownTest {
   private ProcessBuilder createNodeBuilder(Path volume, String... launchArguments)
       throws IOException {
     Path dataDirectory = volume.resolve("data");
-    DataDirectory.requestFounding(dataDirectory);
     clientPort = Ports.findFreeRange(2);
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -140,7 +174,6 @@ class BlockedSyncShutdownTest {
             "--data-directory=" + dataDirectory,
             "--client-address=127.0.0.1:" + clientPort,
             "--peer-address=127.0.0.1:" + (clientPort + 1),
-            "--shards=1",
             "--loops=1",
             "--store-memory-mib=64"));
     return new ProcessBuilder(command).redirectErrorStream(true);
@@ -148,8 +181,13 @@ class BlockedSyncShutdownTest {
 
   /** Starts a NodeProcess, and returns when its shutdown begins. */
   private Process startShutdown(Path volume, boolean blocksLogTask) throws IOException {
+    DataDirectory.requestFounding(volume.resolve("data"));
     Process process =
-        createNodeBuilder(volume, "-DblocksLogTask=" + blocksLogTask, NodeProcess.class.getName())
+        createNodeBuilder(
+                volume,
+                "-DblocksLogTask=" + blocksLogTask,
+                NodeProcess.class.getName(),
+                "--shards=1")
             .start();
     processes.add(process);
     var output = new StringBuilder();

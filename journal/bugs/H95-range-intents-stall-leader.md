@@ -10,6 +10,6 @@
 
 In one run of the tester's script with the fix, none of 24,000 puts failed, up to 15,341 intents. The leader's loop used 31, 27 and 31% CPU at about 5,000, 10,000 and 15,000 intents; the tester had measured 51% at 3,243. The machine's load average was about 40, against the tester's 80 to 180.
 
-**Cost,** by reading. A write now needs several searches of the map if ranges diverge from its key at different bytes, at most one for each byte of the key, and visits each nested range that contains the key. One claim with thousands of such ranges of one long key needed one search before.
+**Cost,** by reading. A write now needs several searches of the map if ranges diverge from its key at different bytes, at most one for each byte of the key, and visits each nested range that contains the key. One claim with thousands of such ranges of one long key needed one search before, and now causes [H100](H100-diverging-ranges-stall-leader.md).
 
 **Test.** `RangeClaimIndexTest#skipsTheClaimsWhoseRangesExcludeTheKey` counts key comparisons among 10,000 claims, and fails with the linear search. `#findsTheSameClaimsInTheSameOrderAsALinearSearch` compares 50,000 random searches with a model.

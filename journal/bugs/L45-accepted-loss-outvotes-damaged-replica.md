@@ -52,4 +52,7 @@ A replica also retains the report of a stopped node once any peer has accepted t
 
 `DataLossTest#keepsTheCommitsOfADamagedVoterIfTheCandidateLacksItsReport` failed in both forms before the fix. The patch is `raft-accepted-loss-voter-report`.
 The cost is that the command must be repeated on each trusted node of the quorum, as the manual already said. Two tests repeated it on one node, and now do so on both.
+That rule first exempted admitted candidates. The next tester, a model, lost 24 of 24 keys to a lagging one that had never received the report, so it now covers every candidate
+(`#refusesAnAdmittedCandidateThatLacksTheReport`, which failed before). `#endsTheWaitOfAnAdmittedCandidateOnceItAcceptsTheLossTwice` therefore repeats the command on the voter too.
+
 Reports are not stored. If all nodes that hold one restart while the damaged node is down, it counts as missing, as the command warns.

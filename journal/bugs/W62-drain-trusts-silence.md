@@ -6,7 +6,7 @@
 
 **Cause.** A node without a status has a leader count of 0.
 
-**Fix.** The wait continues while the node does not answer, and says so at its timeout.
+**Fix.** The wait continues while the node does not answer, and says so at its timeout. A tester of that fix, a model, showed the same false success after a restart, which ends a drain. The command now also requires that the node is still draining.
 
 **Test.** `DrainCommandTest`, which failed before the fix, with the patch `operator-drain-silent-node`.
 

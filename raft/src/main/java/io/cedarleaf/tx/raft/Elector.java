@@ -216,13 +216,9 @@ final class Elector {
         && (hasAcceptedLoss() || (election != null && election.needsAcceptedLoss()));
   }
 
-  /**
-   * A recovering candidate may have dropped or never received a report that this replica holds. An
-   * admitted one gets the grant, and then waits because of its own reports.
-   */
+  /** The candidate may have dropped or never received a report that this replica holds. */
   private boolean isBlockedByDamagedLog(RaftMessage request) {
     return hasAcceptedLoss()
-        && request.isRecovering()
         && state.damagedLogReports.hasLogNewerThan(
             request.getControl().getVoteRequest().getLastPosition());
   }

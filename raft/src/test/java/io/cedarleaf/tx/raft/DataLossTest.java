@@ -347,6 +347,7 @@ final class DataLossTest {
     cluster.runTicks(200);
     cluster.refusesConnections = true;
     cluster.getNode(0).stop();
+    acceptDataLoss(cluster.getNode(1));
 
     acceptDataLoss(cluster.getNode(2));
     cluster.runTicks(1500);
@@ -354,6 +355,28 @@ final class DataLossTest {
 
     acceptDataLoss(cluster.getNode(2));
     cluster.runTicks(200);
+    assertVoteStarted(cluster);
+  }
+
+  @Test
+  void refusesAnAdmittedCandidateThatLacksTheReport() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    commitWithoutLastNode(cluster);
+    long oldTerm = cluster.getNode(0).replica.getTerm();
+    cluster.getNode(0).damageStore();
+    cluster.getNode(1).restartWith(cluster.getNode(1).disk.createLost());
+    cluster.blockedMessages = message -> message.getTerm() > oldTerm;
+    cluster.partitionedNodes = Set.of(cluster.getNode(2));
+    cluster.runTicks(200);
+    acceptDataLoss(cluster.getNode(1));
+    cluster.runTicks(200);
+
+    cluster.partitionedNodes = Set.of(cluster.getNode(0));
+    cluster.runTicks(1500);
+    assertNoVoteStarted(cluster);
+
+    acceptDataLoss(cluster.getNode(1));
+    cluster.runTicks(1500);
     assertVoteStarted(cluster);
   }
 

@@ -63,6 +63,11 @@ public final class NodeMaintenance {
                 ? "does not answer"
                 : "leads %d groups".formatted(node.leaderCount()),
         timeout);
+    if (!admin.fetchNodeStatus(address).getDraining()) {
+      throw new CommandException(
+          "node %d is no longer draining, after a restart or --cancel; repeat the command"
+              .formatted(nodeId));
+    }
   }
 
   public void cancelDrain() {

@@ -17,15 +17,19 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The only node is a fake, whose status requests fail once it is draining. */
+/** The only node is a fake, which fails or forgets the drain once that has begun. */
 class DrainCommandTest {
   private volatile boolean isDraining;
+  private volatile boolean restartsNode;
   private volatile String endpoint;
 
-  @Test
-  void failsIfTheNodeStopsAnswering() {
+  @ParameterizedTest
+  @CsvSource({"false, Node 0 does not answer", "true, node 0 is no longer draining"})
+  void failsIfTheNodeStopsAnswering(boolean restartsNode, String expectedMessage) {
+    this.restartsNode = restartsNode;
     var service =
         GrpcService.builder().addService(new FakeAdminService()).addService(new FakeMapService());
     try (Server server =
@@ -40,7 +44,7 @@ class DrainCommandTest {
           TestCluster.runCommand(
               "node", "drain", "--node=0", "--force", "--timeout=1s", "--endpoints=" + endpoint);
 
-      assertThat(reply.text()).contains("Node 0 does not answer");
+      assertThat(reply.text()).contains(expectedMessage);
       assertThat(reply.status()).isOne();
     }
   }
@@ -69,7 +73,7 @@ class DrainCommandTest {
 
     @Override
     public void setDraining(SetDrainingRequest request, StreamObserver<NodeStatus> response) {
-      isDraining = true;
+      isDraining = !restartsNode;
       response.onNext(NodeStatus.getDefaultInstance());
       response.onCompleted();
     }

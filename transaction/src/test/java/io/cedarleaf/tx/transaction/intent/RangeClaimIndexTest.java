@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -68,6 +69,27 @@ class RangeClaimIndexTest {
       String prefix = "range" + id % distinctRangeCount + "/";
       index.addRange(new Claim(0, id, 0), EncodedKey.encodeKey(Steps.key("note", prefix)));
     }
+    searchUncoveredItem(item);
+
+    // One search needs at most 30 comparisons with key, and each byte of item at most one more.
+    assertThat(comparisonCount).isBetween(1L, 30L + item.length());
+  }
+
+  @Test
+  void skipsTheRangesOfOneClaimThatDivergeFromTheKeyAtEveryByte() {
+    var claim = new Claim(0, 0, 0);
+    for (int length = 0; length < 1_000; length++) {
+      index.addRange(claim, EncodedKey.encodeKey(Steps.key("note", "a".repeat(length) + "0")));
+    }
+    searchUncoveredItem("a".repeat(1_000));
+
+    KnownBug.expectFailure(
+        "H100",
+        "comparisonCount",
+        () -> assertThat(comparisonCount).as("comparisonCount").isLessThan(100));
+  }
+
+  private void searchUncoveredItem(String item) {
     EncodedKey key = EncodedKey.encodeKey(Steps.key("note", item));
     var countingBuffer =
         new UnsafeBuffer(key.getBuffer()) {
@@ -81,9 +103,6 @@ class RangeClaimIndexTest {
     comparisonCount = 0;
 
     assertThat(index.findClaims(keys)).isEmpty();
-
-    // One search needs at most 30 comparisons with key, and each byte of item at most one more.
-    assertThat(comparisonCount).isBetween(1L, 30L + item.length());
   }
 
   /** Returns a key at a random offset of its buffer. */

@@ -54,5 +54,8 @@ A replica also retains the report of a stopped node once any peer has accepted t
 The cost is that the command must be repeated on each trusted node of the quorum, as the manual already said. Two tests repeated it on one node, and now do so on both.
 That rule first exempted admitted candidates. The next tester, a model, lost 24 of 24 keys to a lagging one that had never received the report, so it now covers every candidate
 (`#refusesAnAdmittedCandidateThatLacksTheReport`, which failed before). `#endsTheWaitOfAnAdmittedCandidateOnceItAcceptsTheLossTwice` therefore repeats the command on the voter too.
+The same tester showed that an admitted voter, which is never marked as trusted, ignored its report and elected a trusted old copy. The candidate's acceptance now counts too
+(`#admittedVoterRefusesATrustedCandidateThatLacksTheReport`, which failed before).
+A cost: if the damaged node is restored from an intact but older copy, its own earlier report blocks its election until the command runs on it, as `status` advises.
 
 Reports are not stored. If all nodes that hold one restart while the damaged node is down, it counts as missing, as the command warns.

@@ -213,12 +213,14 @@ final class Elector {
   /** Returns whether this replica waits for a damaged replica with a newer log. */
   boolean awaitsDamagedReplica() {
     return !state.damagedLogReports.isEmpty()
-        && (hasAcceptedLoss() || (election != null && election.needsAcceptedLoss()));
+        && (hasAcceptedLoss()
+            || state.damagedLogReports.hasPeerAcceptedLoss()
+            || (election != null && election.needsAcceptedLoss()));
   }
 
   /** The candidate may have dropped or never received a report that this replica holds. */
   private boolean isBlockedByDamagedLog(RaftMessage request) {
-    return hasAcceptedLoss()
+    return (hasAcceptedLoss() || request.getTrust() == Trust.DATA_LOSS_ACCEPTED)
         && state.damagedLogReports.hasLogNewerThan(
             request.getControl().getVoteRequest().getLastPosition());
   }

@@ -380,6 +380,33 @@ final class DataLossTest {
     assertVoteStarted(cluster);
   }
 
+  @Test
+  void admittedVoterRefusesATrustedCandidateThatLacksTheReport() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    commitWithoutLastNode(cluster);
+    cluster.drainIo();
+    TestNode candidate = cluster.getNode(1);
+    FakeDisk oldCopy = candidate.disk.createCopy();
+    cluster.commitValue();
+    long oldTerm = cluster.getNode(0).replica.getTerm();
+    cluster.getNode(0).damageStore();
+    candidate.stop();
+    cluster.blockedMessages = message -> message.getTerm() > oldTerm;
+    cluster.runTicks(400);
+
+    cluster.partitionedNodes = Set.of(cluster.getNode(0));
+    candidate.restartWith(oldCopy);
+    acceptDataLoss(candidate);
+    cluster.runTicks(1500);
+    assertNoVoteStarted(cluster);
+    assertThat(cluster.getNode(2).replica.isBlockedByDataLoss()).isTrue();
+
+    acceptDataLoss(cluster.getNode(2));
+    acceptDataLoss(cluster.getNode(2));
+    cluster.runTicks(1500);
+    assertVoteStarted(cluster);
+  }
+
   /** Otherwise both would count as intact in an all-voter election. */
   @Test
   void keepsTrustedVotersLostIfTheyRestartDuringTheWait() {

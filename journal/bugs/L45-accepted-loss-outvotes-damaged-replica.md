@@ -59,3 +59,11 @@ The same tester showed that an admitted voter, which is never marked as trusted,
 A cost: if the damaged node is restored from an intact but older copy, its own earlier report blocks its election until the command runs on it, as `status` advises.
 
 Reports are not stored. If all nodes that hold one restart while the damaged node is down, it counts as missing, as the command warns.
+
+**Still open.** The tester of that last fix, a model, showed two more variants, each in 2 of 2 runs, and in 0.6.0. No fix was attempted. `#retainsTheReportOfTheOnlyVoterThatReceivedIt` is their expected failure.
+
+- An admitted voter alone has the report, and gets the command first. The damaged node reboots, and `Elector.handleNodeDown` drops the report. All 24 keys were lost.
+- The only voter with the report is damaged too, so the command reloads it, which drops the report. The keys read as absent until a second recovery.
+
+Each fix so far has closed one way to lose a report that exists only in memory. Storing the reports would close the kind, but needs a new format.
+While only an admitted voter waits, `status` also does not say that the command must run on its node.

@@ -37,6 +37,7 @@ Independent testers and fixers, all models, reported these from reading or from 
 | TypeScript client | H90 probably remains with a custom `fetch` that negotiates HTTP/2 |
 | `status` | It names no problem if three nodes with one `machine-id` keep one replica of each shard, or if `--max-moves 0` blocks a decommission |
 | `drain` | With one node paused, `--timeout=3s` took up to 60 s to refuse |
+| An outvoted damaged replica (H88) | In one run it halted with "index=35 must be above commitIndex=35" in `RaftLog.appendEntry`. One run of 0.6.0 did not |
 | `GrowthRecord` | A sole-voter joiner that names no file in `node.meta` and loses its own reads the founder's, and may wait for decommissioned nodes |
 | Admission | Inline commits can pass a dead shard's credit queue, and then exhaust a healthy shard's credits ([H96](H96-staged-commits-exhaust-credits.md)) |
 | The wait of L45 | It ends if all nodes that know of the damaged replica's newer log restart while that replica is down |

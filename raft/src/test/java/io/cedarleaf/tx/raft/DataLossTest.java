@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
+import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -407,6 +408,35 @@ final class DataLossTest {
     assertVoteStarted(cluster);
   }
 
+  /** The voter drops the report at its own reload, or at a refused connection to the holder. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retainsTheReportOfTheOnlyVoterThatReceivedIt(boolean reloadsVoter) {
+    TestCluster cluster = TestCluster.startCluster(3);
+    commitWithoutLastNode(cluster);
+    long oldTerm = cluster.getNode(0).replica.getTerm();
+    TestNode wipedNode = cluster.getNode(1);
+    TestNode voter = cluster.getNode(2);
+    cluster.getNode(0).damageStore();
+    wipedNode.stop();
+    cluster.blockedMessages = message -> message.getTerm() > oldTerm;
+    cluster.runTicks(400);
+
+    cluster.refusesConnections = !reloadsVoter;
+    cluster.getNode(0).stop();
+    if (reloadsVoter) {
+      voter.restartWith(voter.disk);
+    }
+    acceptDataLoss(voter);
+    cluster.runTicks(400);
+    assertNoVoteStarted(cluster);
+    wipedNode.restartWith(wipedNode.disk.createLost());
+    acceptDataLoss(wipedNode);
+    cluster.runTicks(1500);
+
+    KnownBug.expectFailure("L45", "Expecting no elements", () -> assertNoVoteStarted(cluster));
+  }
+
   /** Otherwise both would count as intact in an all-voter election. */
   @Test
   void keepsTrustedVotersLostIfTheyRestartDuringTheWait() {
@@ -423,15 +453,23 @@ final class DataLossTest {
   }
 
   /** All voters have restarted, so only an all-voter election can succeed. */
-  @Test
-  void electsNoLaggingVoterBesideADamagedAndATrustedVoter() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsNoLaggingVoterBesideADamagedAndATrustedVoter(boolean voterLacksReport) {
     TestCluster cluster = TestCluster.startCluster(3);
     commitWithoutLastNode(cluster);
     long expectedTerm = cluster.getNode(0).replica.getTerm();
     cluster.getNode(0).damageStore();
     cluster.nodes.forEach(
         node -> node.restartWith(node.id == 1 ? node.disk.createLost() : node.disk));
-    cluster.blockedMessages = message -> message.getTerm() > expectedTerm;
+    // A report answers a vote request or a start notice.
+    cluster.blockedMessages =
+        message ->
+            message.getTerm() > expectedTerm
+                || (voterLacksReport
+                    && message.getSourceId() == 1
+                    && (message.getControl().hasVoteRequest()
+                        || message.getControl().hasStartNotice()));
     cluster.runTicks(200);
 
     cluster.getNode(1).runTurn(raft -> raft.trustDisk(/* acceptDataLoss= */ true));

@@ -37,6 +37,6 @@ With one blocked leader, 24 of 24 scans of its shard got 503, and it kept its le
 
 With the tester's script and one blocked leader, 2 scans got 503 before the handover, and `status` named the disk.
 
-**Tests.** `LoadProgressTest`, `BlockedDiskReportTest#reportsTheBlockedDisksOfIdleFollowersAlsoOnTheLeader` and `ServingMetricTest`, with the patches `operator-blocked-disk-*`.
+**Tests.** `LoadProgressTest`, `IdleDiskProbeTest`, `BlockedDiskReportTest#reportsTheBlockedDisksOfIdleFollowersAlsoOnTheLeader` and `ServingMetricTest`, with the patches `operator-blocked-disk-*`.
 
 **Cost.** An idle loop syncs once a second. A single cursor step of 5 s counts as a blocked disk.

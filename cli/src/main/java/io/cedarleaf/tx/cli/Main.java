@@ -42,7 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "cedartx",
     description = "All-or-nothing updates over sharded, replicated data.",
-    version = "cedartx 0.7.0",
+    version = "cedartx 0.8.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * PartialFrameLimit} has no room for it, which its sender treats like any other loss.
  */
 abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int WIRE_VERSION = 7;
+  static final int WIRE_VERSION = 8;
 
   /** Leaves room for the envelope of a message of the largest size. */
   static final int MAX_FRAME_BYTES = Limits.MAX_MESSAGE_BYTES + (16 << 20);

@@ -2,9 +2,9 @@ package io.cedarleaf.tx.api;
 
 import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 import static io.cedarleaf.tx.api.Limits.checkLimit;
+import static io.cedarleaf.tx.api.Unicode.checkUnicode;
 import static java.lang.Integer.toUnsignedLong;
 
-import com.google.common.base.Utf8;
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -258,7 +258,9 @@ public final class RequestValidator {
 
   private static int validateKeyText(String partition, String itemName, String item) {
     return validateKeySize(
-        getEncodedLength("partition", partition), itemName, getEncodedLength(itemName, item));
+        Unicode.getEncodedLength("partition", partition),
+        itemName,
+        Unicode.getEncodedLength(itemName, item));
   }
 
   private static int validateKeySize(int partitionBytes, String itemName, int itemBytes) {
@@ -275,24 +277,10 @@ public final class RequestValidator {
 
   private static long getEncodedLength(String listName, int index, Key key) {
     try {
-      return (long) getEncodedLength("partition", key.getPartition())
-          + getEncodedLength("item", key.getItem());
+      return (long) Unicode.getEncodedLength("partition", key.getPartition())
+          + Unicode.getEncodedLength("item", key.getItem());
     } catch (InvalidRequestException exception) {
       throw exception.prependPath(listName, index);
-    }
-  }
-
-  /** Throws {@link InvalidRequestException} if text has an unpaired surrogate. */
-  public static void checkUnicode(String name, String text) {
-    getEncodedLength(name, text);
-  }
-
-  /** Protobuf encodes an unpaired surrogate as "?", which would make distinct keys collide. */
-  private static int getEncodedLength(String name, String text) {
-    try {
-      return Utf8.encodedLength(text);
-    } catch (IllegalArgumentException exception) {
-      throw createInvalid("%s is not valid Unicode: %s".formatted(name, exception.getMessage()));
     }
   }
 

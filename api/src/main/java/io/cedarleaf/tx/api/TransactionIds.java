@@ -35,7 +35,7 @@ public final class TransactionIds {
 
   /** Uses a UUID as it is and hashes any other text. */
   public static TransactionId parseId(String text) {
-    RequestValidator.checkUnicode("transaction ID", text);
+    Unicode.checkUnicode("transaction ID", text);
     byte[] bytes = text.getBytes(UTF_8);
     if (bytes.length == 0) {
       throw InvalidRequestException.createInvalid("transaction ID must not be empty");

@@ -3,8 +3,8 @@ package io.cedarleaf.tx.client;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.Unicode;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -67,7 +67,7 @@ final class StepBuffer {
   void addStep(Step step) {
     Limits.checkLimit("step count", steps.size() + 1L, Limits.MAX_STEP_COUNT);
     // Key.getItemBytes, which a scan calls, replaces an unpaired surrogate within the key itself.
-    RequestValidator.checkUnicode("item", step.getKey().getItem());
+    Unicode.checkUnicode("item", step.getKey().getItem());
     if (step.getOperation() != Operation.CHECK_RANGE) {
       getState(step.getKey()).stepIndexes.add(steps.size());
     }

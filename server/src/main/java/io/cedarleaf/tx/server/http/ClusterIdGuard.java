@@ -27,11 +27,11 @@ public record ClusterIdGuard(Supplier<String> clusterIdSupplier)
     }
     String expectedId = request.headers().get(Headers.CLUSTER_ID);
     if (expectedId != null && clusterId.isEmpty()) {
-      return HttpApi.refuseCall(
+      return HttpResponses.refuseCall(
           request, RefusalCode.UNAVAILABLE, "the node is starting, and belongs to no cluster yet");
     }
     if (expectedId != null && !expectedId.equals(clusterId)) {
-      return HttpApi.refuseCall(
+      return HttpResponses.refuseCall(
           request,
           RefusalCode.WRONG_CLUSTER,
           "the request is for cluster %s, but %s belongs to cluster %s; correct the endpoint or, after a restore, use the new cluster ID"

@@ -8,7 +8,6 @@ import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.AggregationOptions;
 import com.linecorp.armeria.common.CommonPools;
 import com.linecorp.armeria.common.ExchangeType;
-import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
@@ -86,14 +85,6 @@ public final class HttpApi implements HttpService {
         .requestTimeoutMillis(UPLOAD_TIMEOUT_MILLIS)
         .build(new HttpApi(executor, budget));
     builder.decorator(new CrossSiteGuard()).errorHandler(new JsonErrorHandler());
-  }
-
-  /** Returns the refusal of a whole call, in the protocol of request: JSON or gRPC. */
-  public static HttpResponse refuseCall(HttpRequest request, RefusalCode code, String message) {
-    return request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("application/grpc")
-        ? HttpResponse.of(HttpResponses.createGrpcError(code, message))
-        : HttpResponses.createError(HttpResponses.getStatus(code), code.name(), message)
-            .toHttpResponse();
   }
 
   @Override

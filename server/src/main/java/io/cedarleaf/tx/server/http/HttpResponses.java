@@ -4,6 +4,8 @@ import com.google.common.net.PercentEscaper;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
@@ -15,11 +17,18 @@ import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.grpc.Status;
 
 /** Chooses the status code and headers of each reply. */
-final class HttpResponses {
+public final class HttpResponses {
   private static final PercentEscaper GRPC_MESSAGE_ESCAPER =
       new PercentEscaper(" -.,:;\"", /* plusForSpace= */ false);
 
   private HttpResponses() {}
+
+  /** Returns the refusal of a whole call, in the protocol of request: JSON or gRPC. */
+  public static HttpResponse refuseCall(HttpRequest request, RefusalCode code, String message) {
+    return request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("application/grpc")
+        ? HttpResponse.of(createGrpcError(code, message))
+        : createError(getStatus(code), code.name(), message).toHttpResponse();
+  }
 
   static AggregatedHttpResponse createResponse(Route route, Response response) {
     byte[] body =

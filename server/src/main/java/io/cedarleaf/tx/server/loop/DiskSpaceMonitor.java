@@ -6,6 +6,8 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,12 +118,15 @@ final class DiskSpaceMonitor {
     return space != previous;
   }
 
-  /** Returns the worst shortage among the voters of replica that are up, or null without one. */
-  @Nullable DiskShortage findShortage(ReplicaDriver replica) {
+  /**
+   * Returns the worst shortage among this node and the voterIds that are up, or null without one.
+   */
+  @Nullable DiskShortage findShortage(
+      List<Integer> voterIds, IntFunction<DiskSpace> spaceByNodeId) {
     DiskSpace worst = space;
     int worstId = context.getNodeId();
-    for (int nodeId : replica.getVoterIds()) {
-      DiskSpace reported = replica.getPeerReports().getDiskSpace(nodeId, context.getNowNanos());
+    for (int nodeId : voterIds) {
+      DiskSpace reported = spaceByNodeId.apply(nodeId);
       if (reported.getNumber() > worst.getNumber()) {
         worst = reported;
         worstId = nodeId;

@@ -15,7 +15,7 @@ import java.util.Map;
  * Where packets are cheap, round trips stay short, and so does the delay. Where they saturate a
  * core, a tunnel or a host, its queue lengthens them. See journal/frame-pacing.md.
  */
-final class FrameBudget {
+final class FrameBudget implements LoopComponent {
   static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(24);
   private static final long MIN_DELAY_NANOS = MICROSECONDS.toNanos(250);
   private static final int MAX_DELAY_ROUND_TRIPS = 8;
@@ -64,7 +64,8 @@ final class FrameBudget {
     return aggregating;
   }
 
-  void addEventCounts(Map<String, Long> counts) {
+  @Override
+  public void addEventCounts(Map<String, Long> counts) {
     counts.merge("tick_aggregated", aggregatedTickCount, Long::sum);
   }
 
@@ -86,7 +87,8 @@ final class FrameBudget {
             : Math.max(roundTripNanos * 19 / 20, MIN_DELAY_NANOS / MAX_DELAY_ROUND_TRIPS);
   }
 
-  void tick() {
+  @Override
+  public void tick(long tickNumber) {
     long nowNanos = context.getNowNanos();
     long windowNanos = Math.clamp(nowNanos - windowStartNanos, 1, SECONDS.toNanos(1));
     windowStartNanos = nowNanos;

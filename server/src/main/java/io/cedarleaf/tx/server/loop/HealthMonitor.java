@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Measures the delays and the CPU utilization of one loop, and probes the nodes of its groups. */
-final class HealthMonitor {
+final class HealthMonitor implements LoopComponent {
   private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
 
   /** The weight of one interval in the average utilization, which thus covers about a second. */
@@ -79,8 +79,14 @@ final class HealthMonitor {
     return Math.max(utilization, lagShare);
   }
 
-  /** lagNanos is the time by which this tick is late. */
-  void tick(long tickNumber, long lagNanos) {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(RecordKind.HEALTH_PROBE, HealthProbe.parser(), this::receiveProbe);
+  }
+
+  @Override
+  public void tick(long tickNumber) {
+    long lagNanos = context.getTimer().getLagNanos();
     diskWaitNanos = disk.pollDelayNanos();
     detector.addLocalSamples(Math.max(1, lagNanos), diskWaitNanos);
     intervalLagNanos += Math.max(0, lagNanos);
@@ -94,7 +100,7 @@ final class HealthMonitor {
     }
   }
 
-  void receiveProbe(int sourceId, int group, HealthProbe probe) {
+  private void receiveProbe(int sourceId, int group, HealthProbe probe) {
     long nowNanos = context.getTaskStartNanos();
     if (!probe.hasDelays()) {
       HealthProbe reply = probe.toBuilder().setDelays(detector.getDelays()).build();

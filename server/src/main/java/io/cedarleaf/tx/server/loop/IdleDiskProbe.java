@@ -6,7 +6,7 @@ import java.time.Duration;
  * Probes the disk of a loop whose log is idle, so that a blocked disk always has a pending wait.
  */
 final class IdleDiskProbe {
-  private static final long INTERVAL_TICKS = Duration.ofSeconds(1).toNanos() / NodeLoop.TICK_NANOS;
+  private static final long INTERVAL_TICKS = Duration.ofSeconds(1).toNanos() / TickTimer.TICK_NANOS;
 
   private final LoopEnvironment environment;
   private long ticksSinceSync;

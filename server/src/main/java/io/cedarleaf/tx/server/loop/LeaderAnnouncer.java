@@ -6,6 +6,7 @@ import io.cedarleaf.tx.server.proto.LeaderNotice;
 import io.cedarleaf.tx.server.proto.LeaderNotice.Direction;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.ShardLeadership;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
  * leader tells its neighbours in the {@link NodeGrid}, and each of them tells its other dimension.
  * A node thus hears of it on two paths. One that does not still gets redirects.
  */
-final class LeaderAnnouncer {
+final class LeaderAnnouncer implements LoopComponent {
   private final LoopContext context;
   private final Outbox outbox;
   private final LocalFrames localFrames;
@@ -39,7 +40,20 @@ final class LeaderAnnouncer {
     this.listener = listener;
   }
 
-  void tick() {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(
+        RecordKind.LINK,
+        LinkMessage.parser(),
+        (originId, _, message) -> {
+          if (message.hasLeaderNotice()) {
+            receiveNotice(originId, message.getLeaderNotice());
+          }
+        });
+  }
+
+  @Override
+  public void tick(long tickNumber) {
     for (ReplicaDriver replica : replicas) {
       int shard = replica.getGroup();
       if (replica.getRaft().isLeader()
@@ -59,7 +73,7 @@ final class LeaderAnnouncer {
     }
   }
 
-  void receiveNotice(int originId, LeaderNotice notice) {
+  private void receiveNotice(int originId, LeaderNotice notice) {
     ShardLeadership leader = notice.getLeader();
     if (originId == context.getNodeId()) {
       leadersByShard.merge(

@@ -31,7 +31,7 @@ final class LeaderChangeTracker {
     } else if (leaderTerm != NO_TERM) {
       int timeoutTicks =
           raft.getTerm() > leaderTerm ? context.getOptions().raft().minElectionTicks() : 0;
-      transferDeadlineNanos = context.getNowNanos() + timeoutTicks * NodeLoop.TICK_NANOS;
+      transferDeadlineNanos = context.getNowNanos() + timeoutTicks * TickTimer.TICK_NANOS;
       leaderTerm = NO_TERM;
     }
   }

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.server.proto.LinkMessage;
 import io.cedarleaf.tx.server.proto.LinkProbe;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * records take the same detour until it answers again. Healthy links are probed only to measure the
  * round trip for the {@link FrameBudget}.
  */
-final class LinkMonitor {
+final class LinkMonitor implements LoopComponent {
   /** The silence before the first probe, and the time between the first probes. */
   static final long SILENCE_NANOS = MILLISECONDS.toNanos(50);
 
@@ -93,7 +94,8 @@ final class LinkMonitor {
         .toList();
   }
 
-  void addEventCounts(Map<String, Long> counts) {
+  @Override
+  public void addEventCounts(Map<String, Long> counts) {
     counts.merge("link_probed", probeCount, Long::sum);
     counts.merge("link_detoured", detourCount, Long::sum);
   }
@@ -113,7 +115,7 @@ final class LinkMonitor {
     link.originNodeIds.clear();
   }
 
-  void receiveMessage(int originId, LinkMessage message) {
+  private void receiveMessage(int originId, LinkMessage message) {
     switch (message.getBodyCase()) {
       case PROBE -> answerProbe(originId, message.getProbe());
       case ANSWER -> receiveAnswer(outbox.getLink(originId), message.getAnswer());
@@ -129,7 +131,20 @@ final class LinkMonitor {
     }
   }
 
-  void tick() {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(
+        RecordKind.LINK,
+        LinkMessage.parser(),
+        (originId, _, message) -> {
+          if (!message.hasLeaderNotice()) {
+            receiveMessage(originId, message);
+          }
+        });
+  }
+
+  @Override
+  public void tick(long tickNumber) {
     long nowNanos = context.getTaskStartNanos();
     List<Link> links = outbox.getMonitoredLinks();
     int newOutageCount = 0;

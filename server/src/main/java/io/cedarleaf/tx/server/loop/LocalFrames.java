@@ -10,7 +10,7 @@ import java.util.Arrays;
 import org.agrona.MutableDirectBuffer;
 
 /** Collects records from one source node into one frame for each loop of this node. */
-final class LocalFrames {
+final class LocalFrames implements LoopComponent {
   private final LoopContext context;
   private final LoopIdentity identity;
   private final LoopEnvironment environment;
@@ -51,7 +51,8 @@ final class LocalFrames {
   }
 
   /** Releases the frames that a stopped loop has not delivered. */
-  void close() {
+  @Override
+  public void close() {
     Arrays.stream(frames).forEach(FrameWriter::discardFrame);
   }
 

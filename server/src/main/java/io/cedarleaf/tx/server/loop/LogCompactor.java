@@ -15,7 +15,7 @@ import java.util.Collection;
  * in transit have a higher limit; without them, a large snapshot would be obsolete on arrival,
  * every time.
  */
-final class LogCompactor {
+final class LogCompactor implements LoopComponent {
   private static final int CHECKPOINT_INTERVAL_TICKS = 100;
   private static final int TRUNCATION_INTERVAL_TICKS = 25;
   private static final int MAINTENANCE_INTERVAL_TICKS = 100;
@@ -45,7 +45,8 @@ final class LogCompactor {
     this.lastErasureNanos = lastFlushNanos + firstDelayNanos - intervalNanos;
   }
 
-  void tick(long tickNumber) {
+  @Override
+  public void tick(long tickNumber) {
     for (ReplicaDriver replica : replicas) {
       // The offset spreads the work of the groups over the interval.
       if ((tickNumber + replica.getGroup()) % CHECKPOINT_INTERVAL_TICKS == 0) {

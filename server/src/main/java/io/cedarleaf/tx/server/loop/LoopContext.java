@@ -26,7 +26,7 @@ final class LoopContext implements StorageEnvironment {
   private final BufferPool bufferPool;
   private final EntryPool entryPool;
   private final EntryMemory entryMemory;
-  private final IntentLimit intentLimit;
+  private final TickTimer timer = new TickTimer();
   private ClusterMap map;
   private NodeGrid grid;
   private long taskStartNanos;
@@ -47,7 +47,6 @@ final class LoopContext implements StorageEnvironment {
     this.bufferPool = new BufferPool(environment.poisonsMemory());
     this.entryPool = new EntryPool(bufferPool);
     this.entryMemory = new EntryMemory(options.raft());
-    this.intentLimit = new IntentLimit(options.raft());
     this.options = options;
     this.environment = environment;
     this.turnTask = () -> runGuarded(endTurn);
@@ -105,8 +104,8 @@ final class LoopContext implements StorageEnvironment {
     return entryMemory;
   }
 
-  IntentLimit getIntentLimit() {
-    return intentLimit;
+  TickTimer getTimer() {
+    return timer;
   }
 
   BufferPool getBufferPool() {

@@ -195,7 +195,7 @@ final class LoopDisk implements AutoCloseable {
     }
     // A commit that waits for a load proposes nothing, so no log sync would reveal this delay.
     loadWaitTicks = store.pollLoadProgress() ? 0 : loadWaitTicks + 1;
-    long loadNanos = Math.max(0, loadWaitTicks - 1) * NodeLoop.TICK_NANOS;
+    long loadNanos = Math.max(0, loadWaitTicks - 1) * TickTimer.TICK_NANOS;
     long storeNanos = Math.max(nowNanos - storeAvailableNanos, loadNanos);
     long pendingNanos = syncStartNanos.isEmpty() ? 0 : nowNanos - syncStartNanos.peekLong();
     long syncNanos = Math.max(maxSyncNanos, pendingNanos);
@@ -206,8 +206,8 @@ final class LoopDisk implements AutoCloseable {
       storeProgressNanos = nowNanos;
     }
     polledBacklogBytes = backlogBytes;
-    long singleLoadNanos = store.pollStalledLoadTicks() * NodeLoop.TICK_NANOS;
-    long probeNanos = idleProbe.pollStalledTicks() * NodeLoop.TICK_NANOS;
+    long singleLoadNanos = store.pollStalledLoadTicks() * TickTimer.TICK_NANOS;
+    long probeNanos = idleProbe.pollStalledTicks() * TickTimer.TICK_NANOS;
     loadsBlocked = Math.max(loadNanos, singleLoadNanos) >= PROGRESS_TIMEOUT_NANOS;
     writesBlocked =
         Math.max(Math.max(pendingNanos, probeNanos), nowNanos - storeProgressNanos)

@@ -28,7 +28,7 @@ import java.util.function.Predicate;
  * <p>It keeps no durable state, so a new leader simply continues. Each step carries the move's
  * epoch, and a leader whose map is older than the epoch in its log does nothing.
  */
-final class MoveExecutor {
+final class MoveExecutor implements LoopComponent {
   private static final int STEP_INTERVAL_TICKS = 5;
 
   private final LoopContext context;
@@ -42,7 +42,8 @@ final class MoveExecutor {
     this.replicas = replicas;
   }
 
-  void tick(long tickNumber) {
+  @Override
+  public void tick(long tickNumber) {
     if (tickNumber % STEP_INTERVAL_TICKS != 0) {
       return;
     }

@@ -10,7 +10,6 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.wire.RequestView;
-import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.membership.MetadataStateMachine;
@@ -27,7 +26,6 @@ import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,41 +41,32 @@ import java.util.function.Consumer;
  * one frame per node and starts one log sync. Batches therefore grow with the load.
  */
 public final class NodeLoop implements AutoCloseable {
-  static final long TICK_NANOS = Duration.ofMillis(RaftOptions.TICK_MILLIS).toNanos();
-
   /** How often local messages are delivered within one turn, so that their effects share it. */
   private static final int MAX_LOCAL_PASS_COUNT = 4;
 
   private final LoopIdentity identity;
   private final LoopContext context;
-  private final LoopEnvironment environment;
   private final LoopDisk disk;
-  private final FrameBudget frameBudget;
   private final Outbox outbox;
   private final LinkMonitor linkMonitor;
-  private final LeaderAnnouncer announcer;
-  private final LoadGauge load = new LoadGauge();
   private final ReplicaScheduler scheduler;
   private final LocalFrames localFrames;
   private final TransactionService transactions;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
-  private final LogCompactor compactor;
-  private final ReplicaComparator comparator;
-  private final FileScrubber scrubber;
+  private final ScrubComponent scrubber;
   private final HealthMonitor health;
   private final LeaderBalancer balancer;
   private final MapAgent mapAgent;
-  private final MoveExecutor moves;
   private final ReplicaSet replicaSet;
   private final FrameRouter router;
   private final RequestInbox inbox;
+  private final IntentLimit intentLimit;
+  private final MembershipComponent membership;
+  private final List<LoopComponent> components;
   private final Map<Integer, ReplicaDriver> replicasByGroup = new TreeMap<>();
 
   private boolean started;
-  private long tickNumber;
-  private long nextTickNanos;
-  private long skippedNanos;
 
   /**
    * Recovers the log, which blocks. Takes ownership of store unless it throws. All loops of a node
@@ -93,22 +82,22 @@ public final class NodeLoop implements AutoCloseable {
       LogDirectory markDirectory)
       throws IOException {
     this.identity = identity;
-    this.environment = environment;
     context = new LoopContext(identity, map, options, environment, this::endTurn);
     disk =
         new LoopDisk(context, logDirectory, store, markDirectory, new IdleDiskProbe(environment));
     inbox = new RequestInbox(this, context);
-    frameBudget = new FrameBudget(context);
+    var frameBudget = new FrameBudget(context);
     outbox = new Outbox(context, environment, frameBudget);
     var pacer = new ReplicationPacer(context, frameBudget);
     scheduler = new ReplicaScheduler(disk, pacer);
     localFrames = new LocalFrames(context, environment);
     linkMonitor = new LinkMonitor(context, outbox, frameBudget, localFrames, this::handleNodeDown);
     health = new HealthMonitor(context, environment, disk, outbox, replicasByGroup.values());
+    var load = new LoadGauge(() -> environment.sumRequestCounts(getRequestCount()));
     var transactionEnvironment =
         new LoopTransactionEnvironment(context, environment, outbox, localFrames, load, health);
     transactions = new TransactionService(transactionEnvironment, map, options.transactions());
-    announcer =
+    var announcer =
         new LeaderAnnouncer(
             context,
             outbox,
@@ -117,19 +106,10 @@ public final class NodeLoop implements AutoCloseable {
             leader ->
                 transactions.updateLeader(leader.getShard(), leader.getNodeId(), leader.getTerm()));
     snapshotSender = new SnapshotSender(context, outbox);
-    snapshotReceiver = new SnapshotReceiver(context, disk, outbox);
-    compactor = new LogCompactor(context, disk, replicasByGroup.values());
-    comparator = new ReplicaComparator(context, outbox, replicasByGroup.values());
-    scrubber =
-        new FileScrubber(
-            options.scrub(),
-            disk.getStore().getIoBudget(),
-            context,
-            environment.getRandom(),
-            List.of(
-                disk.getLog()::listFileChecks,
-                disk.getStore()::listFileChecks,
-                environment::listFileChecks));
+    snapshotReceiver = new SnapshotReceiver(context, disk, outbox, replicasByGroup);
+    var compactor = new LogCompactor(context, disk, replicasByGroup.values());
+    var comparator = new ReplicaComparator(context, outbox, replicasByGroup);
+    scrubber = new ScrubComponent(context, environment, disk);
     balancer =
         new LeaderBalancer(
             context,
@@ -142,28 +122,40 @@ public final class NodeLoop implements AutoCloseable {
     var membershipEnvironment =
         new LoopMembershipEnvironment(context, environment, outbox, localFrames, disk.getMarks());
     mapAgent = new MapAgent(membershipEnvironment, map);
-    moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
+    var moves = new MoveExecutor(context, membershipEnvironment, replicasByGroup.values());
+    intentLimit = new IntentLimit(options.raft());
     replicaSet =
         new ReplicaSet(context, disk, snapshotReceiver, new ReplicaHost(), replicasByGroup);
-    router =
-        new FrameRouter(
-            context,
-            environment,
+    membership = new MembershipComponent(context, environment, disk, health, mapAgent);
+    components =
+        List.of(
+            inbox,
             outbox,
+            localFrames,
+            scrubber,
+            new RaftComponent(context.getTimer(), replicasByGroup, transactions),
+            new TransactionComponent(context, outbox, transactions),
+            frameBudget,
             linkMonitor,
             announcer,
-            replicasByGroup,
-            transactions,
+            load,
+            health,
+            compactor,
+            comparator,
+            balancer,
             snapshotSender,
             snapshotReceiver,
-            mapAgent,
-            health,
-            comparator);
+            replicaSet,
+            moves,
+            membership);
+    var handlers = new RecordHandlers();
+    components.forEach(component -> component.registerHandlers(handlers));
+    router = new FrameRouter(context, environment, outbox, handlers);
   }
 
   /** Loads the checkpoints and starts the timers. Until that is done, input is refused. */
   public void start() {
-    context.runTask(replicaSet::start);
+    context.runTask(replicaSet::startLoading);
     context.runTask(disk.getStore()::startBlobCollection);
   }
 
@@ -269,7 +261,7 @@ public final class NodeLoop implements AutoCloseable {
   }
 
   public boolean isMetadataLeaderSilent() {
-    return runsMapAgent() && mapAgent.isLeaderSilent();
+    return membership.runsMapAgent() && mapAgent.isLeaderSilent();
   }
 
   /** Hashes the whole replicated state of a running replica at its current applied index. */
@@ -287,11 +279,7 @@ public final class NodeLoop implements AutoCloseable {
   /** Adds this loop's counts of protocol events to counts. */
   public void addEventCounts(Map<String, Long> counts) {
     context.addEventCounts(counts);
-    outbox.addEventCounts(counts);
-    linkMonitor.addEventCounts(counts);
-    frameBudget.addEventCounts(counts);
-    transactions.addEventCounts(counts);
-    scrubber.addEventCounts(counts);
+    components.forEach(component -> component.addEventCounts(counts));
     disk.getStore().addEventCounts(counts);
   }
 
@@ -301,7 +289,9 @@ public final class NodeLoop implements AutoCloseable {
 
   /** Returns whether the map is current, and every replica has recovered and knows its leader. */
   public boolean isReady() {
-    return started && replicaSet.isReady() && (!runsMapAgent() || mapAgent.hasCurrentMap());
+    return started
+        && replicaSet.isReady()
+        && (!membership.runsMapAgent() || mapAgent.hasCurrentMap());
   }
 
   /**
@@ -334,11 +324,7 @@ public final class NodeLoop implements AutoCloseable {
   @Override
   public void close() throws IOException {
     context.stop();
-    inbox.close();
-    outbox.close();
-    localFrames.close();
-    scrubber.close();
-    snapshotSender.close();
+    components.forEach(LoopComponent::close);
     disk.close();
   }
 
@@ -352,50 +338,10 @@ public final class NodeLoop implements AutoCloseable {
   }
 
   private void tick() {
-    // Ticks that a pause has skipped are not made up for: they would expire election timeouts
-    // before the heartbeats that arrived meanwhile are read.
-    long nowNanos = context.getNowNanos();
-    long lagNanos = nowNanos - nextTickNanos;
-    long delayNanos = Math.clamp(nextTickNanos + TICK_NANOS - nowNanos, TICK_NANOS / 2, TICK_NANOS);
-    skippedNanos += nowNanos + delayNanos - nextTickNanos - TICK_NANOS;
-    long skippedTickCount = Math.max(0, skippedNanos / TICK_NANOS);
-    skippedNanos %= TICK_NANOS;
-    nextTickNanos = nowNanos + delayNanos;
-    context.schedule(delayNanos, this::tick);
-    tickNumber++;
-    for (ReplicaDriver replica : replicasByGroup.values()) {
-      replica.getRaft().reportSkippedTicks(skippedTickCount);
-      replica.getRaft().tick(tickNumber);
-      transactions.setBlockedByDataLoss(replica.getGroup(), replica.isBlockedByDataLoss());
-      replica.markRaftChanged();
-    }
-    transactions.tick();
-    frameBudget.tick();
-    linkMonitor.tick();
-    announcer.tick();
-    load.addSample(environment.sumRequestCounts(transactions.getRequestCount()));
-    health.tick(tickNumber, lagNanos);
-    compactor.tick(tickNumber);
-    comparator.tick(tickNumber);
-    balancer.tick(tickNumber);
-    snapshotSender.tick();
-    snapshotReceiver.tick();
-    replicaSet.tick();
-    moves.tick(tickNumber);
-    long storedBytes = environment.sumStoredBytes(disk.getStore().estimateStoredBytes());
-    if (runsMapAgent()) {
-      DiskSpaceMonitor monitor = disk.getSpaceMonitor();
-      if (monitor.hasCapacityLimit()) {
-        mapAgent.reportDiskUsage(
-            monitor.getAvailableBytes(), monitor.getReserveBytes(), storedBytes);
-      }
-      mapAgent.reportDiskState(
-          health.getDiskWaitNanos() / TICK_NANOS, disk.getSpaceMonitor().getSpace());
-      mapAgent.tick();
-      if (mapAgent.hasCurrentMap()) {
-        context.reportCurrentMap(mapAgent.getRequiredVersion());
-        disk.getMarks().removeUnconfirmedMapMark();
-      }
+    TickTimer timer = context.getTimer();
+    context.schedule(timer.beginTick(context.getNowNanos()), this::tick);
+    for (LoopComponent component : components) {
+      component.tick(timer.getTickNumber());
     }
   }
 
@@ -433,8 +379,8 @@ public final class NodeLoop implements AutoCloseable {
     }
   }
 
-  private boolean runsMapAgent() {
-    return identity.ownsGroup(Sharding.getMetadataGroup(context.getMap()));
+  private int getRequestCount() {
+    return transactions.getRequestCount();
   }
 
   private final class ReplicaHost implements ReplicaSet.Host {
@@ -455,8 +401,7 @@ public final class NodeLoop implements AutoCloseable {
     public void reportLoaded() {
       if (!started) {
         started = true;
-        scrubber.start();
-        nextTickNanos = context.getNowNanos();
+        components.forEach(LoopComponent::start);
         tick();
       }
     }
@@ -470,6 +415,11 @@ public final class NodeLoop implements AutoCloseable {
     @Override
     public Outbox getOutbox() {
       return outbox;
+    }
+
+    @Override
+    public IntentLimit getIntentLimit() {
+      return intentLimit;
     }
 
     @Override

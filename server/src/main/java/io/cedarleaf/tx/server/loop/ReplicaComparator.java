@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * quarantined and repaired. A loop leads one round at a time. A round adds nothing to the log: one
  * that misses a voter's digest is repeated later.
  */
-final class ReplicaComparator {
+final class ReplicaComparator implements LoopComponent {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaComparator.class);
   private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
@@ -85,22 +85,37 @@ final class ReplicaComparator {
   private final LoopContext context;
   private final ScrubOptions options;
   private final Outbox outbox;
-  private final Collection<ReplicaDriver> replicas;
+  private final Map<Integer, ReplicaDriver> replicasByGroup;
   private @Nullable LedRound ledRound;
   private long roundCount;
   private long nextRoundNanos;
   private long nextCheckRoundNanos;
 
-  ReplicaComparator(LoopContext context, Outbox outbox, Collection<ReplicaDriver> replicas) {
+  ReplicaComparator(
+      LoopContext context, Outbox outbox, Map<Integer, ReplicaDriver> replicasByGroup) {
     this.context = context;
     this.options = context.getOptions().scrub();
     this.outbox = outbox;
-    this.replicas = replicas;
+    this.replicasByGroup = replicasByGroup;
     nextRoundNanos = context.getNowNanos();
     nextCheckRoundNanos = nextRoundNanos;
   }
 
-  void tick(long tickNumber) {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(
+        RecordKind.COMPARISON,
+        ComparisonMessage.parser(),
+        (originId, group, message) -> {
+          ReplicaDriver replica = replicasByGroup.get(group);
+          if (replica != null) {
+            receiveMessage(replica, originId, message);
+          }
+        });
+  }
+
+  @Override
+  public void tick(long tickNumber) {
     long nowNanos = context.getNowNanos();
     if (ledRound != null && nowNanos - ledRound.deadlineNanos() >= 0) {
       context.countEvent(LoopEvent.COMPARISON_TIMED_OUT);
@@ -113,7 +128,7 @@ final class ReplicaComparator {
     ReplicaDriver next = null;
     ReplicaDriver awaited = null;
     long dueNanos = nowNanos;
-    for (ReplicaDriver replica : replicas) {
+    for (ReplicaDriver replica : replicasByGroup.values()) {
       ComparisonState state = replica.getComparison();
       if (!replica.isRecovering()) {
         // The entry that ended the recovery was created after this process started.
@@ -207,7 +222,7 @@ final class ReplicaComparator {
         && replica.getRaft().isLeader();
   }
 
-  void receiveMessage(ReplicaDriver replica, int sourceId, ComparisonMessage message) {
+  private void receiveMessage(ReplicaDriver replica, int sourceId, ComparisonMessage message) {
     ComparisonRound round = message.getRound();
     if (message.getFromLeader()) {
       replica.getComparison().leaderDigest = message;

@@ -21,13 +21,15 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the Raft replica, the state machine and the store of one group. */
-final class ReplicaDriver implements ReplicatedLog {
+final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
   /** What the loop does for its replicas. */
   interface Host {
     /** Asks for advance and flush at the end of this turn. */
     void markDirty(ReplicaDriver replica);
 
     Outbox getOutbox();
+
+    IntentLimit getIntentLimit();
 
     void sendSnapshot(ReplicaDriver replica, int targetId, long term);
   }
@@ -112,7 +114,7 @@ final class ReplicaDriver implements ReplicatedLog {
             new ValueFinder(this, disk.getLog()));
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
-    context.getIntentLimit().addReplica(this);
+    host.getIntentLimit().addReplica(this);
   }
 
   int getGroup() {
@@ -120,7 +122,8 @@ final class ReplicaDriver implements ReplicatedLog {
   }
 
   /** After a call of a mutator, call {@link #markRaftChanged}. */
-  RaftReplica getRaft() {
+  @Override
+  public RaftReplica getRaft() {
     return raft;
   }
 
@@ -169,7 +172,8 @@ final class ReplicaDriver implements ReplicatedLog {
     return raft.getStoreState() instanceof StoreState.Intact;
   }
 
-  boolean isDamaged() {
+  @Override
+  public boolean isDamaged() {
     return raft.getStoreState().isDamaged();
   }
 
@@ -227,7 +231,7 @@ final class ReplicaDriver implements ReplicatedLog {
   void close() {
     closed = true;
     memoryAccount.close();
-    context.getIntentLimit().removeReplica(this);
+    host.getIntentLimit().removeReplica(this);
     markRaftChanged();
   }
 
@@ -253,7 +257,11 @@ final class ReplicaDriver implements ReplicatedLog {
   }
 
   void updateDiskShortage() {
-    diskShortage = disk.getSpaceMonitor().findShortage(this);
+    diskShortage =
+        disk.getSpaceMonitor()
+            .findShortage(
+                getVoterIds(),
+                nodeId -> getPeerReports().getDiskSpace(nodeId, context.getNowNanos()));
   }
 
   @Override
@@ -476,7 +484,7 @@ final class ReplicaDriver implements ReplicatedLog {
         context.countEvent(LoopEvent.APPLY_BLOCKED_BY_STORE);
         return false;
       }
-      if (!context.getIntentLimit().permitsNextEntry(this)) {
+      if (!host.getIntentLimit().permitsNextEntry(this)) {
         return false;
       }
       LogEntry entry = raft.pollCommittedEntry();

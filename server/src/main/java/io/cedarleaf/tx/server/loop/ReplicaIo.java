@@ -141,7 +141,7 @@ final class ReplicaIo implements RaftEffects {
 
     @Override
     public boolean isDeferred() {
-      return isApplyFetch(fetch) && !context.getIntentLimit().permitsGrowth(replica);
+      return isApplyFetch(fetch) && !host.getIntentLimit().permitsGrowth(replica);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.WorkerGroup;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
@@ -41,6 +42,13 @@ public final class ReplicaMarks {
     QUARANTINED,
     /** Accompanies QUARANTINED while no majority of the group agrees. */
     INCONSISTENT
+  }
+
+  /** The state of a running replica that ends its marks. */
+  interface MarkedReplica {
+    RaftReplica getRaft();
+
+    boolean isDamaged();
   }
 
   /** The directory may have replaced a lost one, and its map may predate that one's replicas. */
@@ -193,7 +201,7 @@ public final class ReplicaMarks {
   }
 
   /** Removes the marks of the replicas that have recovered. */
-  void removeEndedMarks(Map<Integer, ReplicaDriver> replicasByGroup) {
+  void removeEndedMarks(Map<Integer, ? extends MarkedReplica> replicasByGroup) {
     if (fileNames.isEmpty()) {
       return;
     }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * stored map only gets newer. So a replica that the map does not list is no member. If it is added
  * again it starts empty, and the map's committed position keeps it from voting for a former member.
  */
-final class ReplicaSet {
+final class ReplicaSet implements LoopComponent {
   /** What the loop does for the set. */
   interface Host extends ReplicaDriver.Host {
     GroupStateMachine addStateMachine(int group, ReplicatedLog log, ReplicaStore store);
@@ -69,7 +69,7 @@ final class ReplicaSet {
   }
 
   /** Loads the replicas, and resumes the deletions that a crash has interrupted. */
-  void start() {
+  void startLoading() {
     for (int group : disk.getLog().getGroups()) {
       if (!isListed(group)) {
         deleter.deleteLater(group, disk.getStore().openReplica(group));
@@ -98,7 +98,8 @@ final class ReplicaSet {
     reportIfLoaded();
   }
 
-  void tick() {
+  @Override
+  public void tick(long tickNumber) {
     disk.getStore().pollDamage().forEach(this::handleDamage);
     disk.getMarks().removeEndedMarks(replicasByGroup);
     deleter.deleteObsoleteStores();
@@ -177,7 +178,7 @@ final class ReplicaSet {
   /** The loop does not tick until every checkpoint is loaded. */
   private void pollDamageWhileLoading() {
     if (loader.isReadingCheckpoints()) {
-      context.schedule(NodeLoop.TICK_NANOS, this::pollDamageWhileLoading);
+      context.schedule(TickTimer.TICK_NANOS, this::pollDamageWhileLoading);
       disk.getStore().pollDamage().forEach(this::handleDamage);
     }
   }

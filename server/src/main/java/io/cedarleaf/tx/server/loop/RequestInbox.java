@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  * The client requests that a loop has yet to decode. A turn takes them for a bounded time, so the
  * backlog that clients send after an outage delays no heartbeat. The memory budget bounds it.
  */
-public final class RequestInbox {
+public final class RequestInbox implements LoopComponent {
   private static final long MAX_NANOS_PER_TURN = MILLISECONDS.toNanos(20);
 
   /** One or more requests. */
@@ -35,7 +35,8 @@ public final class RequestInbox {
     batches.add(batch);
   }
 
-  void close() {
+  @Override
+  public void close() {
     batches.forEach(Batch::releaseRequests);
     batches.clear();
   }

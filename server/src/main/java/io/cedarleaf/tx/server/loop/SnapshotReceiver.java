@@ -5,6 +5,7 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.server.proto.SnapshotOffer;
 import io.cedarleaf.tx.server.proto.SnapshotStatus;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
  * store has accepted it, so a slow store slows the sender down. The final, empty chunk is
  * acknowledged only by the status INSTALLED, which the sender obtains again by resending it.
  */
-final class SnapshotReceiver {
+final class SnapshotReceiver implements LoopComponent {
   private static final int MAX_INSTALL_COUNT = 8;
 
   private record Result(long transferId, SnapshotStatus status) {}
@@ -23,17 +24,23 @@ final class SnapshotReceiver {
   private final LoopContext context;
   private final LoopDisk disk;
   private final Outbox outbox;
+  private final Map<Integer, ReplicaDriver> replicasByGroup;
   private final Map<Integer, Install> installsByGroup = new TreeMap<>();
   private final Map<Integer, Result> lastResultsByGroup = new HashMap<>();
 
-  SnapshotReceiver(LoopContext context, LoopDisk disk, Outbox outbox) {
+  SnapshotReceiver(
+      LoopContext context,
+      LoopDisk disk,
+      Outbox outbox,
+      Map<Integer, ReplicaDriver> replicasByGroup) {
     this.context = context;
     this.disk = disk;
     this.outbox = outbox;
+    this.replicasByGroup = replicasByGroup;
   }
 
   /** Processes any message but a status. */
-  void receive(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
+  private void receive(ReplicaDriver replica, int sourceId, SnapshotMessage message) {
     if (!replica.acceptsRecord(message.getSerializedSize())
         || replica.getSalvager().tryReceive(sourceId, message)) {
       return;
@@ -64,7 +71,21 @@ final class SnapshotReceiver {
     return installsByGroup.containsKey(group);
   }
 
-  void tick() {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(
+        RecordKind.SNAPSHOT,
+        SnapshotMessage.parser(),
+        (originId, group, message) -> {
+          ReplicaDriver replica = replicasByGroup.get(group);
+          if (replica != null && !message.hasStatus()) {
+            receive(replica, originId, message);
+          }
+        });
+  }
+
+  @Override
+  public void tick(long tickNumber) {
     List.copyOf(installsByGroup.values()).forEach(Install::tick);
   }
 

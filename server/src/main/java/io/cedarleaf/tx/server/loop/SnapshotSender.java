@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.server.proto.SnapshotOffer;
+import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Streams the snapshots of one loop, a few at a time. A transfer has a window of unacknowledged
  * messages, and resends the oldest of them when the receiver makes no progress.
  */
-final class SnapshotSender {
+final class SnapshotSender implements LoopComponent {
   static final int WINDOW_SIZE = 8;
 
   /** Either side abandons a transfer after this long without a message from the other. */
@@ -75,14 +76,27 @@ final class SnapshotSender {
         .anyMatch(request -> request.replica() == replica);
   }
 
-  void receiveStatus(SnapshotMessage message) {
+  private void receiveStatus(SnapshotMessage message) {
     transfers.stream()
         .filter(transfer -> transfer.id == message.getTransferId())
         .findFirst()
         .ifPresent(transfer -> transfer.receiveStatus(message));
   }
 
-  void tick() {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(
+        RecordKind.SNAPSHOT,
+        SnapshotMessage.parser(),
+        (_, _, message) -> {
+          if (message.hasStatus()) {
+            receiveStatus(message);
+          }
+        });
+  }
+
+  @Override
+  public void tick(long tickNumber) {
     List.copyOf(transfers).forEach(Transfer::checkTimeouts);
     transfers.forEach(Transfer::readNextChunk);
     for (var iterator = queuedRequests.iterator(); iterator.hasNext(); ) {
@@ -100,7 +114,8 @@ final class SnapshotSender {
   }
 
   /** Releases the storage snapshots of running transfers. */
-  void close() {
+  @Override
+  public void close() {
     transfers.forEach(Transfer::closeExports);
   }
 
@@ -250,7 +265,7 @@ final class SnapshotSender {
       send(SnapshotMessage.newBuilder().setChunk(chunk));
       if (request.isThrottled()) {
         // Reads resume at ticks, so up to one tick of unused time carries over.
-        long earliestNanos = context.getNowNanos() - NodeLoop.TICK_NANOS;
+        long earliestNanos = context.getNowNanos() - TickTimer.TICK_NANOS;
         long delayNanos = chunk.size() * 1_000_000_000L / getThrottledRate();
         nextReadNanos =
             earliestNanos

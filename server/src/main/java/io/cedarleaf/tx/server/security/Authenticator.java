@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.security;
 
-import static io.cedarleaf.tx.server.http.HttpApi.refuseCall;
+import static io.cedarleaf.tx.server.http.HttpResponses.refuseCall;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.hash.HashCode;

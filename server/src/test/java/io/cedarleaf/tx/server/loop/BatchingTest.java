@@ -42,7 +42,8 @@ final class BatchingTest {
           () -> {});
   private final FrameBudget budget = new FrameBudget(context);
   private final Outbox outbox = new Outbox(context, environment, budget);
-  private final LoadGauge load = new LoadGauge();
+  private int nodeRequestCount;
+  private final LoadGauge load = new LoadGauge(() -> nodeRequestCount);
   private final ReplicationPacer pacer = new ReplicationPacer(context, budget);
 
   @Test
@@ -179,8 +180,9 @@ final class BatchingTest {
   }
 
   private void sampleLoad(int requestCount) {
+    nodeRequestCount = requestCount;
     for (int tick = 0; tick < 40; tick++) {
-      load.addSample(requestCount);
+      load.tick(tick + 1);
     }
   }
 
@@ -208,9 +210,9 @@ final class BatchingTest {
 
   private void advanceTime(int millis) {
     nowNanos += MILLISECONDS.toNanos(millis);
-    if (nowNanos % NodeLoop.TICK_NANOS == 0) {
+    if (nowNanos % TickTimer.TICK_NANOS == 0) {
       budget.recordRoundTrip(roundTripNanos);
-      budget.tick();
+      budget.tick(nowNanos / TickTimer.TICK_NANOS);
     }
     context.runTask(outbox::flush);
   }

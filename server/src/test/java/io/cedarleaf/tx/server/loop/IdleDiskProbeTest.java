@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class IdleDiskProbeTest {
   private static final long TICKS_PER_SECOND =
-      Duration.ofSeconds(1).toNanos() / NodeLoop.TICK_NANOS;
+      Duration.ofSeconds(1).toNanos() / TickTimer.TICK_NANOS;
 
   private final List<Runnable> probeCallbacks = new ArrayList<>();
   private final IdleDiskProbe probe =

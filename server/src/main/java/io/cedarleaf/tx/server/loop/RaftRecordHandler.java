@@ -2,7 +2,6 @@ package io.cedarleaf.tx.server.loop;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.Parser;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.proto.Membership;
@@ -10,36 +9,36 @@ import io.cedarleaf.tx.raft.sbe.AppendRequestDecoder;
 import io.cedarleaf.tx.raft.sbe.AppendResponseDecoder;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import io.cedarleaf.tx.raft.sbe.HeaderDecoder;
-import io.cedarleaf.tx.server.proto.ComparisonMessage;
-import io.cedarleaf.tx.server.proto.HealthProbe;
-import io.cedarleaf.tx.server.proto.LinkMessage;
-import io.cedarleaf.tx.server.proto.MembershipMessage;
-import io.cedarleaf.tx.server.proto.ReplicaReport;
-import io.cedarleaf.tx.server.proto.SnapshotMessage;
-import io.cedarleaf.tx.server.transport.RecordKind;
-import io.cedarleaf.tx.transaction.rpc.MessageStructure;
+import io.cedarleaf.tx.server.transport.FrameReader;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 
-/** Checks that a record can be decoded. An exception in the middle of its handling is fatal. */
-final class RecordStructure {
-  private RecordStructure() {}
+/** Checks received Raft messages, and passes them to their replicas. */
+final class RaftRecordHandler implements RecordHandler {
+  private final Map<Integer, ReplicaDriver> replicasByGroup;
+  private final RaftMessage raftMessage = new RaftMessage();
 
-  /** Throws a RuntimeException unless body is a whole message of kind. Changes no state. */
-  static void checkRecord(RecordKind kind, DirectBuffer body, int metadataGroup) {
-    switch (kind) {
-      case RAFT -> checkRaftMessage(body);
-      case TRANSACTION -> MessageStructure.checkMessage(body, metadataGroup);
-      case SNAPSHOT -> checkMessage(SnapshotMessage.parser(), body);
-      case REPLICA_REPORT -> checkMessage(ReplicaReport.parser(), body);
-      case COMPARISON -> checkMessage(ComparisonMessage.parser(), body);
-      case HEALTH_PROBE -> checkMessage(HealthProbe.parser(), body);
-      case MEMBERSHIP -> checkMessage(MembershipMessage.parser(), body);
-      case LINK -> checkMessage(LinkMessage.parser(), body);
+  RaftRecordHandler(Map<Integer, ReplicaDriver> replicasByGroup) {
+    this.replicasByGroup = replicasByGroup;
+  }
+
+  @Override
+  public void checkRecord(FrameReader record) {
+    checkRaftMessage(record.getBody());
+    ReplicaDriver replica = replicasByGroup.get(record.getTarget());
+    if (replica != null) {
+      replica.getRaft().checkMessage(raftMessage.wrapBuffer(record.getBody()));
     }
   }
 
-  private static void checkMessage(Parser<?> parser, DirectBuffer body) {
-    ProtoBuffers.parseInPlace(parser, body, 0, body.capacity());
+  @Override
+  public void handleRecord(FrameReader record) {
+    DirectBuffer body = record.getBody();
+    ReplicaDriver replica = replicasByGroup.get(record.getTarget());
+    if (replica != null && replica.tryAcceptRaftRecord(body.capacity())) {
+      replica.getRaft().receive(raftMessage.wrapBuffer(body));
+      replica.markRaftChanged();
+    }
   }
 
   private static void checkRaftMessage(DirectBuffer body) {

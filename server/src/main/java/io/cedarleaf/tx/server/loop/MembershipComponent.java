@@ -1,0 +1,47 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.server.membership.MapAgent;
+import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.server.transport.RecordKind;
+
+/** Passes ticks, received records and the state of the disk to the map agent. */
+record MembershipComponent(
+    LoopContext context,
+    LoopEnvironment environment,
+    LoopDisk disk,
+    HealthMonitor health,
+    MapAgent mapAgent)
+    implements LoopComponent {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addListener(
+        RecordKind.MEMBERSHIP,
+        MembershipMessage.parser(),
+        (originId, _, message) -> mapAgent.receive(originId, message));
+  }
+
+  @Override
+  public void tick(long tickNumber) {
+    long storedBytes = environment.sumStoredBytes(disk.getStore().estimateStoredBytes());
+    if (runsMapAgent()) {
+      DiskSpaceMonitor monitor = disk.getSpaceMonitor();
+      if (monitor.hasCapacityLimit()) {
+        mapAgent.reportDiskUsage(
+            monitor.getAvailableBytes(), monitor.getReserveBytes(), storedBytes);
+      }
+      mapAgent.reportDiskState(
+          health.getDiskWaitNanos() / TickTimer.TICK_NANOS, disk.getSpaceMonitor().getSpace());
+      mapAgent.tick();
+      if (mapAgent.hasCurrentMap()) {
+        context.reportCurrentMap(mapAgent.getRequiredVersion());
+        disk.getMarks().removeUnconfirmedMapMark();
+      }
+    }
+  }
+
+  /** Returns whether this is the loop of its node whose agent is active. */
+  boolean runsMapAgent() {
+    return context.getIdentity().ownsGroup(Sharding.getMetadataGroup(context.getMap()));
+  }
+}

@@ -1,0 +1,40 @@
+package io.cedarleaf.tx.server.loop;
+
+import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.server.transport.FrameReader;
+import io.cedarleaf.tx.server.transport.RecordKind;
+import io.cedarleaf.tx.transaction.TransactionService;
+import io.cedarleaf.tx.transaction.rpc.MessageStructure;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** Passes ticks and received records to the transaction protocol. */
+record TransactionComponent(LoopContext context, Outbox outbox, TransactionService transactions)
+    implements LoopComponent, RecordHandler {
+  @Override
+  public void registerHandlers(RecordHandlers handlers) {
+    handlers.addHandler(RecordKind.TRANSACTION, this);
+  }
+
+  @Override
+  public void checkRecord(FrameReader record) {
+    MessageStructure.checkMessage(record.getBody(), Sharding.getMetadataGroup(context.getMap()));
+  }
+
+  @Override
+  public void handleRecord(FrameReader record) {
+    DirectBuffer body = record.getBody();
+    outbox.observeMessage(record);
+    transactions.receive(record.getOriginNodeId(), body, 0, body.capacity());
+  }
+
+  @Override
+  public void tick(long tickNumber) {
+    transactions.tick();
+  }
+
+  @Override
+  public void addEventCounts(Map<String, Long> counts) {
+    transactions.addEventCounts(counts);
+  }
+}

@@ -6,6 +6,7 @@ import static io.cedarleaf.tx.api.Unicode.checkUnicode;
 import static java.lang.Integer.toUnsignedLong;
 
 import com.google.protobuf.Message;
+import io.cedarleaf.tx.api.StepType.Field;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
@@ -23,7 +24,6 @@ import io.cedarleaf.tx.api.wire.StageView;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.api.wire.VersionView;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * Checks a request's form and limits, before it is sent and before it can reach a log.
@@ -181,8 +181,12 @@ public final class RequestValidator {
   private static int validateStep(int index, StepView step) {
     try {
       checkKnownFields("step", step);
-      checkFieldsOfOperation(step);
-      if (step.getOperation() == Operation.STAGED) {
+      StepType type = StepType.findType(step.getOperation());
+      if (type == null) {
+        throw StepType.createUnknownOperation(Integer.toString(step.getOperationValue()));
+      }
+      checkFieldsOfType(type, step);
+      if (type.hasField(Field.DIGEST)) {
         if (step.getDigest().getLength() != Limits.DIGEST_BYTES) {
           throw createInvalid(
               "digest has %d bytes; expected %d"
@@ -190,12 +194,12 @@ public final class RequestValidator {
         }
         return 0;
       }
-      boolean isRange = step.getOperation() == Operation.CHECK_RANGE;
-      int keyBytes = validateKey(step.getKey(), isRange ? "prefix" : "item");
+      int keyBytes = validateKey(step.getKey(), type.hasRange() ? "prefix" : "item");
       checkLimit("value size in bytes", step.getValue().getLength(), Limits.MAX_VALUE_BYTES);
-      if (isRange) {
+      if (type.hasField(Field.SNAPSHOT)) {
         checkPositive("snapshot", step.getSnapshot());
-      } else if (hasCondition(step.getOperation())) {
+      }
+      if (type.hasField(Field.EXPECTED_VERSION)) {
         validateCondition(step.getExpectedVersion());
       }
       return keyBytes + step.getValue().getLength();
@@ -205,31 +209,15 @@ public final class RequestValidator {
   }
 
   /** Refuses a field that the operation would ignore, such as a condition on an add. */
-  private static void checkFieldsOfOperation(StepView step) {
-    Operation operation = step.getOperation();
-    if (operation == Operation.OPERATION_UNSPECIFIED || operation == Operation.UNRECOGNIZED) {
-      throw createInvalid(
-          "operation is %d; expected PUT, DELETE, ADD, APPEND, CHECK, CHECK_RANGE or STAGED"
-              .formatted(step.getOperationValue()));
-    }
-    boolean hasValue = operation == Operation.PUT || operation == Operation.APPEND;
-    checkAllowed(operation, "key", step.getKey().isPresent(), operation != Operation.STAGED);
-    checkAllowed(operation, "value", !step.getValue().isEmpty(), hasValue);
-    checkAllowed(operation, "delta", step.getDelta() != 0, operation == Operation.ADD);
+  private static void checkFieldsOfType(StepType type, StepView step) {
     checkAllowed(
-        operation,
-        "expected_version",
-        step.getExpectedVersion().isPresent(),
-        hasCondition(operation));
+        type, "key", step.getKey().isPresent(), type.hasRange() ? Field.RANGE : Field.ITEM);
+    checkAllowed(type, "value", !step.getValue().isEmpty(), Field.VALUE);
+    checkAllowed(type, "delta", step.getDelta() != 0, Field.DELTA);
     checkAllowed(
-        operation, "snapshot", step.getSnapshot() != 0, operation == Operation.CHECK_RANGE);
-    checkAllowed(operation, "digest", !step.getDigest().isEmpty(), operation == Operation.STAGED);
-  }
-
-  private static boolean hasCondition(Operation operation) {
-    return operation == Operation.PUT
-        || operation == Operation.DELETE
-        || operation == Operation.CHECK;
+        type, "expected_version", step.getExpectedVersion().isPresent(), Field.EXPECTED_VERSION);
+    checkAllowed(type, "snapshot", step.getSnapshot() != 0, Field.SNAPSHOT);
+    checkAllowed(type, "digest", !step.getDigest().isEmpty(), Field.DIGEST);
   }
 
   private static void validateCondition(VersionView version) {
@@ -303,12 +291,10 @@ public final class RequestValidator {
             .formatted(name, fieldNumber));
   }
 
-  private static void checkAllowed(
-      Operation operation, String name, boolean present, boolean allowed) {
-    if (present && !allowed) {
+  private static void checkAllowed(StepType type, String name, boolean present, Field field) {
+    if (present && !type.hasField(field)) {
       throw createInvalid(
-          "%s does not apply to the operation %s"
-              .formatted(name, operation.name().toLowerCase(Locale.ROOT)));
+          "%s does not apply to the operation %s".formatted(name, type.getLowerCaseName()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.client;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -16,10 +17,7 @@ final class WriteOverlay {
   private WriteOverlay() {}
 
   static boolean isWrite(Step step) {
-    return switch (step.getOperation()) {
-      case PUT, DELETE, ADD, APPEND -> true;
-      default -> false;
-    };
+    return StepType.of(step).isWrite();
   }
 
   /** Returns record after the given steps on its key. The version stays that of the snapshot. */
@@ -29,17 +27,20 @@ final class WriteOverlay {
     }
     KeyRecord.Builder result = record.toBuilder();
     for (Step step : steps) {
-      switch (step.getOperation()) {
-        case PUT -> result.setKind(RecordKind.VALUE).setValue(step.getValue());
-        case DELETE -> result.clear().setKey(record.getKey()).setVersion(record.getVersion());
-        case ADD ->
-            result.setKind(RecordKind.COUNTER).setCounter(result.getCounter() + step.getDelta());
-        case APPEND ->
-            result
-                .setKind(RecordKind.LOG)
-                .addEntries(LogEntry.newBuilder().setValue(step.getValue()));
-        default -> {}
-      }
+      result =
+          switch (StepType.of(step)) {
+            case PUT -> result.setKind(RecordKind.VALUE).setValue(step.getValue());
+            case DELETE -> result.clear().setKey(record.getKey()).setVersion(record.getVersion());
+            case ADD ->
+                result
+                    .setKind(RecordKind.COUNTER)
+                    .setCounter(result.getCounter() + step.getDelta());
+            case APPEND ->
+                result
+                    .setKind(RecordKind.LOG)
+                    .addEntries(LogEntry.newBuilder().setValue(step.getValue()));
+            case CHECK, CHECK_RANGE, STAGED -> result;
+          };
     }
     return result.build();
   }

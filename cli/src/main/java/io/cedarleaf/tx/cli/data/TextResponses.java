@@ -5,6 +5,7 @@ import static io.cedarleaf.tx.cli.data.TerminalText.escapeText;
 import static io.cedarleaf.tx.cli.data.TerminalText.quoteText;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
@@ -117,13 +118,13 @@ final class TextResponses {
             ? " expected_version=" + formatVersion(step.getExpectedVersion())
             : "";
     String operand =
-        switch (step.getOperation()) {
+        switch (StepType.of(step)) {
           case PUT, APPEND -> formatValue(step.getValue());
           case ADD -> " delta=" + step.getDelta();
           case CHECK_RANGE -> " snapshot=" + step.getSnapshot();
-          default -> "";
+          case DELETE, CHECK, STAGED -> "";
         };
-    return " op=" + step.getOperation().name().toLowerCase(Locale.ROOT) + condition + operand;
+    return " op=" + StepType.of(step).getLowerCaseName() + condition + operand;
   }
 
   private static String formatKey(Key key) {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.http;
 
 import com.google.common.collect.ImmutableList;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.Operation;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,14 @@ enum StepForm {
   }
 
   static StepForm getForm(Operation operation) {
-    return valueOf(operation.name());
+    return switch (StepType.of(operation)) {
+      case PUT -> PUT;
+      case DELETE -> DELETE;
+      case ADD -> ADD;
+      case APPEND -> APPEND;
+      case CHECK -> CHECK;
+      case CHECK_RANGE -> CHECK_RANGE;
+      case STAGED -> throw new IllegalArgumentException("operation=STAGED has no op in JSON");
+    };
   }
 }

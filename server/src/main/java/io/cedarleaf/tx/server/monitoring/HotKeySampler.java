@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Ticker;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.ScanRequest;
@@ -94,9 +95,10 @@ final class HotKeySampler {
   }
 
   private void addStep(StepView step) {
-    switch (step.getOperation()) {
-      case PUT, DELETE, ADD, APPEND -> addKey(step.getKey().decodeKey(), Access.WRITE);
-      default -> {} // A check repeats a read, and a staged step was counted when it was staged.
+    // A check repeats a read, and a staged step was counted when it was staged.
+    StepType type = StepType.findType(step.getOperation());
+    if (type != null && type.isWrite()) {
+      addKey(step.getKey().decodeKey(), Access.WRITE);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -235,7 +234,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
         position < end;
         position++) {
       StepReader step = steps.readStep(position, shared.stepReader);
-      if (step.getOperation() != Operation.STAGED && step.getOperation() != Operation.CHECK_RANGE) {
+      if (step.getType().hasItem()) {
         KeyState key = validator.keys.getKey(step.getKey());
         validator.keys.retainKey(key);
         validator.keys.prefetchHead(key);

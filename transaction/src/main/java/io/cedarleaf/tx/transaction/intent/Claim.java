@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.intent;
 
 import com.google.common.collect.ComparisonChain;
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import java.util.ArrayList;

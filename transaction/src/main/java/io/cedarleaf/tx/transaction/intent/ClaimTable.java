@@ -3,6 +3,8 @@ package io.cedarleaf.tx.transaction.intent;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.VerifyException;
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
@@ -183,7 +185,7 @@ public final class ClaimTable {
           || !previous.key.equals(key)
           || previous.access != Access.APPEND) {
         addKeyUse(
-            new KeyUse(intent, key, Access.of(type), getWrittenKind(type), effects.getDelta()));
+            new KeyUse(intent, key, getAccess(type), getWrittenKind(type), effects.getDelta()));
       }
     }
   }
@@ -194,7 +196,18 @@ public final class ClaimTable {
       case TOMBSTONE -> RecordKind.ABSENT;
       case DELTA -> RecordKind.COUNTER;
       case LOG_ENTRY -> RecordKind.LOG;
-      default -> null;
+      case CHECK, CHECK_RANGE -> null;
+      case NULL_VAL -> throw new VerifyException("an effect has no type");
+    };
+  }
+
+  private static Access getAccess(EffectType type) {
+    return switch (type) {
+      case VALUE, TOMBSTONE -> Access.EXCLUSIVE;
+      case DELTA -> Access.ADD;
+      case LOG_ENTRY -> Access.APPEND;
+      case CHECK, CHECK_RANGE -> Access.CHECK;
+      case NULL_VAL -> throw new VerifyException("an effect has no type");
     };
   }
 

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.intent;
 
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;

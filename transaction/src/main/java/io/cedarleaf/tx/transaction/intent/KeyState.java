@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.intent;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 import io.cedarleaf.tx.storage.EncodedKey;

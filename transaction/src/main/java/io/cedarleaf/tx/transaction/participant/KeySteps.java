@@ -2,6 +2,8 @@ package io.cedarleaf.tx.transaction.participant;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import io.cedarleaf.tx.api.Access;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
@@ -9,7 +11,6 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Version;
-import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
@@ -49,7 +50,7 @@ final class KeySteps {
   }
 
   void addStep(StepReader step) {
-    Access stepAccess = Access.of(step.getOperation());
+    Access stepAccess = step.getType().getAccess();
     access = stepCount == 0 || access == stepAccess ? stepAccess : Access.EXCLUSIVE;
     deltaSum += step.getDelta();
     hasCondition |=
@@ -119,16 +120,17 @@ final class KeySteps {
     int replacementIndex = -1;
     for (int index = 0; index < stepCount; index++) {
       StepReader step = readStep(index);
-      if (step.getOperation() == Operation.CHECK) {
+      StepType type = step.getType();
+      if (!type.isWrite()) {
         checks = true;
         continue;
       }
-      RecordKind stepKind = getKind(step.getOperation());
+      RecordKind stepKind = type.getWrittenKind();
       if (stepKind != RecordKind.ABSENT && kind != RecordKind.ABSENT && kind != stepKind) {
         return createWrongKind(step.getStepIndex(), stepKind, kind);
       }
       kind = stepKind;
-      if (kind == RecordKind.VALUE || kind == RecordKind.ABSENT) {
+      if (replacesRecord(type)) {
         replacementIndex = index;
         delta = 0;
       } else if (sumOverflows(delta, step.getDelta())) {
@@ -188,12 +190,10 @@ final class KeySteps {
     return LongMath.saturatedAdd(total, delta) != total + delta;
   }
 
-  private static RecordKind getKind(Operation write) {
-    return switch (write) {
-      case PUT -> RecordKind.VALUE;
-      case ADD -> RecordKind.COUNTER;
-      case APPEND -> RecordKind.LOG;
-      default -> RecordKind.ABSENT;
+  private static boolean replacesRecord(StepType type) {
+    return switch (type) {
+      case PUT, DELETE -> true;
+      case ADD, APPEND, CHECK, CHECK_RANGE, STAGED -> false;
     };
   }
 

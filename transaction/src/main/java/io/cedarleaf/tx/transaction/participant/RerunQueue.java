@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.participant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
@@ -11,7 +12,6 @@ import io.cedarleaf.tx.api.proto.Refusal;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Version;
-import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;

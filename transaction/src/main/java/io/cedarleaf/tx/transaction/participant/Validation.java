@@ -2,7 +2,9 @@ package io.cedarleaf.tx.transaction.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.AbortReason;
@@ -13,7 +15,6 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.Claim;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Intent;
@@ -247,8 +248,7 @@ public final class Validation implements Waiter {
   private int countMissingHeads() {
     int missingCount = 0;
     for (StepReader step = readSteps(); step.next(); ) {
-      if (step.getOperation() != Operation.CHECK_RANGE
-          && leadership.store.findHead(step.getKey()) == null) {
+      if (step.getType().hasItem() && leadership.store.findHead(step.getKey()) == null) {
         missingCount++;
       }
     }
@@ -269,11 +269,17 @@ public final class Validation implements Waiter {
           && !leadership.hasStagedIntent(request.idHigh, request.idLow, step)) {
         foreignSnapshot = snapshot;
       }
-      if (step.getOperation() == Operation.CHECK_RANGE) {
-        checks = checks == null ? new ArrayList<>() : checks;
-        checks.add(new RangeCheck(step.getKey(), step.getConditionSnapshot()));
-      } else {
-        loadKey(validator.keys.getKey(step.getKey())).addStep(step);
+      switch (step.getType()) {
+        case PUT, DELETE, ADD, APPEND, CHECK ->
+            loadKey(validator.keys.getKey(step.getKey())).addStep(step);
+        case CHECK_RANGE -> {
+          checks = checks == null ? new ArrayList<>() : checks;
+          checks.add(new RangeCheck(step.getKey(), step.getConditionSnapshot()));
+        }
+        case STAGED ->
+            throw new VerifyException(
+                "the staged step at stepIndex=" + step.getStepIndex() + " was not substituted");
+        case null -> throw new VerifyException("a step has no type");
       }
     }
     if (checks != null) {

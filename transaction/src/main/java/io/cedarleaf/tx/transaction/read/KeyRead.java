@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.read;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.SnapshotCursors;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -12,7 +13,6 @@ import io.cedarleaf.tx.storage.CursorScope;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.index.CachedRow;
-import io.cedarleaf.tx.transaction.intent.Access;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.intent.Intent;

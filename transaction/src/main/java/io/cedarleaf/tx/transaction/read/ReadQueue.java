@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.transaction.read;
 
-import io.cedarleaf.tx.transaction.intent.Access;
+import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.intent.KeyState;

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.rpc;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.Operation;
@@ -158,9 +159,7 @@ public final class MessageStructure {
   }
 
   private static boolean isOperation(@Nullable Operation operation) {
-    return operation != null
-        && operation != Operation.OPERATION_UNSPECIFIED
-        && operation != Operation.UNRECOGNIZED;
+    return operation != null && StepType.findType(operation) != null;
   }
 
   private static int skipMessage(Parser<?> parser, DirectBuffer buffer) {

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import io.cedarleaf.tx.api.StepType;
+import io.cedarleaf.tx.api.StepType.DiskEffect;
 import io.cedarleaf.tx.api.proto.Operation;
 import java.util.function.Predicate;
 
@@ -18,8 +20,9 @@ public record DiskShortage(int nodeId, boolean isExhausted) {
       if (!permitsStep(operation)) {
         return false;
       }
-      hasAdd |= operation == Operation.ADD;
-      hasDelete |= operation == Operation.DELETE || operation == Operation.STAGED;
+      StepType type = StepType.of(operation);
+      hasAdd |= type.getDiskEffect() == DiskEffect.GROWS_UNTIL_FOLD;
+      hasDelete |= type.isDeletion() || type == StepType.STAGED;
     }
     return hasDelete || !hasAdd;
   }
@@ -43,7 +46,7 @@ public record DiskShortage(int nodeId, boolean isExhausted) {
 
   /** A step that is staged already may commit. */
   public boolean permitsStep(Operation operation) {
-    return !isExhausted && operation != Operation.PUT && operation != Operation.APPEND;
+    return !isExhausted && StepType.of(operation).getDiskEffect() != DiskEffect.GROWS;
   }
 
   /** Returns the message of a DISK_FULL refusal. */

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Operation;
@@ -73,6 +74,10 @@ public final class StepReader {
 
   public Operation getOperation() {
     return Operation.forNumber(decoder.operation());
+  }
+
+  public StepType getType() {
+    return StepType.of(getOperation());
   }
 
   /** The result is valid until this cursor moves. For check_range, its item is the prefix. */

@@ -1,9 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
-import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
-import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ValueSearch;
 import io.cedarleaf.tx.storage.ValueSearch.Write;
 import io.cedarleaf.tx.storage.ValueSlice;
@@ -76,26 +74,14 @@ public final class EffectList {
     return getType() == EffectType.DELTA ? decoder.operand() : 0;
   }
 
-  /** Writes the remaining rows. logPosition is that of the list's first byte, or 0. */
-  void writeRows(ShardStore store, long timestamp, long idHigh, long idLow, long logPosition) {
-    while (next()) {
-      long operand = decoder.operand();
-      switch (getType()) {
-        case VALUE ->
-            store.putValue(
-                key,
-                timestamp,
-                wrapValue(logPosition),
-                RecordKind.forNumber(decoder.previousKind()),
-                operand);
-        case TOMBSTONE -> store.putTombstone(key, timestamp);
-        case DELTA -> store.putDelta(key, timestamp, idHigh, idLow, operand);
-        case LOG_ENTRY ->
-            store.putLogEntry(key, timestamp, idHigh, idLow, (int) operand, wrapValue(logPosition));
-        case CHECK, CHECK_RANGE -> {}
-        case NULL_VAL -> throw new VerifyException("an effect has no type");
-      }
-    }
+  /** schema.xml defines the operand of each type. */
+  long getOperand() {
+    return decoder.operand();
+  }
+
+  /** Returns the kind of the record that a VALUE replaces. */
+  RecordKind getPreviousKind() {
+    return RecordKind.forNumber(decoder.previousKind());
   }
 
   /** Returns copies of the remaining values and log entries that search may be missing. */
@@ -112,7 +98,8 @@ public final class EffectList {
     return writes;
   }
 
-  private ValueSlice wrapValue(long logPosition) {
+  /** logPosition is that of the list's first byte, or 0. */
+  ValueSlice wrapValue(long logPosition) {
     int offset = nextOffset - valueLength;
     value.wrap(
         getBuffer(), offset, valueLength, advancePosition(logPosition, offset - startOffset));

@@ -129,14 +129,12 @@ public final class EntryApplier {
     }
     int effectsOffset = nextOffset - effectsLength;
     long effectsPosition = EffectList.advancePosition(logPosition, effectsOffset - offset);
-    effects
-        .wrap(buffer, effectsOffset, effectsLength)
-        .writeRows(
-            state.store,
-            commit.commitTimestamp(),
-            commit.idHigh(),
-            commit.idLow(),
-            effectsPosition);
+    state.commitApplier.applyEffects(
+        effects.wrap(buffer, effectsOffset, effectsLength),
+        commit.commitTimestamp(),
+        commit.idHigh(),
+        commit.idLow(),
+        effectsPosition);
     return true;
   }
 }

@@ -37,6 +37,7 @@ public final class IntentTable {
 
   private final ShardStore store;
   private final BufferPool pool;
+  private final CommitApplier commitApplier;
   private final CheckpointTable<UnsafeBuffer> rows =
       new CheckpointTable<>(STATE_TABLE, this::encodeRow, this::decodeRow);
 
@@ -47,7 +48,8 @@ public final class IntentTable {
   private final ValidateCommandDecoder intent = new ValidateCommandDecoder();
   private final EffectList effects = new EffectList();
 
-  IntentTable(ShardStore store, BufferPool pool) {
+  IntentTable(ShardStore store, BufferPool pool, CommitApplier commitApplier) {
+    this.commitApplier = commitApplier;
     this.pool = pool;
     this.store = store;
   }
@@ -115,7 +117,8 @@ public final class IntentTable {
           "commitTimestamp=%s is below the minimum of the intent at logIndex=%s",
           timestamp,
           logIndex);
-      effects.writeRows(store, timestamp, idHigh, idLow, row.getLong(LOG_POSITION_OFFSET));
+      commitApplier.applyEffects(
+          effects, timestamp, idHigh, idLow, row.getLong(LOG_POSITION_OFFSET));
     }
     rows.remove(idHigh, idLow);
     sizeBytes -= row.capacity();

@@ -41,6 +41,7 @@ public final class ShardState {
   public final AbortDetailTable abortDetails;
   final StagedStepBuffer stagedSteps;
   final ShardStore store;
+  final CommitApplier commitApplier;
 
   private final List<StagingTable> tables = List.of(stagedIntents, openRecords);
   private final EntryApplier applier;
@@ -59,7 +60,8 @@ public final class ShardState {
     this.store = store;
     this.pool = pool;
     this.applier = applier;
-    this.validatedIntents = new IntentTable(store, pool);
+    this.commitApplier = new CommitApplier(store);
+    this.validatedIntents = new IntentTable(store, pool, commitApplier);
     this.maintenance = new MaintenanceTable(store);
     this.abortDetails = new AbortDetailTable(store, maintenance);
     this.stagedSteps = new StagedStepBuffer(store, pool);

@@ -2,8 +2,8 @@ package io.cedarleaf.tx.workload.history;
 
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.AbortReason;
-import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
@@ -34,7 +34,7 @@ record KeyState(
       new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, 0, null, null, 0);
 
   static boolean isWrite(Step step) {
-    return getResultKind(step.getOperation()) != RecordKind.UNRECOGNIZED;
+    return StepType.of(step).isWrite();
   }
 
   /** Returns true if a step with this condition may commit. */
@@ -53,7 +53,7 @@ record KeyState(
    */
   AbortReason findFailure(TransactionTrace transaction, List<Step> steps, int index) {
     Step step = steps.get(index);
-    RecordKind resultKind = getResultKind(step.getOperation());
+    RecordKind resultKind = getResultKind(step);
     if (kind != RecordKind.ABSENT && resultKind != RecordKind.ABSENT && kind != resultKind) {
       return AbortReason.ABORT_REASON_WRONG_KIND;
     }
@@ -70,7 +70,7 @@ record KeyState(
   }
 
   KeyState applyStep(TransactionTrace transaction, int index, Step step) {
-    RecordKind resultKind = getResultKind(step.getOperation());
+    RecordKind resultKind = getResultKind(step);
     return new KeyState(
         resultKind,
         transaction.getOutcome().getCommitTimestamp(),
@@ -112,13 +112,16 @@ record KeyState(
     return LongMath.saturatedAdd(left, right) != left + right;
   }
 
-  private static RecordKind getResultKind(Operation operation) {
-    return switch (operation) {
+  /** The model does not take this from {@link StepType}, whose entries it verifies. */
+  private static RecordKind getResultKind(Step write) {
+    return switch (StepType.of(write)) {
       case PUT -> RecordKind.VALUE;
       case DELETE -> RecordKind.ABSENT;
       case ADD -> RecordKind.COUNTER;
       case APPEND -> RecordKind.LOG;
-      default -> RecordKind.UNRECOGNIZED;
+      case CHECK, CHECK_RANGE, STAGED ->
+          throw new IllegalArgumentException(
+              "operation=" + write.getOperation() + " is not a write");
     };
   }
 }

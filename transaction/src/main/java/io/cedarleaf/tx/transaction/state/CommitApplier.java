@@ -1,0 +1,36 @@
+package io.cedarleaf.tx.transaction.state;
+
+import com.google.common.base.VerifyException;
+import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.ShardStore;
+
+/** Turns the effects of committed transactions into rows, on their home and on participants. */
+final class CommitApplier {
+  private final ShardStore store;
+
+  CommitApplier(ShardStore store) {
+    this.store = store;
+  }
+
+  /** Reads effects to their end. logPosition is that of the list's first byte, or 0. */
+  void applyEffects(EffectList effects, long timestamp, long idHigh, long idLow, long logPosition) {
+    while (effects.next()) {
+      EncodedKey key = effects.getKey();
+      long operand = effects.getOperand();
+      switch (effects.getType()) {
+        case VALUE ->
+            store.putValue(
+                key, timestamp, effects.wrapValue(logPosition), effects.getPreviousKind(), operand);
+        case TOMBSTONE -> store.putTombstone(key, timestamp);
+        case DELTA -> store.putDelta(key, timestamp, idHigh, idLow, operand);
+        case LOG_ENTRY ->
+            store.putLogEntry(
+                key, timestamp, idHigh, idLow, (int) operand, effects.wrapValue(logPosition));
+        case CHECK, CHECK_RANGE -> {}
+        case NULL_VAL -> throw new VerifyException("an effect has no type");
+        // A null label makes the compiler require a case for every constant.
+        case null -> throw new VerifyException("an effect has no type");
+      }
+    }
+  }
+}

@@ -44,6 +44,18 @@ async function generateLoad(signal: AbortSignal): Promise<void> {
   }
 }
 
+async function generateFailingCommits(nodeId: number, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted) {
+    const url = `https://${getAddress(nodeId)}/v1/transactions/${generateId()}/commit`;
+    const response = await fetch(`${url}?timeout_millis=100`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${readToken("admin")}` },
+      body: JSON.stringify({ steps: [{ op: "add", ...createKey(), delta: 1 }] }),
+    });
+    assert.match(await response.text(), /UNKNOWN|UNAVAILABLE|OVERLOADED/);
+  }
+}
+
 async function launchBrowser(): Promise<Browser> {
   const executablePath =
     process.env.CHROMIUM ?? (await runCommand("sh", "-c", "command -v chromium")).trim();
@@ -117,6 +129,12 @@ test("the status page follows a cluster under load through a node's failure", as
     "#health.failed",
     "0 of 12 shards have a leader. The timestamp oracle has no leader.",
   );
+  const outageController = new AbortController();
+  const failingLoad = generateFailingCommits(1, outageController.signal);
+  await waitForText(page, "#health.failed", "100% of the requests fail.").finally(() => {
+    outageController.abort();
+  });
+  await failingLoad;
   signalNode(1, "SIGKILL");
   await waitForText(page, "#health.failed", "No data from this node");
   await restartNodes();
@@ -127,7 +145,8 @@ test("the status page follows a cluster under load through a node's failure", as
 });
 
 interface NodeReport {
-  refusalCounts: Record<string, number>;
+  responseCount: number;
+  failedResponseCount: number;
   status: {
     diskSpace: string;
     replicas: { silentIds: number[]; damage: string; diskBlocked: boolean }[];
@@ -148,9 +167,9 @@ test("the status page is green only while the cluster serves", async (context) =
   await page.goto(`https://${getAddress(1)}/`);
   await waitForText(page, "#health.healthy", "All nodes are up.");
 
-  let refusalCount = 0;
-  editReport = (node) => (node.refusalCounts.overloaded = refusalCount += 1000);
-  await waitForText(page, "#health.failed", "100% of the requests are refused.");
+  let failureCount = 0;
+  editReport = (node) => (node.responseCount = node.failedResponseCount = failureCount += 1_000_000);
+  await waitForText(page, "#health.failed", "100% of the requests fail.");
   editReport = (node) => (node.status.diskSpace = "DISK_SPACE_LOW");
   await waitForText(page, "#health.degraded", "Node 0 is nearly full.");
   editReport = (node) => {

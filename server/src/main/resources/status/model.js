@@ -2,9 +2,6 @@
 
 const ABORT_PREFIX = "aborted_";
 
-/** The refusals that the cluster causes, and not the request. */
-const CLUSTER_REFUSAL_CODES = ["overloaded", "unavailable", "disk_full", "value_lost"];
-
 const sumValues = (values) => values.reduce((sum, value) => sum + Number(value), 0);
 const findMaximum = (values) => values.reduce((max, value) => Math.max(max, Number(value)), 0);
 
@@ -116,7 +113,7 @@ function summarizeNode(descriptor, report, replicas) {
 /** Returns the rates per second between two reports, over the processes that are in both. */
 export function computeRates(previous, current) {
   const previousNodes = new Map(previous.nodes.map((node) => [node.status.nodeId, node]));
-  const [events, refusals, commitBuckets, readBuckets] = [{}, {}, [], []];
+  const [events, refusals, responses, commitBuckets, readBuckets] = [{}, {}, {}, [], []];
   for (const node of current.nodes) {
     const earlier = previousNodes.get(node.status.nodeId);
     if (earlier?.startTimeMillis !== node.startTimeMillis) continue;
@@ -128,6 +125,10 @@ export function computeRates(previous, current) {
     };
     addRates(events, (report) => report.status.eventCounts);
     addRates(refusals, (report) => report.refusalCounts);
+    addRates(responses, (report) => ({
+      all: report.responseCount,
+      failed: report.failedResponseCount,
+    }));
     addRates(commitBuckets, (report) => report.commitLatencyCounts);
     addRates(readBuckets, (report) => report.readLatencyCounts);
   }
@@ -135,10 +136,9 @@ export function computeRates(previous, current) {
     .filter(([name]) => name.startsWith(ABORT_PREFIX))
     .map(([name, rate]) => [name.slice(ABORT_PREFIX.length), rate]);
   const bounds = current.latencyBoundsSeconds;
-  const refusedRate = sumValues(CLUSTER_REFUSAL_CODES.map((code) => refusals[code] ?? 0));
-  const servedRate = sumValues(commitBuckets) + sumValues(readBuckets);
   return {
-    refusedFraction: refusedRate > 0 ? refusedRate / (refusedRate + servedRate) : 0,
+    // A node reads its two counts at slightly different times.
+    failedFraction: responses.failed > 0 ? Math.min(1, responses.failed / responses.all) : 0,
     commits: events.committed ?? 0,
     reads: sumValues(readBuckets),
     aborts: Object.fromEntries(aborts),

@@ -5,8 +5,8 @@ import { computeRates, mergeHotKeys, summarizeCluster } from "./model.js";
 const MAX_HOT_KEY_COUNT = 10;
 const LATENCY_TITLE = "Latency in ms";
 const MAX_NAMED_NODE_COUNT = 5;
-const DEGRADED_REFUSED_FRACTION = 0.01;
-const FAILED_REFUSED_FRACTION = 0.5;
+const DEGRADED_FAILURE_THRESHOLD = 0.01;
+const OUTAGE_FAILURE_THRESHOLD = 0.5;
 
 const findElement = (id) => document.getElementById(id);
 const createNumberColumn = (title, getValue, format = formatNumber) => ({
@@ -97,7 +97,7 @@ export function showReport(report) {
   const time = new Date(Number(report.timeMillis));
   findElement("cluster").textContent =
     `Cluster ${report.map.clusterId} at ${time.toLocaleTimeString("en-GB")}`;
-  renderHealth(cluster, rates?.refusedFraction ?? 0);
+  renderHealth(cluster, rates?.failedFraction ?? 0);
   renderTotals(cluster, rates);
   charts ??= Object.entries(CHART_SERIES).map(([title, getSeries]) => ({
     chart: new Chart(findElement("charts"), title, title === LATENCY_TITLE),
@@ -119,12 +119,12 @@ function showHealth(className, textContent) {
   if (element.textContent !== textContent) Object.assign(element, { className, textContent });
 }
 
-function renderHealth(cluster, refusedFraction) {
+function renderHealth(cluster, failedFraction) {
   const shardCount = groups.length - 1;
   const servingCount = groups.slice(0, -1).filter((group) => group.leader).length;
   const affectedNodes = cluster.nodes.filter((node) => node.state !== "up");
   const restoring = groups.some((group) => group.leader?.status.restoring);
-  const refusing = refusedFraction >= DEGRADED_REFUSED_FRACTION;
+  const failing = failedFraction >= DEGRADED_FAILURE_THRESHOLD;
   const sentences = [
     `${servingCount} of ${shardCount} shards have a leader.`,
     ...(groups.at(-1).leader ? [] : ["The timestamp oracle has no leader."]),
@@ -132,14 +132,14 @@ function renderHealth(cluster, refusedFraction) {
     ...(affectedNodes.length > MAX_NAMED_NODE_COUNT
       ? [`${affectedNodes.length} nodes are not up.`]
       : affectedNodes.map((node) => `Node ${node.nodeId} is ${node.state}.`)),
-    ...(refusing ? [`${Math.round(100 * refusedFraction)}% of the requests are refused.`] : []),
+    ...(failing ? [`${Math.round(100 * failedFraction)}% of the requests fail.`] : []),
   ];
   const failed =
     restoring ||
-    refusedFraction >= FAILED_REFUSED_FRACTION ||
+    failedFraction >= OUTAGE_FAILURE_THRESHOLD ||
     groups.some((group) => group.health === "failed");
   if (failed) showHealth("failed", sentences.join(" "));
-  else if (affectedNodes.length > 0 || refusing) showHealth("degraded", sentences.join(" "));
+  else if (affectedNodes.length > 0 || failing) showHealth("degraded", sentences.join(" "));
   else showHealth("healthy", `${sentences[0]} All nodes are up.`);
 }
 

@@ -106,6 +106,7 @@ public final class Main {
     var commandLine = new CommandLine(new Main());
     subcommands.forEach(commandLine::addSubcommand);
     return commandLine
+        .registerConverter(Path.class, LocalPaths::parsePath)
         .setExpandAtFiles(false)
         .setPosixClusteredShortOptionsAllowed(false)
         .setExecutionStrategy(Main::executeCommand)

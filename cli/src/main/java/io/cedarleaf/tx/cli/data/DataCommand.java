@@ -78,19 +78,19 @@ public abstract class DataCommand implements Callable<Integer> {
   }
 
   /** Reads a file, or standard input for "-". */
-  static byte[] readInput(String optionName, String fileName, int limitBytes) throws IOException {
+  static byte[] readInput(String optionName, Path file, int limitBytes) throws IOException {
     byte[] bytes;
-    if (fileName.equals("-")) {
+    if (file.toString().equals("-")) {
       bytes = System.in.readNBytes(limitBytes + 1);
     } else {
-      try (InputStream input = Files.newInputStream(Path.of(fileName))) {
+      try (InputStream input = Files.newInputStream(file)) {
         bytes = input.readNBytes(limitBytes + 1);
       }
     }
     if (bytes.length > limitBytes) {
       throw new InvalidRequestException(
           RefusalCode.LIMIT_EXCEEDED,
-          "%s %s exceeds the limit of %d bytes".formatted(optionName, fileName, limitBytes));
+          "%s %s exceeds the limit of %d bytes".formatted(optionName, file, limitBytes));
     }
     return bytes;
   }

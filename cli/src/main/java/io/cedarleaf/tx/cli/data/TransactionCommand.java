@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.http.JsonRequests;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -31,8 +32,8 @@ public final class TransactionCommand extends DataCommand {
   @Override
   Request.Builder buildRequest(CedartxClient client) throws IOException {
     var request = Request.newBuilder();
-    if (action.commitFileName != null) {
-      byte[] body = readInput("--commit", action.commitFileName, Limits.MAX_MESSAGE_BYTES);
+    if (action.commitFile != null) {
+      byte[] body = readInput("--commit", action.commitFile, Limits.MAX_MESSAGE_BYTES);
       CommitRequest.Builder commit = JsonRequests.parseCommit(body);
       return request.setCommit(
           commit.setId(id == null ? client.generateId(commit.getStepsList()) : parseId()));
@@ -70,6 +71,6 @@ public final class TransactionCommand extends DataCommand {
         names = "--commit",
         paramLabel = "FILE",
         description = "Commit the JSON {\"steps\": [...]} in FILE, or - for standard input.")
-    @Nullable String commitFileName;
+    @Nullable Path commitFile;
   }
 }

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.client.CedartxClient;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -116,12 +117,12 @@ public abstract class WriteCommand extends DataCommand {
         names = "--value-file",
         paramLabel = "FILE",
         description = "A file with the value's bytes, or - for standard input.")
-    private @Nullable String fileName;
+    private @Nullable Path file;
 
     ByteString readValue() throws IOException {
-      return fileName == null
+      return file == null
           ? ByteString.copyFromUtf8(Objects.requireNonNull(text))
-          : ByteString.copyFrom(readInput("--value-file", fileName, Limits.MAX_VALUE_BYTES));
+          : ByteString.copyFrom(readInput("--value-file", file, Limits.MAX_VALUE_BYTES));
     }
   }
 

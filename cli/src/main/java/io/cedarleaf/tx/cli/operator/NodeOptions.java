@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.sun.management.OperatingSystemMXBean;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.DurationConverter;
+import io.cedarleaf.tx.cli.LocalPaths;
 import io.cedarleaf.tx.server.WarmUp;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
@@ -169,7 +170,9 @@ final class NodeOptions {
         continue;
       }
       try {
-        new CommandLine(fileOptions).parseArgs("--" + key + "=" + formatValue(property.getValue()));
+        new CommandLine(fileOptions)
+            .registerConverter(Path.class, LocalPaths::parsePath)
+            .parseArgs("--" + key + "=" + formatValue(property.getValue()));
       } catch (CommandLine.ParameterException | JacksonException e) {
         throw new CommandException(
             "%s has an invalid value for \"%s\": %s".formatted(file, key, property.getValue()), e);

@@ -33,7 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
  */
 @Timeout(180)
 @ParameterizedClass
-@ValueSource(strings = {"4b2d922", "fa1cb96", "04cd9ac", "aafca23", "5987fe4", "48eb751"})
+@ValueSource(
+    strings = {"4b2d922", "fa1cb96", "04cd9ac", "aafca23", "5987fe4", "48eb751", "fbb3d44"})
 class ReleaseUpgradeTest {
   /** The stored ports are fixed, so each test process gets loopback addresses of its own. */
   private static final String ADDRESS_PREFIX =

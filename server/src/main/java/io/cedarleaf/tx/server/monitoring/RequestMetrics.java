@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.primitives.Longs;
+import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -16,9 +17,12 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Measures the client requests that one node receives. Thread-safe. */
 public final class RequestMetrics {
@@ -27,10 +31,19 @@ public final class RequestMetrics {
     0.1, 0.15, 0.25, 0.5, 1, 1.5, 2.5, 5, 10
   };
 
+  /** The refusals that the cluster causes, and not the request. */
+  private static final Set<RefusalCode> CLUSTER_REFUSAL_CODES =
+      EnumSet.of(
+          RefusalCode.OVERLOADED,
+          RefusalCode.UNAVAILABLE,
+          RefusalCode.DISK_FULL,
+          RefusalCode.VALUE_LOST);
+
   private final StageMetrics stageMetrics = new StageMetrics();
   private final HotKeySampler hotKeys = new HotKeySampler(Ticker.systemTicker());
   private final Map<Request.BodyCase, DistributionDataPoint> latenciesByType =
       new EnumMap<>(Request.BodyCase.class);
+  private final LongAdder failedResponseCount = new LongAdder();
   private final Histogram latencies =
       Histogram.builder()
           .name("cedartx_request_duration_seconds")
@@ -72,6 +85,9 @@ public final class RequestMetrics {
   public void recordResponse(ClientResponse clientResponse, long latencyNanos) {
     Response response = clientResponse.getMessage();
     Request.BodyCase type = clientResponse.getRequestType();
+    if (isClusterFailure(type, response)) {
+      failedResponseCount.increment();
+    }
     if (response.hasRefusal()) {
       refusals.labelValues(formatLabel(response.getRefusal().getCode())).inc();
       return;
@@ -85,6 +101,17 @@ public final class RequestMetrics {
         && shouldSample()) {
       hotKeys.addConflicts(response.getOutcome().getConflictsList());
     }
+  }
+
+  /** A query that reports an earlier abort has been served, whatever the abort's reason. */
+  private static boolean isClusterFailure(Request.BodyCase type, Response response) {
+    if (response.hasRefusal()) {
+      return CLUSTER_REFUSAL_CODES.contains(response.getRefusal().getCode());
+    }
+    return response.hasOutcome()
+        && (response.getOutcome().getStatus() == TransactionStatus.UNKNOWN
+            || (type == Request.BodyCase.COMMIT
+                && response.getOutcome().getReason() == AbortReason.ABORT_REASON_UNAVAILABLE));
   }
 
   public StageMetrics getStageMetrics() {
@@ -111,9 +138,11 @@ public final class RequestMetrics {
   void fillReport(NodeReport.Builder report) {
     long[] commitCounts = new long[LATENCY_BOUNDS_SECONDS.length + 1];
     long[] readCounts = commitCounts.clone();
+    long responseCount = 0;
     for (var point : latencies.collect().getDataPoints()) {
       for (int bucket = 0; bucket < commitCounts.length; bucket++) {
         long count = point.getClassicBuckets().getCount(bucket);
+        responseCount += count;
         switch (point.getLabels().getValue(0)) {
           case "commit" -> commitCounts[bucket] += count;
           case "read", "scan" -> readCounts[bucket] += count;
@@ -123,8 +152,11 @@ public final class RequestMetrics {
     }
     for (var point : refusals.collect().getDataPoints()) {
       report.putRefusalCounts(point.getLabels().getValue(0), (long) point.getValue());
+      responseCount += (long) point.getValue();
     }
     report
+        .setResponseCount(responseCount)
+        .setFailedResponseCount(failedResponseCount.sum())
         .addAllCommitLatencyCounts(Longs.asList(commitCounts))
         .addAllReadLatencyCounts(Longs.asList(readCounts))
         .addAllHotKeys(hotKeys.getHotKeys());

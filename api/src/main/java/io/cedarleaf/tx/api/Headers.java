@@ -17,5 +17,14 @@ public final class Headers {
   /** In the response to such a GET request: the time since the upload's last bytes arrived. */
   public static final String UPLOAD_IDLE_MILLIS = "cedartx-upload-idle-millis";
 
+  /** In an admin call, the member that executes it. Any other member relays the call. */
+  public static final String NODE_ID = "cedartx-node-id";
+
+  /** Beside NODE_ID: a third member through which the call is relayed, to avoid a cut link. */
+  public static final String VIA_NODE_ID = "cedartx-via-node-id";
+
+  /** In the trailers of a relayed call: the machine of NODE_ID refused the connection. */
+  public static final String NODE_DOWN = "cedartx-node-down";
+
   private Headers() {}
 }

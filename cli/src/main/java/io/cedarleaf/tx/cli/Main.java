@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -73,9 +75,14 @@ public final class Main {
           RetentionCommand.class,
           CommandLine.HelpCommand.class);
 
+  /** The logging framework forgets the level of a logger to which nothing refers. */
+  private static final Logger grpcLogger = Logger.getLogger("io.grpc");
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    // gRPC warns, with a stack trace, of each name that does not resolve. The call reports it too.
+    grpcLogger.setLevel(Level.SEVERE);
     // Building every subcommand's model by reflection would slow down each start.
     String name = arguments.length == 0 || arguments[0].equals("help") ? "" : arguments[0];
     List<Class<?>> selected =

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
@@ -115,6 +116,17 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
         "declared this node's disk current, with accept_data_loss=" + acceptDataLoss,
         loop -> loop.trustDisk(acceptDataLoss),
         observer);
+  }
+
+  @Override
+  public void getStoredMap(ClusterMapRequest request, StreamObserver<ClusterMap> observer) {
+    PeerServer current = peerServer;
+    if (current == null) {
+      observer.onError(STARTING.asException());
+      return;
+    }
+    observer.onNext(current.getPublishedMap());
+    observer.onCompleted();
   }
 
   @Override

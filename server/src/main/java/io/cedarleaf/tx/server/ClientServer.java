@@ -47,7 +47,6 @@ final class ClientServer implements AutoCloseable {
   private static final float WINDOW_UPDATE_RATIO = 0.75f;
 
   private static final int MAX_STREAMS_PER_CONNECTION = 4_096;
-  private static final int MAX_ADMIN_REQUEST_BYTES = 64 << 10;
 
   /** Open calls may hold this part of the memory budget's size, in addition to the budget. */
   private static final int OPEN_CALL_SHARE_DIVISOR = 2;
@@ -63,6 +62,7 @@ final class ClientServer implements AutoCloseable {
       int threadCount,
       RequestDispatcher dispatcher,
       AdminService admin,
+      AdminRelay relay,
       NodeMonitor monitor,
       Supplier<String> clusterIdSupplier) {
     NodeMemoryBudget budget = dispatcher.getBudget();
@@ -107,8 +107,9 @@ final class ClientServer implements AutoCloseable {
     GrpcService adminGrpc =
         GrpcService.builder()
             .addService(admin)
+            .intercept(relay)
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-            .maxRequestMessageLength(MAX_ADMIN_REQUEST_BYTES)
+            .maxRequestMessageLength(AdminRelay.MAX_REQUEST_BYTES)
             .build();
     adminGrpc
         .routes()
@@ -118,7 +119,7 @@ final class ClientServer implements AutoCloseable {
                     .route()
                     .addRoute(route)
                     // A compressed message may be slightly larger than its content.
-                    .maxRequestLength(2L * MAX_ADMIN_REQUEST_BYTES)
+                    .maxRequestLength(2L * AdminRelay.MAX_REQUEST_BYTES)
                     .requestTimeoutMillis(0)
                     .build(new StreamingService(adminGrpc)));
     if (security == null) {

@@ -251,6 +251,8 @@ public final class Node implements Closeable {
 
   private ClientServer startClientServer(
       @Nullable NodeSecurity security, int loopCount, NodeMonitor monitor, PeerServer peerServer) {
+    var relay = new AdminRelay(admin.bindService(), peerServer);
+    peerServer.serveAdminCalls(relay::executeCall);
     var server =
         new ClientServer(
             config.client().resolveBindAddress(),
@@ -258,6 +260,7 @@ public final class Node implements Closeable {
             loopCount,
             dispatcher,
             admin,
+            relay,
             monitor,
             () -> peerServer.getPublishedMap().getClusterId());
     bindEndpoint(config.client(), server::start);

@@ -55,6 +55,7 @@ class ClientServerTest {
             /* threadCount= */ 1,
             new RequestDispatcher(metrics, BUDGET),
             admin,
+            new AdminRelay(admin.bindService(), peers),
             new NodeMonitor(
                 metrics, BUDGET, ClientServerTest::collectStatus, directory, peers, null),
             () -> "cluster");

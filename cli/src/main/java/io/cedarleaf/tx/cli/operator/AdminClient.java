@@ -28,6 +28,7 @@ import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.transport.LinkTimeouts;
 import io.grpc.Channel;
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -35,14 +36,19 @@ import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends operator requests, each on its own connection, to the cluster that it reaches first.
- * Failures are CommandExceptions.
+ * Sends operator requests, each on its own connection, to the cluster that it reaches first. The
+ * endpoints relay the requests for a node whose advertised address does not answer here. Failures
+ * are CommandExceptions. Thread-safe.
  */
 public final class AdminClient {
   private static final int TIMEOUT_SECONDS = 3;
@@ -53,16 +59,25 @@ public final class AdminClient {
   /** With more, requests could time out while they wait for this process's CPU. */
   private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
 
+  /** A load balancer may pick a stopped node for one connection, and another for the next. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
   private static final String ADDRESS_IN_USE =
       "is down, and %s answers at its address. Stop that one, and start this node from its own data directory.";
 
   private final Credentials credentials;
   private final boolean comparesEndpoints;
 
+  /** The route on which each node answered last, by node ID. */
+  private final Map<Integer, NodeRoute> routes = new ConcurrentHashMap<>();
+
+  /** The endpoints that relay requests, starting with the one that answered last. */
+  private volatile List<String> relayEndpoints = List.of();
+
   /** Null until the first map has arrived. Every later request names it. */
   private volatile @Nullable String clusterId;
 
-  /** For a local cluster, whose endpoints need no comparison. */
+  /** For a local cluster, whose endpoints need no comparison and whose nodes need no relay. */
   public AdminClient(Credentials credentials) {
     this.credentials = credentials;
     comparesEndpoints = false;
@@ -71,6 +86,7 @@ public final class AdminClient {
   AdminClient(EndpointOptions options) {
     credentials = options.loadCredentials();
     comparesEndpoints = true;
+    relayEndpoints = List.copyOf(options.getEndpoints());
     clusterId = options.getClusterId();
   }
 
@@ -88,7 +104,8 @@ public final class AdminClient {
         return replies;
       }
       if (newerMap.getNodesList().equals(replies.map().getNodesList())) {
-        return new NodeReplies(newerMap, replies.statuses(), replies.failures());
+        return new NodeReplies(
+            newerMap, replies.statuses(), replies.failures(), replies.unreachableIds());
       }
       replies = queryNodes(newerMap);
     }
@@ -98,12 +115,17 @@ public final class AdminClient {
    * Returns the map of replies if no node has a newer one, or all such nodes have stopped since.
    */
   private ClusterMap fetchNewerMap(NodeReplies replies) {
-    List<String> addresses = replies.listAddressesWithNewerMap();
-    try {
-      return addresses.isEmpty() ? replies.map() : fetchFirstMap(addresses);
-    } catch (CommandException e) {
-      return replies.map();
+    for (int nodeId : replies.listNodeIdsWithNewerMap()) {
+      try {
+        return callMember(
+            replies.map(),
+            nodeId,
+            stub -> stub.getStoredMap(ClusterMapRequest.getDefaultInstance()));
+      } catch (CommandException e) {
+        // The next node may still run.
+      }
     }
+    return replies.map();
   }
 
   /** Returns the status of each node of map that answers, by ID. */
@@ -112,70 +134,178 @@ public final class AdminClient {
   }
 
   private NodeReplies queryNodes(ClusterMap map) {
-    int timeoutMillis =
-        Math.max(
-            TIMEOUT_SECONDS * 1_000,
-            LinkTimeouts.computeForCluster(map.getNodesCount()).responseMillis());
-    var replies = new NodeReplies(map, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+    var replies =
+        new NodeReplies(
+            map,
+            new ConcurrentHashMap<>(),
+            new ConcurrentHashMap<>(),
+            ConcurrentHashMap.newKeySet());
     try (var executor =
         Executors.newFixedThreadPool(MAX_CONCURRENT_REQUEST_COUNT, Thread.ofVirtual().factory())) {
       for (NodeDescriptor node : map.getNodesList()) {
         if (node.getState() == MemberState.DECOMMISSIONED) {
           continue;
         }
-        var _ = executor.submit(() -> queryNode(node, timeoutMillis, replies));
+        var _ = executor.submit(() -> queryNode(node.getNodeId(), replies));
       }
+    }
+    if (hasAdvertisedEndpoint(map) || routes.values().stream().anyMatch(NodeRoute::isDirect)) {
+      // This machine is on the clients' network, so their silence is a fact about the nodes.
+      replies.unreachableIds().clear();
     }
     return replies;
   }
 
-  /** A node whose request fails stays absent from the statuses, and is reported as down. */
-  private void queryNode(NodeDescriptor node, int timeoutMillis, NodeReplies replies) {
-    try {
-      NodeStatus status = fetchNodeStatus(node.getClientAddress(), timeoutMillis);
-      // A node that is starting has no map, and may not know its ID.
-      if (status.getNodeId() == node.getNodeId() || status.getMapVersion() == 0) {
-        replies.statuses().put(node.getNodeId(), status);
-      } else {
-        replies
-            .failures()
-            .put(node.getNodeId(), ADDRESS_IN_USE.formatted("node " + status.getNodeId()));
+  /** A node that answers on no route stays absent from the statuses. */
+  private void queryNode(int nodeId, NodeReplies replies) {
+    boolean knownDown = false;
+    for (RouteSearch.Attempt attempt : searchRoute(replies.map(), nodeId)) {
+      switch (attempt) {
+        case RouteSearch.Success(_, NodeStatus status) -> {
+          replies.statuses().put(nodeId, status);
+          return;
+        }
+        case RouteSearch.Failure(NodeRoute route, RuntimeException cause) -> {
+          knownDown |= NodeRoute.provesNodeDown(cause);
+          Optional<String> explanation = explainFailure(cause);
+          // On another network, the advertised address may belong to an unrelated machine.
+          if (explanation.isPresent() && route.isDirect() && hasAdvertisedEndpoint(replies.map())) {
+            replies.failures().put(nodeId, explanation.get());
+            return;
+          }
+        }
       }
+    }
+    if (!knownDown) {
+      replies.unreachableIds().add(nodeId);
+    }
+  }
+
+  private boolean hasAdvertisedEndpoint(ClusterMap map) {
+    Set<String> endpoints = Set.copyOf(relayEndpoints);
+    return endpoints.isEmpty()
+        || map.getNodesList().stream().anyMatch(n -> endpoints.contains(n.getClientAddress()));
+  }
+
+  /** Returns the cause and the remedy, if something answered at a node's advertised address. */
+  private Optional<String> explainFailure(RuntimeException failure) {
+    if (failure instanceof WrongNodeException wrongNode) {
+      return Optional.of(ADDRESS_IN_USE.formatted("node " + wrongNode.actualNodeId));
+    } else if (ClusterIdHeader.isFromOtherCluster(failure, clusterId)) {
+      return Optional.of(ADDRESS_IN_USE.formatted("a node of another cluster"));
+    } else if (Throwables.getCausalChain(failure).stream()
+        .anyMatch(CertificateException.class::isInstance)) {
+      return Optional.of(
+          "has an expired or untrusted certificate (%s). Renew it with 'cedartx security add-node' before any restart."
+              .formatted(Throwables.getRootCause(failure).getMessage()));
+    } else if (List.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED)
+        .contains(Status.fromThrowable(failure).getCode())) {
+      return Optional.of(
+          "runs, but refuses this command's token, so it only counts as down here. Copy the current file 'tokens' to it.");
+    }
+    return Optional.empty();
+  }
+
+  /** Asks nodeId for its status on all routes, and remembers the first on which it answers. */
+  private List<RouteSearch.Attempt> searchRoute(ClusterMap map, int nodeId) {
+    int timeoutMillis =
+        Math.max(
+            TIMEOUT_SECONDS * 1_000,
+            LinkTimeouts.computeForCluster(map.getNodesCount()).responseMillis());
+    Deadline deadline = Deadline.after(timeoutMillis, MILLISECONDS);
+    List<NodeRoute> candidates =
+        moveToFront(routes.get(nodeId), NodeRoute.listRoutes(map, nodeId, relayEndpoints));
+    List<RouteSearch.Attempt> attempts =
+        RouteSearch.probeRoutes(candidates, route -> probeRoute(route, deadline));
+    if (attempts.getLast() instanceof RouteSearch.Success success) {
+      routes.put(nodeId, success.route());
+    } else {
+      routes.remove(nodeId);
+    }
+    return attempts;
+  }
+
+  private NodeStatus probeRoute(NodeRoute route, Deadline deadline) {
+    Function<CedartxAdminGrpc.CedartxAdminBlockingStub, NodeStatus> call =
+        stub -> stub.withDeadline(deadline).getNodeStatus(NodeStatusRequest.getDefaultInstance());
+    // Without the route's headers, another member at the address names itself instead of relaying.
+    NodeStatus status =
+        route.isDirect()
+            ? callNode(route.address(), call.compose(AdminClient::createStub))
+            : callRoute(route, call);
+    // A node that is starting has no map, and may not know its ID.
+    if (status.getNodeId() != route.nodeId() && status.getMapVersion() != 0) {
+      throw new WrongNodeException(route, status.getNodeId());
+    }
+    return status;
+  }
+
+  /**
+   * Makes one call on nodeId of map, directly or through a relay. No other node executes it.
+   *
+   * @param call must be idempotent; may set a deadline other than that of {@link #TIMEOUT_SECONDS}
+   */
+  public <T> T callMember(
+      ClusterMap map, int nodeId, Function<CedartxAdminGrpc.CedartxAdminBlockingStub, T> call) {
+    NodeRoute route = routes.get(nodeId);
+    if (route == null) {
+      route = findRoute(map, nodeId);
+    }
+    try {
+      return callRoute(route, call);
     } catch (CommandException e) {
-      if (ClusterIdHeader.isFromOtherCluster(e, clusterId)) {
-        replies
-            .failures()
-            .put(node.getNodeId(), ADDRESS_IN_USE.formatted("a node of another cluster"));
-      } else if (Throwables.getCausalChain(e).stream()
-          .anyMatch(CertificateException.class::isInstance)) {
-        replies
-            .failures()
-            .put(
-                node.getNodeId(),
-                "has an expired or untrusted certificate (%s). Renew it with 'cedartx security add-node' before any restart."
-                    .formatted(Throwables.getRootCause(e).getMessage()));
-      } else if (List.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED)
-          .contains(Status.fromThrowable(e).getCode())) {
-        replies
-            .failures()
-            .put(
-                node.getNodeId(),
-                "runs, but refuses this command's token, so it only counts as down here. Copy the current file 'tokens' to it.");
+      routes.remove(nodeId, route);
+      throw e;
+    }
+  }
+
+  private NodeRoute findRoute(ClusterMap map, int nodeId) {
+    List<String> failures = new ArrayList<>();
+    for (RouteSearch.Attempt attempt : searchRoute(map, nodeId)) {
+      switch (attempt) {
+        case RouteSearch.Success success -> {
+          return success.route();
+        }
+        case RouteSearch.Failure failure ->
+            failures.add(String.valueOf(failure.cause().getMessage()));
+      }
+    }
+    throw new CommandException(
+        "node %d does not answer: %s"
+            .formatted(nodeId, String.join("; ", failures.stream().distinct().limit(2).toList())));
+  }
+
+  private <T> T callRoute(
+      NodeRoute route, Function<CedartxAdminGrpc.CedartxAdminBlockingStub, T> call) {
+    return retryWhileUnavailable(
+        () ->
+            callNode(
+                route.address(), channel -> call.apply(createStub(route.attachHeaders(channel)))));
+  }
+
+  private static <T> T retryWhileUnavailable(Supplier<T> call) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return call.get();
+      } catch (CommandException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT
+            || Status.fromThrowable(e).getCode() != Status.Code.UNAVAILABLE
+            || NodeRoute.provesNodeDown(e)) {
+          throw e;
+        }
       }
     }
   }
 
-  public NodeStatus fetchNodeStatus(String endpoint) {
-    return fetchNodeStatus(endpoint, TIMEOUT_SECONDS * 1_000);
+  private static <T> List<T> moveToFront(@Nullable T first, List<T> elements) {
+    return Stream.concat(Stream.ofNullable(first), elements.stream()).distinct().toList();
   }
 
-  private NodeStatus fetchNodeStatus(String endpoint, int timeoutMillis) {
+  /** Returns the status of whichever node answers at endpoint. */
+  public NodeStatus fetchNodeStatus(String endpoint) {
     return callNode(
         endpoint,
-        channel ->
-            createStub(channel)
-                .withDeadlineAfter(timeoutMillis, MILLISECONDS)
-                .getNodeStatus(NodeStatusRequest.getDefaultInstance()));
+        channel -> createStub(channel).getNodeStatus(NodeStatusRequest.getDefaultInstance()));
   }
 
   public NodeStatus trustDisk(String endpoint, boolean acceptDataLoss) {
@@ -187,9 +317,9 @@ public final class AdminClient {
                     TrustDiskRequest.newBuilder().setAcceptDataLoss(acceptDataLoss).build()));
   }
 
-  NodeStatus setDraining(String endpoint, boolean draining) {
+  void setDraining(ClusterMap map, int nodeId, boolean draining) {
     var request = SetDrainingRequest.newBuilder().setDraining(draining).build();
-    return callNode(endpoint, channel -> createStub(channel).setDraining(request));
+    var _ = callMember(map, nodeId, stub -> stub.setDraining(request));
   }
 
   /** Returns a map that reflects command. */
@@ -260,7 +390,11 @@ public final class AdminClient {
     List<String> failures = new ArrayList<>();
     for (String endpoint : endpoints) {
       try {
-        return callNode(endpoint, call);
+        T result = retryWhileUnavailable(() -> callNode(endpoint, call));
+        if (relayEndpoints.contains(endpoint)) {
+          relayEndpoints = moveToFront(endpoint, relayEndpoints);
+        }
+        return result;
       } catch (CommandException e) {
         Status status = Status.fromThrowable(e);
         if (status.getCode() == Status.Code.FAILED_PRECONDITION
@@ -289,6 +423,17 @@ public final class AdminClient {
       throw new CommandException("the request to %s failed: %s".formatted(endpoint, cause), e);
     } finally {
       channel.shutdownNow();
+    }
+  }
+
+  private static final class WrongNodeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int actualNodeId;
+
+    WrongNodeException(NodeRoute route, int actualNodeId) {
+      super("node %d answered at %s".formatted(actualNodeId, route.address()));
+      this.actualNodeId = actualNodeId;
     }
   }
 }

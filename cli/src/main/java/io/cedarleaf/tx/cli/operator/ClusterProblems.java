@@ -44,6 +44,12 @@ final class ClusterProblems {
                             node.nodeId(), "does not answer. Restart it, or check the network.")
                     + " If it is gone for good, run 'cedartx node decommission --node %d'."
                         .formatted(node.nodeId()));
+        case UNREACHABLE ->
+            problems.add(
+                subject
+                    + "is stopped, or cut off from the nodes behind --endpoints. This machine reaches"
+                    + " no advertised address, so it cannot tell which. Check the node's process and"
+                    + " the network of its peer address, or use another endpoint.");
         case STARTING -> problems.add(subject + "is starting. Its log shows the progress.");
         case RECOVERING ->
             problems.add(
@@ -109,8 +115,19 @@ final class ClusterProblems {
                   formatGroups(
                       unreportedGroups.stream().map(groups::get).toList(), groups.size() - 1)));
     }
+    List<GroupSummary> hiddenGroups =
+        groups.stream()
+            .filter(group -> group.leaderId() == null && !unreportedGroups.contains(group.group()))
+            .filter(group -> hasUnreachableMajority(group, replies))
+            .toList();
+    if (!hiddenGroups.isEmpty()) {
+      problems.add(
+          "Unknown: %s. Most replicas are unreachable through --endpoints, and may serve other clients."
+              .formatted(formatGroups(hiddenGroups, groups.size() - 1)));
+    }
     groups.stream()
         .filter(group -> group.leaderId() == null && !group.inconsistent())
+        .filter(group -> !hasUnreachableMajority(group, replies))
         .filter(group -> !unreportedGroups.contains(group.group()))
         .collect(
             Collectors.groupingBy(
@@ -161,6 +178,11 @@ final class ClusterProblems {
               .formatted(formatGroups(restoringGroups, groups.size() - 1)));
     }
     return problems;
+  }
+
+  private static boolean hasUnreachableMajority(GroupSummary group, NodeReplies replies) {
+    return 2 * group.nodeIds().stream().filter(replies.unreachableIds()::contains).count()
+        > group.nodeIds().size();
   }
 
   private static Optional<String> findDeferredMoves(Map<Integer, NodeStatus> statuses) {

@@ -52,11 +52,16 @@ public record ClusterStatus(
     RECOVERING,
     STARTING,
     DOWN,
+    UNREACHABLE,
     PARTITIONED,
     SLOW,
     DRAINING,
     DECOMMISSIONING,
-    DECOMMISSIONED
+    DECOMMISSIONED;
+
+    boolean isSilent() {
+      return this == DOWN || this == UNREACHABLE;
+    }
   }
 
   /**
@@ -118,7 +123,8 @@ public record ClusterStatus(
 
   /** Returns whether all nodes have recovered and all groups have a leader, even in a restore. */
   boolean hasRecovered() {
-    var unrecoveredStates = Set.of(NodeState.DOWN, NodeState.STARTING, NodeState.RECOVERING);
+    var unrecoveredStates =
+        Set.of(NodeState.DOWN, NodeState.UNREACHABLE, NodeState.STARTING, NodeState.RECOVERING);
     return nodes.stream().noneMatch(node -> unrecoveredStates.contains(node.state()))
         && listGroups().stream()
             .allMatch(group -> group.leaderId() != null && !group.oracleUnreachable());
@@ -152,7 +158,7 @@ public record ClusterStatus(
 
   /** statuses holds the nodes that answered, by ID. */
   static ClusterStatus create(ClusterMap map, Map<Integer, NodeStatus> statuses) {
-    return create(new NodeReplies(map, statuses, Map.of()));
+    return create(new NodeReplies(map, statuses, Map.of(), Set.of()));
   }
 
   static ClusterStatus create(NodeReplies replies) {
@@ -176,9 +182,7 @@ public record ClusterStatus(
                         map, group, replicasByGroup.get(group), statuses, metadataReplicas))
             .toList();
     List<NodeSummary> nodes =
-        map.getNodesList().stream()
-            .map(node -> summarizeNode(map, node, statuses.get(node.getNodeId()), groups))
-            .toList();
+        map.getNodesList().stream().map(node -> summarizeNode(replies, node, groups)).toList();
     return new ClusterStatus(
         map.getClusterId(),
         map.getVersion(),
@@ -303,8 +307,10 @@ public record ClusterStatus(
   }
 
   private static NodeSummary summarizeNode(
-      ClusterMap map, NodeDescriptor node, @Nullable NodeStatus status, List<GroupSummary> groups) {
+      NodeReplies replies, NodeDescriptor node, List<GroupSummary> groups) {
     int nodeId = node.getNodeId();
+    ClusterMap map = replies.map();
+    NodeStatus status = replies.statuses().get(nodeId);
     // A replica that a move adds or removes says nothing about the state of its node, unless it is
     // lost.
     Set<Integer> stayingGroups = new HashSet<>();
@@ -322,7 +328,7 @@ public record ClusterStatus(
     if (node.getState() == MemberState.DECOMMISSIONED) {
       state = NodeState.DECOMMISSIONED;
     } else if (status == null) {
-      state = NodeState.DOWN;
+      state = replies.unreachableIds().contains(nodeId) ? NodeState.UNREACHABLE : NodeState.DOWN;
     } else if (replicas.size() < stayingGroups.size() || status.getNodeId() != nodeId) {
       state = NodeState.STARTING;
     } else if (replicas.stream().anyMatch(ReplicaStatus::getRecovering)

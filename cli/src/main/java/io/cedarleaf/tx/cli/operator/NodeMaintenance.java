@@ -1,6 +1,8 @@
 package io.cedarleaf.tx.cli.operator;
 
+import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
+import io.cedarleaf.tx.api.proto.NodeStatusRequest;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeSummary;
@@ -45,25 +47,26 @@ public final class NodeMaintenance {
 
   /** Moves all leaderships away. Unless force is set, refuses a node that is not safe to stop. */
   public void drainNode(boolean force, Duration timeout) throws InterruptedException {
-    String address = fetchAddress();
+    ClusterMap map = fetchMap();
     Optional<String> unsafeReason = force ? Optional.empty() : findUnsafeStopReason();
     if (unsafeReason.isEmpty()) {
-      admin.setDraining(address, true);
+      admin.setDraining(map, nodeId, true);
       // Of two drains that passed the first check at once, at least one sees the other here.
       unsafeReason = force ? Optional.empty() : findUnsafeStopReason();
-      unsafeReason.ifPresent(_ -> admin.setDraining(address, false));
+      unsafeReason.ifPresent(_ -> admin.setDraining(map, nodeId, false));
     }
     if (unsafeReason.isPresent()) {
       throw new CommandException("refused: " + unsafeReason.get());
     }
     waitUntil(
-        node -> node.state() != NodeState.DOWN && node.leaderCount() == 0,
+        node -> !node.state().isSilent() && node.leaderCount() == 0,
         node ->
-            node.state() == NodeState.DOWN
+            node.state().isSilent()
                 ? "does not answer"
                 : "leads %d groups".formatted(node.leaderCount()),
         timeout);
-    if (!admin.fetchNodeStatus(address).getDraining()) {
+    var request = NodeStatusRequest.getDefaultInstance();
+    if (!admin.callMember(map, nodeId, stub -> stub.getNodeStatus(request)).getDraining()) {
       throw new CommandException(
           "node %d is no longer draining, after a restart or --cancel; repeat the command"
               .formatted(nodeId));
@@ -71,7 +74,7 @@ public final class NodeMaintenance {
   }
 
   public void cancelDrain() {
-    admin.setDraining(fetchAddress(), false);
+    admin.setDraining(fetchMap(), nodeId, false);
   }
 
   public void startDecommission() {
@@ -89,13 +92,14 @@ public final class NodeMaintenance {
         timeout);
   }
 
-  private String fetchAddress() {
-    NodeSummary node = admin.fetchClusterStatus(endpoints).getNode(nodeId);
-    // Another node may have taken over the address.
+  /** Returns the newest map, of which nodeId must be a member. */
+  private ClusterMap fetchMap() {
+    NodeReplies replies = admin.fetchNodeReplies(admin.fetchClusterMap(endpoints));
+    NodeSummary node = ClusterStatus.create(replies).getNode(nodeId);
     if (node.state() == NodeState.DECOMMISSIONED) {
       throw new CommandException("refused: node %d is decommissioned".formatted(nodeId));
     }
-    return node.address();
+    return replies.map();
   }
 
   private void waitUntil(

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.server.loop.SupersededException;
 import io.cedarleaf.tx.storage.os.ProcessExit;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ final class NodeStartCommand implements Callable<Integer> {
       description = "A TOML file with any of the options below as keys. Options take precedence.")
   private @Nullable Path configFile;
 
+  /** Lets a 'node decommission' whose only endpoint is this node read the result. */
+  private static final Duration DECOMMISSION_EXIT_DELAY = Duration.ofSeconds(4);
+
   @Mixin private NodeOptions options;
 
   @Override
@@ -55,6 +59,7 @@ final class NodeStartCommand implements Callable<Integer> {
         node.reserveCores();
         startedNode.set(node);
         node.waitForDecommission();
+        Thread.sleep(DECOMMISSION_EXIT_DELAY);
       } finally {
         // The hook would replace any other exit code with 0.
         Runtime.getRuntime().removeShutdownHook(shutdownHook);

@@ -99,9 +99,12 @@ public final class SecurityStore {
     applyLocked(
         () -> {
           Path target = getNodeDirectory(node.name());
+          // An operator reaches a node through a forwarded port under the name localhost.
+          List<String> hosts =
+              Stream.concat(node.hosts().stream(), Stream.of("localhost")).distinct().toList();
           String pem =
               CertificateAuthority.parse(readFile(AUTHORITY_KEY_FILE))
-                  .issueCertificate(node.name(), node.hosts(), validity);
+                  .issueCertificate(node.name(), hosts, validity);
           writeFile(target.resolve(AUTHORITY_FILE), readFile(AUTHORITY_FILE));
           writeFile(target.resolve(TOKENS_FILE), readFile(TOKENS_FILE));
           writeFile(target.resolve(NODE_FILE), pem);

@@ -8,6 +8,8 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.server.proto.AdminCall;
+import io.cedarleaf.tx.server.proto.AdminResult;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.server.proto.NodeReport;
@@ -27,7 +29,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +47,7 @@ public final class PeerServer implements AutoCloseable {
   private static final int MAX_HANDSHAKE_COUNT = 8_192;
   private static final Duration CALLER_TIMEOUT = Duration.ofMillis(1_200);
   private static final int MAX_CALLER_COUNT = 8;
+  private static final int MAX_ADMIN_CALL_BYTES = 16 << 20;
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
 
   /** An event loop that takes frames. */
@@ -77,6 +82,12 @@ public final class PeerServer implements AutoCloseable {
       (_, callback) -> callback.accept(new CommandOutcome.Unknown("the node is starting"));
 
   private volatile Supplier<CompletableFuture<NodeReport>> reportCollector = CompletableFuture::new;
+
+  private volatile Function<AdminCall, CompletableFuture<AdminResult>> adminHandler =
+      _ -> new CompletableFuture<>();
+
+  /** Bounds the relayed admin calls that this node holds at once. */
+  private final Semaphore adminCallBytes = new Semaphore(MAX_ADMIN_CALL_BYTES);
 
   public PeerServer(PeerDescription description, PeerSecurity security) {
     this.security = security;
@@ -140,6 +151,11 @@ public final class PeerServer implements AutoCloseable {
     reportCollector = collector;
   }
 
+  /** Answers sendAdminCall of other members with the results of handler. */
+  public void serveAdminCalls(Function<AdminCall, CompletableFuture<AdminResult>> handler) {
+    adminHandler = handler;
+  }
+
   public void acceptJoins(JoinHandler handler) {
     joinHandler = handler;
   }
@@ -165,16 +181,33 @@ public final class PeerServer implements AutoCloseable {
         .thenApply(PeerDescription::getReport);
   }
 
+  /** Sends call to nodeId of the published map. The caller must cancel a result that is overdue. */
+  public CompletableFuture<AdminResult> sendAdminCall(int nodeId, AdminCall call) {
+    ClusterMap map = getPublishedMap();
+    var hello =
+        Hello.newBuilder()
+            .setClusterId(map.getClusterId())
+            .setSourceNodeId(getNodeId())
+            .setTargetNodeId(nodeId);
+    return connectPeer(
+        map.getNodes(nodeId).getPeerAddress(),
+        result -> new AdminCallSender(hello, call, computeTimeouts(), result));
+  }
+
   private CompletableFuture<PeerDescription> requestDescription(
       String address, Hello.Builder hello) {
-    var result = new CompletableFuture<PeerDescription>();
-    LinkTimeouts timeouts = computeTimeouts();
+    return connectPeer(address, result -> new DescriptionRequest(hello, computeTimeouts(), result));
+  }
+
+  private <T> CompletableFuture<T> connectPeer(
+      String address, Function<CompletableFuture<T>, MessageChannel> handlerFactory) {
+    var result = new CompletableFuture<T>();
     Sockets.connect(
         acceptor.next(),
         address,
         security,
-        timeouts,
-        new DescriptionRequest(hello, timeouts, result),
+        computeTimeouts(),
+        handlerFactory.apply(result),
         result::completeExceptionally);
     return result;
   }
@@ -202,7 +235,7 @@ public final class PeerServer implements AutoCloseable {
           .formatted(hello.getWireVersion(), MessageChannel.WIRE_VERSION);
     } else if (hello.getClusterId().isEmpty()) {
       return null;
-    } else if (receivers.isEmpty()) {
+    } else if (hello.getAdminCallBytes() > 0 ? map.getNodesCount() == 0 : receivers.isEmpty()) {
       return "the node is starting";
     } else if (!hello.getClusterId().equals(map.getClusterId())) {
       return "the node belongs to another cluster, " + map.getClusterId();
@@ -230,6 +263,7 @@ public final class PeerServer implements AutoCloseable {
 
   private final class AcceptedConnection extends FrameChannel {
     private @Nullable Source source;
+    private boolean replaced;
 
     AcceptedConnection() {
       super(computeTimeouts());
@@ -239,7 +273,7 @@ public final class PeerServer implements AutoCloseable {
     public void channelActive(ChannelHandlerContext context) {
       Runnable checkHandshake =
           () -> {
-            if (source == null) {
+            if (source == null && !replaced) {
               closeChannel(new IOException("the handshake timed out"));
             }
           };
@@ -281,9 +315,26 @@ public final class PeerServer implements AutoCloseable {
         var _ = reportCollector.get().thenAcceptAsync(this::sendReport, acceptor);
       } else if (hello.getClusterId().isEmpty()) {
         writeMessage(HelloReply.newBuilder().setDescription(description).build());
+      } else if (hello.getAdminCallBytes() > 0) {
+        acceptAdminCall(hello.getAdminCallBytes());
       } else {
         moveToLoop(new Source(hello.getSourceNodeId(), hello.getSourceLoopIndex()));
       }
+    }
+
+    private void acceptAdminCall(int callBytes) {
+      if (!adminCallBytes.tryAcquire(callBytes)) {
+        String refusal =
+            "admin_call_bytes=%d exceeds the %d bytes that are free for relayed calls"
+                .formatted(callBytes, adminCallBytes.availablePermits());
+        writeMessage(HelloReply.newBuilder().setRefusal(refusal).build());
+        return;
+      }
+      var _ = getChannel().closeFuture().addListener(_ -> adminCallBytes.release(callBytes));
+      replaced = true;
+      var receiver = new AdminCallReceiver(callBytes, adminHandler);
+      getChannel().pipeline().replace(this, "admin-call", receiver);
+      receiver.acceptCall();
     }
 
     private void sendReport(NodeReport report) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.*;
 import io.cedarleaf.tx.client.RequestInterceptor;
@@ -194,6 +195,6 @@ final class Samples implements RequestInterceptor {
   }
 
   private static int getShard(Key key) {
-    return Sharding.getShard(key.getPartition(), SHARD_COUNT);
+    return ShardMap.createInitial(SHARD_COUNT).getShard(key.getPartition());
   }
 }

@@ -7,10 +7,12 @@ import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.zip.CRC32C;
 
-/** Maps partitions and transaction IDs to slots and shards. Part of the storage format. */
+/**
+ * Maps partitions and transaction IDs to slots, which is part of the storage format, and groups to
+ * nodes. {@link ShardMap} maps slots to shards.
+ */
 public final class Sharding {
   public static final int SLOT_COUNT = 1 << 16;
 
@@ -43,7 +45,7 @@ public final class Sharding {
     return getSlot(id.getHigh(), id.getLow());
   }
 
-  private static int getSlot(long idHigh, long idLow) {
+  static int getSlot(long idHigh, long idLow) {
     var checksum = new CRC32C();
     updateChecksum(checksum, idHigh);
     updateChecksum(checksum, idLow >>> 16);
@@ -57,41 +59,9 @@ public final class Sharding {
     }
   }
 
-  public static int getShard(String partition, int shardCount) {
-    return getSlot(partition) % shardCount;
-  }
-
-  /** Returns the shard of the partition whose UTF-8 encoding is a range of bytes. */
-  public static int getShard(byte[] bytes, int offset, int length, int shardCount) {
-    return (hashPartition(bytes, offset, length) & (SLOT_COUNT - 1)) % shardCount;
-  }
-
-  /** Returns the first partition, of prefix and a decimal number, that lies on shard. */
-  public static String findPartition(String prefix, int shard, int shardCount) {
-    Objects.checkIndex(shard, shardCount);
-    for (int suffix = 0; ; suffix++) {
-      if (getShard(prefix + suffix, shardCount) == shard) {
-        return prefix + suffix;
-      }
-    }
-  }
-
-  public static int getHomeShard(TransactionId id, int shardCount) {
-    return getHomeShard(id.getHigh(), id.getLow(), shardCount);
-  }
-
-  public static int getHomeShard(long idHigh, long idLow, int shardCount) {
-    return getSlot(idHigh, idLow) % shardCount;
-  }
-
-  /** Returns the number of the Raft group that holds the timestamp oracle. */
-  public static int getMetadataGroup(ClusterMap map) {
-    return map.getShardsCount();
-  }
-
   /** Returns the placement of a shard or the metadata group. */
   public static GroupPlacement getPlacement(ClusterMap map, int group) {
-    return group == getMetadataGroup(map) ? map.getMetadata() : map.getShards(group);
+    return group == ShardMap.of(map).getMetadataGroup() ? map.getMetadata() : map.getShards(group);
   }
 
   /** Returns the nodes that hold group, preferred leader first, and those that a move has added. */

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.client;
 
 import com.google.common.collect.Iterables;
 import io.cedarleaf.tx.api.NodeGrid;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.LeaderHint;
@@ -35,6 +36,7 @@ final class Router {
   private int rotation;
   private final int rowSelector;
   private final EntryPolicy entryPolicy = new EntryPolicy();
+  private ShardMap shardMap = ShardMap.of(map);
   private NodeGrid grid = new NodeGrid(map);
 
   /** Set when a search found no available node, so that a backlog does not repeat it per call. */
@@ -90,7 +92,9 @@ final class Router {
 
   /** Returns null if call concerns no shard, or there is no map yet. */
   @Nullable Route getRoute(Call call) {
-    return call.slot < 0 || routes.isEmpty() ? null : routes.get(call.slot % routes.size());
+    return call.slot < 0 || routes.isEmpty()
+        ? null
+        : routes.get(shardMap.getShardOfSlot(call.slot));
   }
 
   ClusterMap getMap() {
@@ -105,6 +109,7 @@ final class Router {
   void updateMap(ClusterMap newMap) {
     if (routes.isEmpty() || newMap.getVersion() > map.getVersion()) {
       map = newMap;
+      shardMap = ShardMap.of(map);
       grid = new NodeGrid(map);
       nodesById.clear();
       for (NodeDescriptor descriptor : map.getNodesList()) {

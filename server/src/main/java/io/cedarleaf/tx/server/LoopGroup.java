@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.NodeConfig;
@@ -107,7 +107,7 @@ final class LoopGroup implements Closeable {
   /** Calls callback exactly once, on a loop's thread. */
   void changeMembership(MembershipCommand command, Consumer<CommandOutcome> callback) {
     threads
-        .get(Sharding.getMetadataGroup(metadata.getClusterMap()) % threads.size())
+        .get(ShardMap.of(metadata.getClusterMap()).getMetadataGroup() % threads.size())
         .runOnLoop(loop -> loop.changeMembership(command, callback));
   }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
@@ -55,7 +55,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -463,10 +462,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
       throws IOException {
     var logDirectory = new DiskDirectory(directory.resolve(DataDirectory.LOG_DIRECTORY));
     List<Integer> groups =
-        IntStream.rangeClosed(0, Sharding.getMetadataGroup(maps.getMap()))
-            .filter(identity::ownsGroup)
-            .boxed()
-            .toList();
+        ShardMap.of(maps.getMap()).listGroups().filter(identity::ownsGroup).boxed().toList();
     var store = new RepairableStore(directory.resolve("store"), resources, groups);
     try {
       return new NodeLoop(

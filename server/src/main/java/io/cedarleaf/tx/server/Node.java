@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
@@ -218,7 +219,7 @@ public final class Node implements Closeable {
     resources.register(peerServer::close);
     peerServer.acceptFrames(loopGroup.getThreads());
     peerServer.acceptJoins((node, callback) -> addNode(maps, loopGroup, node, callback));
-    dispatcher.attachLoops(loopGroup.getThreads(), metadata.getClusterMap().getShardsCount());
+    dispatcher.attachLoops(loopGroup.getThreads(), ShardMap.of(metadata.getClusterMap()));
     admin.attachLoops(loopGroup, peerServer);
     waitForStart(clientServer);
     logger.info(

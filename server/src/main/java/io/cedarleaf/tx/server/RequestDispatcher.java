@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.RequestBatch;
@@ -56,11 +57,11 @@ final class RequestDispatcher implements RequestExecutor {
   /** Only the loop's thread uses view. */
   private record LoopQueue(LoopThread thread, RequestView view) {}
 
-  private record Routing(List<LoopQueue> queues, int shardCount) {}
+  private record Routing(List<LoopQueue> queues, ShardMap shardMap) {}
 
   private final RequestMetrics metrics;
   private final NodeMemoryBudget budget;
-  private volatile Routing currentRouting = new Routing(List.of(), 0);
+  private volatile Routing currentRouting = new Routing(List.of(), ShardMap.createInitial(0));
 
   RequestDispatcher(RequestMetrics metrics, NodeMemoryBudget budget) {
     this.metrics = metrics;
@@ -68,10 +69,10 @@ final class RequestDispatcher implements RequestExecutor {
   }
 
   /** Starts to accept requests. Until then they are refused as UNAVAILABLE. */
-  void attachLoops(List<LoopThread> threads, int shardCount) {
+  void attachLoops(List<LoopThread> threads, ShardMap shardMap) {
     currentRouting =
         new Routing(
-            threads.stream().map(t -> new LoopQueue(t, new RequestView())).toList(), shardCount);
+            threads.stream().map(t -> new LoopQueue(t, new RequestView())).toList(), shardMap);
   }
 
   StageMetrics getStageMetrics() {
@@ -205,7 +206,7 @@ final class RequestDispatcher implements RequestExecutor {
       }
       freeBytes -= chargeBytes;
       unusedBytes -= length;
-      int loopIndex = request.getPreferredGroup(routing.shardCount()) % routing.queues().size();
+      int loopIndex = request.getPreferredGroup(routing.shardMap()) % routing.queues().size();
       // A client whose probe waited behind its backlog would send that backlog to another node.
       boolean isProbe = request.getBodyCase() == Request.BodyCase.GET_CLUSTER_MAP;
       int batchIndex = isProbe ? batches.length - 1 : loopIndex;

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server;
 
 import com.google.common.io.Closer;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.server.cluster.MetadataLoader;
@@ -116,7 +117,7 @@ final class WarmUpCluster implements Closeable {
     loops.start(this);
     nodes.add(loops);
     var dispatcher = new RequestDispatcher(metrics, budget);
-    dispatcher.attachLoops(loops.getThreads(), SHARD_COUNT);
+    dispatcher.attachLoops(loops.getThreads(), ShardMap.of(map));
     dispatchers.add(dispatcher);
   }
 

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static io.cedarleaf.tx.simulation.RandomValues.chooseValue;
 
 import com.google.common.base.Preconditions;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
@@ -152,6 +153,10 @@ public record ClusterConfig(
         .setMachineId("machine" + nodeId)
         .setZone("zone" + nodeId % 3)
         .build();
+  }
+
+  ShardMap getShardMap() {
+    return ShardMap.createInitial(shardCount);
   }
 
   ClusterMap createMap() {

@@ -160,7 +160,7 @@ final class FaultInjector {
   }
 
   private int chooseGroup() {
-    return random.nextInt(cluster.getConfig().shardCount() + 1);
+    return random.nextInt(cluster.getConfig().getShardMap().getGroupCount());
   }
 
   /** Returns a node that has joined. It may have been decommissioned since. */

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * Joins, decommissions and destroys nodes at random times, among the other faults. Enough nodes
@@ -69,7 +68,10 @@ final class MembershipFaults {
     cluster.waitUntil(
         "no move runs",
         () ->
-            IntStream.rangeClosed(0, cluster.getConfig().shardCount())
+            cluster
+                .getConfig()
+                .getShardMap()
+                .listGroups()
                 .noneMatch(group -> Sharding.getPlacement(cluster.getMap(), group).hasMove()));
   }
 

@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -67,14 +67,14 @@ final class RestoreRun {
   }
 
   private CompletableFuture<Void> loadShard(int shard) {
-    int shardCount = cluster.getConfig().shardCount();
+    ShardMap shardMap = cluster.getConfig().getShardMap();
     List<BackupPage.Builder> pages =
         Stream.generate(BackupPage::newBuilder).limit(PAGES_PER_SHARD).toList();
     backup.parts().stream()
-        .filter(part -> Sharding.getShard(part.getKey().getPartition(), shardCount) == shard)
+        .filter(part -> shardMap.getShard(part.getKey().getPartition()) == shard)
         .forEach(part -> pages.get(random.nextInt(PAGES_PER_SHARD)).addRecords(part));
     backup.outcomes().stream()
-        .filter(outcome -> Sharding.getHomeShard(outcome.getId(), shardCount) == shard)
+        .filter(outcome -> shardMap.getHomeShard(outcome.getId()) == shard)
         .forEach(outcome -> pages.get(random.nextInt(PAGES_PER_SHARD)).addOutcomes(outcome));
     // An interrupted command loads a prefix of the pages, and its rerun loads all.
     Iterator<BackupPage.Builder> remaining =

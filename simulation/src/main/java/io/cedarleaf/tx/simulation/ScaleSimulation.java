@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -201,7 +202,7 @@ public final class ScaleSimulation {
   }
 
   private NodeDescriptor findOracleLeader() {
-    return map.getNodes(cluster.waitForLeader(Sharding.getMetadataGroup(map)));
+    return map.getNodes(cluster.waitForLeader(ShardMap.of(map).getMetadataGroup()));
   }
 
   private NodeDescriptor describeNode(int nodeId) {

@@ -237,7 +237,7 @@ public final class SimulatedCluster {
     if (!pollCondition(isReady, WAIT_TIMEOUT) && !waitForSnapshots(isReady)) {
       throw new SimulationFailure("timeout while waiting until every node is ready");
     }
-    for (int group = 0; group <= config.shardCount(); group++) {
+    for (int group = 0; group < config.getShardMap().getGroupCount(); group++) {
       waitForLeader(group);
     }
   }
@@ -291,7 +291,7 @@ public final class SimulatedCluster {
 
   /** Returns a partition that lies on shard and starts with prefix. */
   public String findPartition(String prefix, int shard) {
-    return Sharding.findPartition(prefix, shard, config.shardCount());
+    return config.getShardMap().findPartition(prefix, shard);
   }
 
   public History getHistory() {
@@ -328,7 +328,7 @@ public final class SimulatedCluster {
 
   /** Returns the shards and the metadata group. */
   IntStream getGroups() {
-    return IntStream.rangeClosed(0, config.shardCount());
+    return config.getShardMap().listGroups();
   }
 
   List<SimulatedNode> getReplicaNodes(int group) {

@@ -109,7 +109,7 @@ public final class SimulatedNode {
     runOnProcess(
         current ->
             current
-                .getLoopOf(cluster.getConfig().shardCount())
+                .getLoopOf(cluster.getConfig().getShardMap().getMetadataGroup())
                 .changeMembership(command, callback));
   }
 
@@ -475,7 +475,7 @@ public final class SimulatedNode {
           NodeLoop loop =
               random.nextInt(4) == 0
                   ? chooseLoop(current)
-                  : current.getLoopOf(view.getPreferredGroup(cluster.getConfig().shardCount()));
+                  : current.getLoopOf(view.getPreferredGroup(cluster.getConfig().getShardMap()));
           new SimulatedRequest(view, current.getCpu(loop), callback).sendTo(loop);
         });
   }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Changes the membership of a simulated cluster through its nodes, as an operator would. */
 public final class SimulatedOperator {
@@ -31,7 +31,8 @@ public final class SimulatedOperator {
 
   /** Returns the groups of which map gives nodeId a replica. */
   public static List<Integer> listGroups(ClusterMap map, int nodeId) {
-    return IntStream.rangeClosed(0, map.getShardsCount())
+    return ShardMap.of(map)
+        .listGroups()
         .filter(group -> Sharding.getReplicaNodes(map, group).contains(nodeId))
         .boxed()
         .toList();

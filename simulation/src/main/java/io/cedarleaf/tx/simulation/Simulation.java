@@ -198,7 +198,8 @@ public final class Simulation {
   private List<SimulatedNode> shuffleNodesOfRandomGroup() {
     var nodes =
         new ArrayList<>(
-            cluster.getReplicaNodes(random.nextInt(cluster.getConfig().shardCount() + 1)));
+            cluster.getReplicaNodes(
+                random.nextInt(cluster.getConfig().getShardMap().getGroupCount())));
     Collections.shuffle(nodes, random);
     return nodes;
   }

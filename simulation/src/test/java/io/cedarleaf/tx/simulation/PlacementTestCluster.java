@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
@@ -57,7 +58,7 @@ final class PlacementTestCluster {
   }
 
   int getViralShard() {
-    return Sharding.getShard("citation/viral", cluster.getConfig().shardCount());
+    return ShardMap.createInitial(cluster.getConfig().shardCount()).getShard("citation/viral");
   }
 
   long getLeaderCount(int nodeId) {

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -82,7 +83,9 @@ class StrandedIntentsTest {
     cluster = new SimulatedCluster(ClusterConfig.create(3, SHARD_COUNT), 1);
     cluster.waitUntilReady();
     IntStream.rangeClosed(0, SHARD_COUNT).forEach(group -> cluster.moveLeader(group, group % 3));
-    saves = new StrandedSaves(SHARD_COUNT, shard -> shard % 3 == COORDINATOR_ID);
+    saves =
+        new StrandedSaves(
+            ShardMap.createInitial(SHARD_COUNT), shard -> shard % 3 == COORDINATOR_ID);
     CedartxClient client = cluster.createClient();
     MessageRule settlements =
         dropMessages(

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
@@ -88,8 +89,8 @@ public final class EncodedKey implements Comparable<EncodedKey> {
     return buffer.getInt(offset, BIG_ENDIAN);
   }
 
-  public int getShard(int shardCount) {
-    return (getPartitionHash() & (Sharding.SLOT_COUNT - 1)) % shardCount;
+  public int getShard(ShardMap shardMap) {
+    return shardMap.getShardOfHash(getPartitionHash());
   }
 
   /** Returns whether the bytes are a hash and two terminated strings. */

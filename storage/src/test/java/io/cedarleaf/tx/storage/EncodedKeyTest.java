@@ -3,7 +3,7 @@ package io.cedarleaf.tx.storage;
 import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.wire.StepView;
@@ -20,7 +20,8 @@ class EncodedKeyTest {
 
     assertThat(encoded).isEqualTo(encodeKey(key)).hasSameHashCodeAs(encodeKey(key));
     assertThat(encoded.copy().decodeKey()).isEqualTo(key);
-    assertThat(encoded.getShard(60)).isEqualTo(Sharding.getShard(key.getPartition(), 60));
+    assertThat(encoded.getShard(ShardMap.createInitial(60)))
+        .isEqualTo(ShardMap.createInitial(60).getShard(key.getPartition()));
   }
 
   @Test

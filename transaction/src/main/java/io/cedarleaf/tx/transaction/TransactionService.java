@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.transaction;
 
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.memory.BufferViews;
@@ -50,7 +49,7 @@ public final class TransactionService {
     this.context = new LoopContext(environment, map, options);
     this.messenger =
         new Messenger(context, message -> handleMessage(environment.getNodeId(), message));
-    this.callCountsByGroup = new int[Sharding.getMetadataGroup(map) + 1];
+    this.callCountsByGroup = new int[context.shardMap.getGroupCount()];
     this.router = new Router(context, messenger);
     this.ticks = new TickClient(context, messenger);
     this.gateway = new Gateway(context, router, ticks);
@@ -59,7 +58,7 @@ public final class TransactionService {
   /** Creates the state machine of a shard or the metadata group that this loop owns. */
   public GroupStateMachine addReplica(int group, ReplicatedLog log, ShardStore store) {
     GroupReplica replica =
-        group == Sharding.getMetadataGroup(context.map)
+        group == context.shardMap.getMetadataGroup()
             ? new Oracle(context, log, store)
             : new Shard(group, context, scratch, intentQuota, router, ticks, log, store);
     replicas.put(group, replica);
@@ -116,7 +115,7 @@ public final class TransactionService {
       handleCall(sourceNodeId, message);
     } else if (message.getReply().hasDataLoss()) {
       context.dataLossReports.addReport(message.getGroup(), context.getNowNanos());
-    } else if (message.getGroup() == Sharding.getMetadataGroup(context.map)) {
+    } else if (message.getGroup() == context.shardMap.getMetadataGroup()) {
       ticks.receiveReply(sourceNodeId, message);
     } else {
       router.receiveReply(sourceNodeId, message);

@@ -11,7 +11,7 @@ import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.InspectRequest;
@@ -73,7 +73,8 @@ abstract class Scenario {
 
   static Key createKey(int shard, String item) {
     int suffix = 0;
-    while (Sharding.getShard("partition" + suffix, TestCluster.SHARD_COUNT) != shard) {
+    while (ShardMap.createInitial(TestCluster.SHARD_COUNT).getShard("partition" + suffix)
+        != shard) {
       suffix++;
     }
     return key("partition" + suffix, item);

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.transaction;
 import static io.cedarleaf.tx.api.Steps.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.TransactionId;
@@ -18,7 +18,9 @@ final class SharedCommitTest extends Scenario {
     // Only a load shows that an ID without a creation time is new.
     TransactionId namedId = TransactionIds.parseId("save");
     TestReplica leader =
-        cluster.getGroup(Sharding.getHomeShard(namedId, TestCluster.SHARD_COUNT)).getLeader();
+        cluster
+            .getGroup(ShardMap.createInitial(TestCluster.SHARD_COUNT).getHomeShard(namedId))
+            .getLeader();
     leader.holdLoads("loadFinalRecord");
     submit(leader.node, createCommit(namedId, put(KEY, NEW, Versions.ANY)).setTimeoutMillis(100))
         .awaitOutcome(TransactionStatus.UNKNOWN);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -76,10 +77,10 @@ public final class AccountLoader {
     var dataSet = new DataSet(options);
     List<Requester> requesters =
         clients.stream().map(client -> new Requester(client, options.verificationTimeout)).toList();
-    int shardCount = clients.getFirst().asBlocking().getClusterMap().getShardsCount();
+    ShardMap shardMap = ShardMap.of(clients.getFirst().asBlocking().getClusterMap());
     var stopwatch = Stopwatch.createStarted();
     long sizeBytes =
-        new Preloader(dataSet, requesters, shardCount)
+        new Preloader(dataSet, requesters, shardMap)
             .writeNotes(Versions.ANY, (_, _) -> {}, progress);
     double seconds = stopwatch.elapsed().toNanos() / 1e9;
     int[] sample =

@@ -5,7 +5,6 @@ import static io.cedarleaf.tx.workload.Violations.formatKey;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -158,7 +157,7 @@ final class ContendedLoad implements Load {
           dueNanos,
           0,
           System.nanoTime() - dueNanos,
-          Sharding.getShard(key.getPartition(), context.shardCount()));
+          context.shardMap().getShard(key.getPartition()));
       recordWrite(value);
       return true;
     }

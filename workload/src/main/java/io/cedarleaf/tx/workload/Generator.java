@@ -3,7 +3,7 @@ package io.cedarleaf.tx.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -56,14 +56,14 @@ final class Generator {
             dataSet,
             new SaveTable(dataSet.getUserCount()),
             new Violations(),
-            map.getShardsCount());
+            ShardMap.of(map));
     try {
       if (options.preload) {
         var _ =
-            new Preloader(dataSet, requesters, context.shardCount())
+            new Preloader(dataSet, requesters, context.shardMap())
                 .writeNotes(Versions.ABSENT, context.saveTable()::recordPreload, progress);
       }
-      clients.forEach(client -> openConnections(client, context.shardCount()));
+      clients.forEach(client -> openConnections(client, context.shardMap()));
       return runLoad(context, requesters, selectNodes(map, options), timelineStream, progress);
     } finally {
       requesters.forEach(Requester::close);
@@ -90,13 +90,14 @@ final class Generator {
     long startNanos = clock.toNanoTime(startTime);
     TimeUnit.NANOSECONDS.sleep(startNanos - SETUP_TIME.toNanos() - System.nanoTime());
     var timeline =
-        new TimelineRecorder(timelineStream, options, context.shardCount(), clock, startNanos);
+        new TimelineRecorder(
+            timelineStream, options, context.shardMap().getShardCount(), clock, startNanos);
     var statistics =
         new Statistics(
             System::nanoTime,
             startNanos + options.warmUp.toNanos(),
             options.getMeasuredDuration(),
-            context.shardCount(),
+            context.shardMap().getShardCount(),
             timeline);
     Load load =
         options.profile == Profile.CONTENDED
@@ -121,13 +122,13 @@ final class Generator {
   }
 
   /** Reads from every shard, so that the first saves do not all go through the endpoints. */
-  private static void openConnections(CedartxClient client, int shardCount) {
+  private static void openConnections(CedartxClient client, ShardMap shardMap) {
     Batches.runBatches(
-        shardCount,
+        shardMap.getShardCount(),
         1,
         CONNECT_CONCURRENCY,
         (shard, _) -> {
-          Key key = Steps.key(Sharding.findPartition("connect/", shard, shardCount), "");
+          Key key = Steps.key(shardMap.findPartition("connect/", shard), "");
           var read = ReadRequest.newBuilder().addKeys(key);
           client.execute(Request.newBuilder().setRead(read).build()).join();
         });

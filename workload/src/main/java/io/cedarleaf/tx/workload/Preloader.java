@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.workload;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
@@ -24,13 +24,13 @@ final class Preloader {
 
   private final DataSet dataSet;
   private final List<Requester> requesters;
-  private final int shardCount;
+  private final ShardMap shardMap;
 
   /** Each shard's requests go through one of requesters. */
-  Preloader(DataSet dataSet, List<Requester> requesters, int shardCount) {
+  Preloader(DataSet dataSet, List<Requester> requesters, ShardMap shardMap) {
     this.dataSet = dataSet;
     this.requesters = requesters;
-    this.shardCount = shardCount;
+    this.shardMap = shardMap;
   }
 
   /** Blocks until every note is written, and returns the total size of their values in bytes. */
@@ -68,8 +68,8 @@ final class Preloader {
   /** Returns the users in batches of one shard each. Consecutive batches vary in their shard. */
   private List<int[]> groupUsers() {
     List<int[]> batches = new ArrayList<>();
-    int[][] openBatches = new int[shardCount][BATCH_SIZE];
-    int[] sizes = new int[shardCount];
+    int[][] openBatches = new int[shardMap.getShardCount()][BATCH_SIZE];
+    int[] sizes = new int[shardMap.getShardCount()];
     for (int userIndex = 0; userIndex < dataSet.getUserCount(); userIndex++) {
       int shard = getShard(userIndex);
       openBatches[shard][sizes[shard]++] = userIndex;
@@ -78,13 +78,13 @@ final class Preloader {
         sizes[shard] = 0;
       }
     }
-    IntStream.range(0, shardCount)
+    IntStream.range(0, shardMap.getShardCount())
         .filter(shard -> sizes[shard] > 0)
         .forEach(shard -> batches.add(Arrays.copyOf(openBatches[shard], sizes[shard])));
     return batches;
   }
 
   private int getShard(int userIndex) {
-    return Sharding.getShard(dataSet.getNotePartition(userIndex), shardCount);
+    return shardMap.getShard(dataSet.getNotePartition(userIndex));
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.client.CedartxClient;
 
 /** What the parts of one generator share. */
@@ -9,12 +10,12 @@ record RunContext(
     DataSet dataSet,
     SaveTable saveTable,
     Violations violations,
-    int shardCount) {
+    ShardMap shardMap) {
   CedartxClient client() {
     return requester.getClient();
   }
 
   RunContext withRequester(Requester replacement) {
-    return new RunContext(options, replacement, dataSet, saveTable, violations, shardCount);
+    return new RunContext(options, replacement, dataSet, saveTable, violations, shardMap);
   }
 }

@@ -9,7 +9,6 @@ import static io.cedarleaf.tx.workload.Replies.isFinal;
 import static io.cedarleaf.tx.workload.Violations.formatKey;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
@@ -226,7 +225,7 @@ final class Saver {
             dueNanos,
             stageNanos,
             System.nanoTime() - commitDueNanos,
-            Sharding.getHomeShard(id, context.shardCount()));
+            context.shardMap().getHomeShard(id));
       } else if (isConflict(outcome)) {
         // The loser of a race has not failed, and checkConflict reports any other conflict.
         for (Conflict conflict : outcome.getConflictsList()) {

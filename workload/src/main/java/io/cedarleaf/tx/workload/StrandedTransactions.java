@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
@@ -51,12 +51,12 @@ public record StrandedTransactions(
   }
 
   /** Nodes count a transaction's steps on one shard as one intent, so the steps are kept apart. */
-  public static StrandedTransactions create(int intentCount, Instant deadline, int shardCount) {
-    int counterShard = Sharding.getShard(COUNTER_PARTITION, shardCount);
+  public static StrandedTransactions create(int intentCount, Instant deadline, ShardMap shardMap) {
+    int counterShard = shardMap.getShard(COUNTER_PARTITION);
     List<String> partitions =
-        IntStream.range(0, shardCount)
-            .filter(shard -> shard != counterShard || shardCount == 1)
-            .mapToObj(shard -> Sharding.findPartition("stranded/", shard, shardCount))
+        IntStream.range(0, shardMap.getShardCount())
+            .filter(shard -> shard != counterShard || shardMap.getShardCount() == 1)
+            .mapToObj(shard -> shardMap.findPartition("stranded/", shard))
             .toList();
     return new StrandedTransactions("strand-" + deadline, intentCount, deadline, partitions);
   }

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.io.Closer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
@@ -82,8 +82,8 @@ public final class Workload {
   }
 
   /** Returns the shard of the hot counter; of the first one, if a viral rate adds others. */
-  public static int getViralShard(int shardCount) {
-    return Sharding.getShard(DataSet.getCounterPartition(Profile.HOT_COUNTER_INDEX), shardCount);
+  public static int getViralShard(ShardMap shardMap) {
+    return shardMap.getShard(DataSet.getCounterPartition(Profile.HOT_COUNTER_INDEX));
   }
 
   /** Returns an interceptor that records each request and its response. */

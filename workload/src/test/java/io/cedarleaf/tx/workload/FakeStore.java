@@ -2,7 +2,7 @@ package io.cedarleaf.tx.workload;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.ClusterMap;
@@ -101,7 +101,7 @@ final class FakeStore {
 
   synchronized long countHomeShards() {
     return outcomes.keySet().stream()
-        .map(id -> Sharding.getHomeShard(id, SHARD_COUNT))
+        .map(id -> ShardMap.createInitial(SHARD_COUNT).getHomeShard(id))
         .distinct()
         .count();
   }

@@ -1,7 +1,7 @@
 package io.cedarleaf.tx.api.wire;
 
 import com.google.protobuf.CodedInputStream;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.io.IOException;
 
@@ -20,8 +20,8 @@ public final class IdView extends MessageView {
     return low;
   }
 
-  int getHomeShard(int shardCount) {
-    return Sharding.getHomeShard(high, low, shardCount);
+  int getHomeShard(ShardMap shardMap) {
+    return shardMap.getHomeShard(high, low);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.api.wire;
 
 import com.google.protobuf.CodedInputStream;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
@@ -21,9 +22,9 @@ public final class KeyView extends MessageView {
     return item;
   }
 
-  public int getShard(int shardCount) {
-    return Sharding.getShard(
-        partition.getArray(), partition.getOffset(), partition.getLength(), shardCount);
+  public int getShard(ShardMap shardMap) {
+    return shardMap.getShardOfHash(
+        Sharding.hashPartition(partition.getArray(), partition.getOffset(), partition.getLength()));
   }
 
   public Key decodeKey() {

@@ -4,7 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Request.BodyCase;
 import java.io.IOException;
@@ -148,18 +148,19 @@ public final class RequestView extends MessageView {
   }
 
   /** Returns the group to whose loop the request is best submitted. Any loop can serve it. */
-  public int getPreferredGroup(int shardCount) {
+  public int getPreferredGroup(ShardMap shardMap) {
     try {
       return switch (bodyCase) {
-        case COMMIT -> getCommit().getId().getHomeShard(shardCount);
-        case STAGE -> getStage().getId().getHomeShard(shardCount);
-        case GET_STATUS -> Sharding.getHomeShard(decodeRequest().getGetStatus(), shardCount);
-        case ABORT -> Sharding.getHomeShard(decodeRequest().getAbort(), shardCount);
-        case INSPECT -> Sharding.getHomeShard(decodeRequest().getInspect().getId(), shardCount);
+        case COMMIT -> getCommit().getId().getHomeShard(shardMap);
+        case STAGE -> getStage().getId().getHomeShard(shardMap);
+        case GET_STATUS -> shardMap.getHomeShard(decodeRequest().getGetStatus());
+        case ABORT -> shardMap.getHomeShard(decodeRequest().getAbort());
+        case INSPECT -> shardMap.getHomeShard(decodeRequest().getInspect().getId());
         case READ ->
-            getRead().getKeys().size() == 0 ? 0 : getRead().getKeys().get(0).getShard(shardCount);
-        case SCAN -> Sharding.getShard(decodeRequest().getScan().getPartition(), shardCount);
-        case MAINTENANCE -> Math.floorMod(decodeRequest().getMaintenance().getShard(), shardCount);
+            getRead().getKeys().size() == 0 ? 0 : getRead().getKeys().get(0).getShard(shardMap);
+        case SCAN -> shardMap.getShard(decodeRequest().getScan().getPartition());
+        case MAINTENANCE ->
+            Math.floorMod(decodeRequest().getMaintenance().getShard(), shardMap.getShardCount());
         case GET_CLUSTER_MAP, BODY_NOT_SET -> 0;
       };
     } catch (InvalidRequestException exception) {

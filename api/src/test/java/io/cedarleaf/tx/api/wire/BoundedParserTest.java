@@ -10,6 +10,7 @@ import com.sun.management.ThreadMXBean;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -52,7 +53,8 @@ class BoundedParserTest {
     var view = new RequestView();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    assertThat(view.wrap(bytes, 0, bytes.length).getPreferredGroup(60)).isBetween(0, 59);
+    assertThat(view.wrap(bytes, 0, bytes.length).getPreferredGroup(ShardMap.createInitial(60)))
+        .isBetween(0, 59);
     assertThatThrownBy(() -> RequestValidator.validateRequest(view))
         .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining("it has more than");

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.RequestValidator;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.Request;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,7 +58,9 @@ class RequestViewTest {
         bytes[random.nextInt(bytes.length)] =
             (byte) random.nextInt(random.nextBoolean() ? 64 : 256);
       }
-      assertThat(view.wrap(bytes, 1, bytes.length - 1).getPreferredGroup(60)).isBetween(0, 59);
+      assertThat(
+              view.wrap(bytes, 1, bytes.length - 1).getPreferredGroup(ShardMap.createInitial(60)))
+          .isBetween(0, 59);
       Request expected;
       try {
         expected = Request.parser().parseFrom(bytes, 1, bytes.length - 1);

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -58,6 +59,10 @@ final class ClusterConnection implements AutoCloseable {
       client.close();
       throw exception;
     }
+  }
+
+  ShardMap getShardMap() {
+    return ShardMap.of(map);
   }
 
   int getShardCount() {

@@ -3,7 +3,6 @@ package io.cedarleaf.tx.cli.backup;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.util.concurrent.Futures;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.server.http.JsonRecords;
 import java.io.IOException;
 import java.util.Arrays;
@@ -45,7 +44,7 @@ final class Importer implements AutoCloseable {
   }
 
   void addLine(JsonRecords.Line line) throws IOException, InterruptedException {
-    int shard = Sharding.getShard(line.content().getKey().getPartition(), openBatches.length);
+    int shard = connection.getShardMap().getShard(line.content().getKey().getPartition());
     if (!openBatches[shard].tryAddLine(line)) {
       submitBatch(shard);
       verify(openBatches[shard].tryAddLine(line), "an empty batch refused line %s", line.number());

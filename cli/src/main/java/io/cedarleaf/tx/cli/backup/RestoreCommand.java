@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.cli.backup;
 
 import io.cedarleaf.tx.api.MaintenanceValidator;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -140,7 +139,7 @@ public final class RestoreCommand implements Callable<Integer> {
         throws IOException, InterruptedException {
       for (BackupPage page = reader.readPage(); page != null; page = reader.readPage()) {
         for (KeyRecord keyRecord : page.getRecordsList()) {
-          int shard = Sharding.getShard(keyRecord.getKey().getPartition(), buffers.length);
+          int shard = connection.getShardMap().getShard(keyRecord.getKey().getPartition());
           for (KeyRecord part : LogSplitter.splitRecord(keyRecord, LOAD_BYTES)) {
             buffers[shard].addRecords(part);
             flushIfFull(
@@ -150,7 +149,7 @@ public final class RestoreCommand implements Callable<Integer> {
           }
         }
         for (StoredOutcome outcome : page.getOutcomesList()) {
-          int shard = Sharding.getHomeShard(outcome.getId(), buffers.length);
+          int shard = connection.getShardMap().getHomeShard(outcome.getId());
           buffers[shard].addOutcomes(outcome);
           flushIfFull(shard, outcome.getSerializedSize());
         }

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.cli.faults;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -84,11 +84,11 @@ final class FaultImpact {
       window.errors.merge("ABORTED_UNAVAILABLE", 1L, Long::sum);
     } else if (outcome.getStatus() == TransactionStatus.COMMITTED && call.request().hasCommit()) {
       CommitRequest commit = call.request().getCommit();
-      int shardCount = lastCommitNanos.length;
-      addCommit(window, Sharding.getHomeShard(commit.getId(), shardCount), call.endNanos());
+      ShardMap shardMap = ShardMap.createInitial(lastCommitNanos.length);
+      addCommit(window, shardMap.getHomeShard(commit.getId()), call.endNanos());
       for (Step step : commit.getStepsList()) {
         if (step.hasKey()) {
-          int shard = Sharding.getShard(step.getKey().getPartition(), shardCount);
+          int shard = shardMap.getShard(step.getKey().getPartition());
           addCommit(window, shard, call.endNanos());
         }
       }

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.cli.faults;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -224,6 +224,7 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   private static Key getCounter(int shard) {
-    return Steps.key(Sharding.findPartition("scenario/", shard, SHARD_COUNT), "counter");
+    return Steps.key(
+        ShardMap.createInitial(SHARD_COUNT).findPartition("scenario/", shard), "counter");
   }
 }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.faults;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.math.Quantiles;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.cli.operator.ClusterStatus;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.GroupSummary;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
@@ -44,7 +45,7 @@ final class StrandedIntentsScenario {
     int coordinatorId = Objects.requireNonNull(initial.metadata().leaderId());
     IntPredicate isHome =
         shard -> Objects.equals(initial.shards().get(shard).leaderId(), coordinatorId);
-    var saves = new StrandedSaves(ScenarioRun.SHARD_COUNT, isHome);
+    var saves = new StrandedSaves(ShardMap.createInitial(ScenarioRun.SHARD_COUNT), isHome);
     strandIntents(saves);
     long initialRequestCount = countSettleRequests(coordinatorId);
     // A large process can take longer to exit than an election, and the loss must end before that.

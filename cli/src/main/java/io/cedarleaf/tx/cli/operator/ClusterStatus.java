@@ -3,6 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.DiskSpace;
@@ -165,7 +166,7 @@ public record ClusterStatus(
     ClusterMap map = replies.map();
     Map<Integer, NodeStatus> statuses = replies.statuses();
     List<Map<Integer, ReplicaStatus>> replicasByGroup = new ArrayList<>();
-    for (int group = 0; group <= map.getShardsCount(); group++) {
+    for (int group = 0; group < ShardMap.of(map).getGroupCount(); group++) {
       replicasByGroup.add(new TreeMap<>());
     }
     statuses.forEach(
@@ -173,7 +174,8 @@ public record ClusterStatus(
             status
                 .getReplicasList()
                 .forEach(r -> replicasByGroup.get(r.getGroup()).put(nodeId, r)));
-    Map<Integer, ReplicaStatus> metadataReplicas = replicasByGroup.getLast();
+    int metadataGroup = ShardMap.of(map).getMetadataGroup();
+    Map<Integer, ReplicaStatus> metadataReplicas = replicasByGroup.get(metadataGroup);
     List<GroupSummary> groups =
         IntStream.range(0, replicasByGroup.size())
             .mapToObj(
@@ -189,7 +191,7 @@ public record ClusterStatus(
         groups.stream().allMatch(GroupSummary::acceptsRequests),
         nodes,
         groups.subList(0, map.getShardsCount()),
-        groups.getLast(),
+        groups.get(metadataGroup),
         listCutLinks(statuses.keySet().stream().sorted().toList(), Map.of(), statuses),
         Stream.concat(
                 BlockedDisks.findProblems(groups, statuses).stream(),

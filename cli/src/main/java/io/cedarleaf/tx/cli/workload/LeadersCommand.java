@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.workload;
 
 import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
@@ -37,10 +38,10 @@ final class LeadersCommand implements Callable<Integer> {
     Map<String, Object> values = new LinkedHashMap<>();
     try (var client = CedartxClient.connect(endpoints.createClientOptions().withTimeout(TIMEOUT))) {
       ClusterMap map = client.asBlocking().getClusterMap();
-      int viralShard = Workload.getViralShard(map.getShardsCount());
+      int viralShard = Workload.getViralShard(ShardMap.of(map));
       values.put("viral_shard", viralShard);
       addNode(values, "viral", findLeader(client, map, viralShard));
-      addNode(values, "oracle", findLeader(client, map, Sharding.getMetadataGroup(map)));
+      addNode(values, "oracle", findLeader(client, map, ShardMap.of(map).getMetadataGroup()));
     }
     output.printResult(values, Joiner.on('\n').withKeyValueSeparator('=').join(values));
     return ExitCode.OK;

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.cli.workload;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.cli.CommandException;
 import io.cedarleaf.tx.cli.DurationConverter;
 import io.cedarleaf.tx.cli.EndpointOptions;
@@ -56,9 +57,9 @@ final class StrandCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var client = CedartxClient.connect(endpoints.createClientOptions())) {
-      int shardCount = client.asBlocking().getClusterMap().getShardsCount();
+      ShardMap shardMap = ShardMap.of(client.asBlocking().getClusterMap());
       Instant deadline = childDeadline.orElseGet(() -> Instant.now().plus(lifetime));
-      var transactions = StrandedTransactions.create(intentCount, deadline, shardCount);
+      var transactions = StrandedTransactions.create(intentCount, deadline, shardMap);
       if (childDeadline.isPresent()) {
         transactions.sendTransactions(client, () -> output.getOut().println(READY_LINE));
         return ExitCode.OK;

@@ -10,7 +10,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
@@ -252,7 +252,8 @@ final class ByteFlipRun implements AutoCloseable {
         "the log segments are retired",
         () -> {
           for (int shard = 0; shard < cluster.getLoopCount(); shard++) {
-            Key key = Steps.key(Sharding.findPartition("filler", shard, SHARD_COUNT), "");
+            Key key =
+                Steps.key(ShardMap.createInitial(SHARD_COUNT).findPartition("filler", shard), "");
             var _ =
                 writer.commit(
                     writer.generateId(key.getPartition()),

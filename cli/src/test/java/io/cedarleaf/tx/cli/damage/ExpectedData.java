@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
@@ -187,13 +187,13 @@ final class ExpectedData {
 
   private List<Key> listKeys(int shard) {
     return records.keySet().stream()
-        .filter(key -> Sharding.getShard(key.getPartition(), SHARD_COUNT) == shard)
+        .filter(key -> ShardMap.createInitial(SHARD_COUNT).getShard(key.getPartition()) == shard)
         .toList();
   }
 
   private List<TransactionId> listIds(int shard) {
     return outcomes.keySet().stream()
-        .filter(id -> Sharding.getHomeShard(id, SHARD_COUNT) == shard)
+        .filter(id -> ShardMap.createInitial(SHARD_COUNT).getHomeShard(id) == shard)
         .toList();
   }
 
@@ -209,7 +209,7 @@ final class ExpectedData {
   }
 
   private static Key createKey(int shard, String item) {
-    return Steps.key(Sharding.findPartition("p", shard, SHARD_COUNT), item);
+    return Steps.key(ShardMap.createInitial(SHARD_COUNT).findPartition("p", shard), item);
   }
 
   /** The version of an absent key is the snapshot of the read. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
@@ -212,7 +212,7 @@ class TwinProcessTest {
   private static Key findKeyOfShard(int shard) {
     return IntStream.range(0, 1_000)
         .mapToObj(index -> Steps.key("note/" + index, ""))
-        .filter(key -> Sharding.getShard(key.getPartition(), SHARD_COUNT) == shard)
+        .filter(key -> ShardMap.createInitial(SHARD_COUNT).getShard(key.getPartition()) == shard)
         .findFirst()
         .orElseThrow();
   }

@@ -4,7 +4,7 @@ import static io.cedarleaf.tx.cli.operator.TestCluster.formatPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -182,7 +182,7 @@ class DamagedBlockTest {
 
   private static int findNote(int shard) {
     return IntStream.range(0, NOTE_COUNT)
-        .filter(index -> Sharding.getShard("note/" + index, SHARD_COUNT) == shard)
+        .filter(index -> ShardMap.createInitial(SHARD_COUNT).getShard("note/" + index) == shard)
         .findFirst()
         .orElseThrow();
   }

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
@@ -59,7 +59,7 @@ class RequestLimitsTest {
 
   private static final List<String> PARTITIONS =
       IntStream.range(0, SHARD_COUNT)
-          .mapToObj(shard -> Sharding.findPartition("notes", shard, SHARD_COUNT))
+          .mapToObj(shard -> ShardMap.createInitial(SHARD_COUNT).findPartition("notes", shard))
           .toList();
 
   private final Random random = new Random(1);

@@ -3,7 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Step;
@@ -47,7 +47,9 @@ class RestartDuringOutageTest {
   void savesOnEveryShardWithoutAnOperator() throws Exception {
     assertThat(
             ADDS.stream()
-                .map(add -> Sharding.getShard(add.getKey().getPartition(), SHARD_COUNT))
+                .map(
+                    add ->
+                        ShardMap.createInitial(SHARD_COUNT).getShard(add.getKey().getPartition()))
                 .distinct())
         .hasSize(SHARD_COUNT);
     List<Outage> outages = List.of(prepareOutage(3), prepareOutage(5));

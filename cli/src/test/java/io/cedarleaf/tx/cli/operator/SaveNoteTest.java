@@ -4,7 +4,7 @@ import static io.cedarleaf.tx.cli.operator.TestCluster.formatPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -41,7 +41,7 @@ class SaveNoteTest {
   void appliesSaveOnceAcrossResendsAndRestarts() throws Exception {
     assertThat(
             Stream.of("note/7", "citation/42", "progress/7")
-                .map(partition -> Sharding.getShard(partition, SHARD_COUNT)))
+                .map(partition -> ShardMap.createInitial(SHARD_COUNT).getShard(partition)))
         .doesNotHaveDuplicates();
     String[] save = {formatPut("note/7", "first", "absent"), ADD, APPEND};
     String[] staleSave = {formatPut("note/7", "second", "absent"), ADD, APPEND};

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.cluster;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -120,7 +121,7 @@ public final class Joiner {
     List<CompletableFuture<ClusterMap>> answers =
         Stream.concat(
                 config.joinAddresses().stream(),
-                Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map)).stream()
+                Sharding.getReplicaNodes(map, ShardMap.of(map).getMetadataGroup()).stream()
                     .map(id -> map.getNodes(id).getPeerAddress()))
             .distinct()
             .map(describePeer)

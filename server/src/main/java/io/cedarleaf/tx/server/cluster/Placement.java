@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.cluster;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
@@ -71,6 +72,7 @@ public final class Placement {
             .thenComparing(List::getFirst));
 
     var map = ClusterMap.newBuilder().setClusterId(clusterId).setVersion(1).addAllNodes(nodes);
+    map.setMetadataGroup(ShardMap.createInitial(shardCount).getMetadataGroup());
     map.setMoveSettings(DEFAULT_MOVE_SETTINGS);
     shards.forEach(group -> map.addShards(GroupPlacement.newBuilder().addAllNodeIds(group)));
     List<Integer> metadata =

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.cluster;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.PeerDescription;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,8 @@ final class StoredMapCheck {
 
   /** Returns whether nodeId could elect itself in some group without any other node. */
   static boolean isSoleVoter(ClusterMap map, int nodeId) {
-    return IntStream.rangeClosed(0, Sharding.getMetadataGroup(map))
+    return ShardMap.of(map)
+        .listGroups()
         .anyMatch(
             group -> Sharding.getPlacement(map, group).getNodeIdsList().equals(List.of(nodeId)));
   }
@@ -51,7 +52,8 @@ final class StoredMapCheck {
    * become a voter before a sole voter has recorded a later map.
    */
   static List<String> listPeerAddresses(ClusterMap map, int nodeId) {
-    return IntStream.rangeClosed(0, Sharding.getMetadataGroup(map))
+    return ShardMap.of(map)
+        .listGroups()
         .boxed()
         .flatMap(group -> Sharding.getReplicaNodes(map, group).stream())
         .filter(id -> id != nodeId)

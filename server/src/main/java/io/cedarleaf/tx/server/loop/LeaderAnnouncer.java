@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.NodeGrid;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.server.proto.LeaderNotice;
 import io.cedarleaf.tx.server.proto.LeaderNotice.Direction;
 import io.cedarleaf.tx.server.proto.LinkMessage;
@@ -57,7 +56,7 @@ final class LeaderAnnouncer implements LoopComponent {
     for (ReplicaDriver replica : replicas) {
       int shard = replica.getGroup();
       if (replica.getRaft().isLeader()
-          && shard != Sharding.getMetadataGroup(context.getMap())
+          && shard != context.getShardMap().getMetadataGroup()
           && needsAnnouncement(shard, replica.getTerm())) {
         ShardLeadership leader =
             ShardLeadership.newBuilder()

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.loop;
 
 import io.cedarleaf.tx.api.NodeGrid;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.EntryPool;
 import io.cedarleaf.tx.raft.memory.BufferPool;
@@ -28,6 +29,7 @@ final class LoopContext implements StorageEnvironment {
   private final EntryMemory entryMemory;
   private final TickTimer timer = new TickTimer();
   private ClusterMap map;
+  private ShardMap shardMap;
   private NodeGrid grid;
   private long taskStartNanos;
   private boolean turnScheduled;
@@ -42,6 +44,7 @@ final class LoopContext implements StorageEnvironment {
       Runnable endTurn) {
     this.identity = identity;
     this.map = map;
+    this.shardMap = ShardMap.of(map);
     this.grid = new NodeGrid(map);
     this.taskStartNanos = environment.getNowNanos();
     this.bufferPool = new BufferPool(environment.poisonsMemory());
@@ -67,7 +70,12 @@ final class LoopContext implements StorageEnvironment {
 
   void setMap(ClusterMap storedMap) {
     map = storedMap;
+    shardMap = ShardMap.of(storedMap);
     grid = new NodeGrid(storedMap);
+  }
+
+  ShardMap getShardMap() {
+    return shardMap;
   }
 
   NodeGrid getGrid() {

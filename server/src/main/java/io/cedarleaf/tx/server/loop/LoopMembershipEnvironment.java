@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.server.membership.MembershipEnvironment;
@@ -28,7 +27,7 @@ record LoopMembershipEnvironment(
 
   @Override
   public void sendMessage(int nodeId, MembershipMessage message) {
-    int group = Sharding.getMetadataGroup(context.getMap());
+    int group = context.getShardMap().getMetadataGroup();
     if (nodeId == getNodeId()) {
       ProtoBuffers.writeMessage(
           message,

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.server.membership.MapAgent;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.transport.RecordKind;
@@ -42,6 +41,6 @@ record MembershipComponent(
 
   /** Returns whether this is the loop of its node whose agent is active. */
   boolean runsMapAgent() {
-    return context.getIdentity().ownsGroup(Sharding.getMetadataGroup(context.getMap()));
+    return context.getIdentity().ownsGroup(context.getShardMap().getMetadataGroup());
   }
 }

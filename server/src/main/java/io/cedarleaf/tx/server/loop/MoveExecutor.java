@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.DiskSpace;
@@ -278,7 +279,7 @@ final class MoveExecutor implements LoopComponent {
   private void sendToMetadataGroup(MembershipMessage.Builder builder) {
     ClusterMap map = context.getMap();
     MembershipMessage message = builder.setMapVersion(map.getVersion()).build();
-    for (int nodeId : Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map))) {
+    for (int nodeId : Sharding.getReplicaNodes(map, ShardMap.of(map).getMetadataGroup())) {
       environment.sendMessage(nodeId, message);
     }
   }

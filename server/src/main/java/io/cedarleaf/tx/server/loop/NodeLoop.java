@@ -3,7 +3,6 @@ package io.cedarleaf.tx.server.loop;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.RefusalCode;
@@ -387,7 +386,7 @@ public final class NodeLoop implements AutoCloseable {
     @Override
     public GroupStateMachine addStateMachine(int group, ReplicatedLog log, ReplicaStore store) {
       GroupStateMachine stateMachine = transactions.addReplica(group, log, store);
-      return group == Sharding.getMetadataGroup(context.getMap())
+      return group == context.getShardMap().getMetadataGroup()
           ? new MetadataStateMachine(stateMachine, mapAgent, log, store)
           : stateMachine;
     }

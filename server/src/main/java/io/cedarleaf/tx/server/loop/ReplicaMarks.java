@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.loop;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.raft.RaftReplica;
@@ -118,7 +119,7 @@ public final class ReplicaMarks {
       throws IOException {
     createMarks(directory, map, nodeId, Kind.OUTDATED, isOutdated);
     List<String> names = directory.listFiles();
-    for (int group = 0; group <= Sharding.getMetadataGroup(map); group++) {
+    for (int group = 0; group < ShardMap.of(map).getGroupCount(); group++) {
       // This mark precedes the map that lists its replica, which may have voted since.
       if (names.contains(formatName(group, Kind.ADDED))) {
         directory.deleteFile(formatName(group, Kind.ADDED));
@@ -146,7 +147,8 @@ public final class ReplicaMarks {
   }
 
   private static IntStream streamGroups(ClusterMap map, int nodeId) {
-    return IntStream.rangeClosed(0, Sharding.getMetadataGroup(map))
+    return ShardMap.of(map)
+        .listGroups()
         .filter(group -> Sharding.getReplicaNodes(map, group).contains(nodeId));
   }
 
@@ -156,7 +158,8 @@ public final class ReplicaMarks {
    */
   void markAddedReplicas(ClusterMap newMap, Runnable storeMap) {
     List<String> names =
-        IntStream.rangeClosed(0, Sharding.getMetadataGroup(newMap))
+        ShardMap.of(newMap)
+            .listGroups()
             .filter(group -> isAdded(group, context.getMap(), newMap))
             .mapToObj(group -> formatName(group, Kind.ADDED))
             .toList();

@@ -81,8 +81,8 @@ final class ReplicaSet implements LoopComponent {
 
   void followMap() {
     LoopIdentity identity = context.getIdentity();
-    int lastGroup = Sharding.getMetadataGroup(context.getMap());
-    for (int group = identity.loopIndex(); group <= lastGroup; group += identity.loopCount()) {
+    int groupCount = context.getShardMap().getGroupCount();
+    for (int group = identity.loopIndex(); group < groupCount; group += identity.loopCount()) {
       if (disk.getMarks().isAdded(group, followedMap, context.getMap())) {
         // The loop that stored the map has created this mark, but only this loop removes it.
         disk.getMarks().addMark(group, Kind.ADDED, () -> {});

@@ -17,7 +17,7 @@ record SoleReplicaCheck(LoopContext context, ReplicaMarks marks, KeyValueStore s
     implements WriteAheadLog.RecoveryCheck {
   @Override
   public void checkLog(WriteAheadLog log) throws IOException {
-    for (int group = 0; group <= Sharding.getMetadataGroup(context.getMap()); group++) {
+    for (int group = 0; group < context.getShardMap().getGroupCount(); group++) {
       if (context.getIdentity().ownsGroup(group)
           && isSoleReplica(context, group)
           && !marks.hasMark(group, Kind.NEW)

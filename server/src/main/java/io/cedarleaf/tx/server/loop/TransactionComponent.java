@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.loop;
 
-import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.server.transport.FrameReader;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.transaction.TransactionService;
@@ -18,7 +17,7 @@ record TransactionComponent(LoopContext context, Outbox outbox, TransactionServi
 
   @Override
   public void checkRecord(FrameReader record) {
-    MessageStructure.checkMessage(record.getBody(), Sharding.getMetadataGroup(context.getMap()));
+    MessageStructure.checkMessage(record.getBody(), context.getShardMap());
   }
 
   @Override

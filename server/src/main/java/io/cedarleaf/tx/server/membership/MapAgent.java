@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.membership;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.DiskSpace;
@@ -303,7 +304,7 @@ public final class MapAgent {
   }
 
   private List<Integer> getMetadataNodeIds() {
-    return Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map));
+    return Sharding.getReplicaNodes(map, ShardMap.of(map).getMetadataGroup());
   }
 
   private void sendMessage(int nodeId, MembershipMessage.Builder message) {

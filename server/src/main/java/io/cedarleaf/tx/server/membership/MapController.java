@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.membership;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
@@ -144,7 +145,7 @@ final class MapController {
       // A move waits for the nodes of its group.
       List<Integer> groups = new ArrayList<>(change.getShardNumbersList());
       if (change.getChanged().hasMetadata()) {
-        groups.add(Sharding.getMetadataGroup(agent.getMap()));
+        groups.add(ShardMap.of(agent.getMap()).getMetadataGroup());
       }
       for (int group : groups) {
         Sharding.getReplicaNodes(agent.getMap(), group).forEach(announcer::prioritizeNode);

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.server.membership;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
@@ -34,7 +34,7 @@ final class MapEditor {
   void putPlacement(int group, GroupPlacement.Builder placement) {
     placement.setChangedVersion(nextVersion);
     map =
-        group == Sharding.getMetadataGroup(map)
+        group == ShardMap.of(map).getMetadataGroup()
             ? beginEdit().setMetadata(placement).build()
             : beginEdit().setShards(group, placement).build();
   }

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.membership;
 
 import com.google.protobuf.UnknownFieldSet;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -109,7 +110,7 @@ final class MembershipCommands {
             .map(NodeDescriptor::getMachineId)
             .distinct()
             .count();
-    for (int group = 0; group <= map.getShardsCount(); group++) {
+    for (int group = 0; group < ShardMap.of(map).getGroupCount(); group++) {
       if (!Sharding.getReplicaNodes(map, group).contains(nodeId)) {
         continue;
       }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.membership;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.DiskSpace;
@@ -33,7 +34,7 @@ final class MoveConstraintTracker {
       } else {
         exhaustionTicksByNodeId.remove(sourceId);
       }
-    } else if (message.hasWaitingGroup() && group >= 0 && group <= Sharding.getMetadataGroup(map)) {
+    } else if (message.hasWaitingGroup() && ShardMap.of(map).hasGroup(group)) {
       waitsByGroup.merge(
           group, new Wait(nowTick, nowTick), (old, _) -> new Wait(old.firstTick(), nowTick));
     }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -61,6 +62,7 @@ final class MovePlanner {
   private final NodeHealth health;
   private final MoveConstraints constraints;
   private final List<NodeDescriptor> nodes;
+  private final ShardMap shardMap;
   private final int groupCount;
 
   // By node ID. Equal indexes stand for equal names.
@@ -95,7 +97,8 @@ final class MovePlanner {
     this.health = health;
     waitingGroups.or(constraints.waitingGroups());
     nodes = editor.getMap().getNodesList();
-    groupCount = editor.getMap().getShardsCount() + 1;
+    shardMap = ShardMap.of(editor.getMap());
+    groupCount = shardMap.getGroupCount();
     zoneIndexes = indexNames(NodeDescriptor::getZone);
     machineIndexes = indexNames(NodeDescriptor::getMachineId);
     replicaCounts = new int[nodes.size()];
@@ -238,7 +241,9 @@ final class MovePlanner {
    */
   private void withdrawMovesNearReserve() {
     SpaceConstraints space = constraints.space();
-    for (int shard = 0; shard < groupCount - 1 && !space.nearReserveIds().isEmpty(); shard++) {
+    for (int shard = 0;
+        shard < shardMap.getShardCount() && !space.nearReserveIds().isEmpty();
+        shard++) {
       if (!getPlacement(shard).hasMove() || space.transferredGroups().get(shard)) {
         continue;
       }
@@ -293,7 +298,7 @@ final class MovePlanner {
   }
 
   private void shrinkMetadataGroup() {
-    int group = groupCount - 1;
+    int group = shardMap.getMetadataGroup();
     int voterCount = computeRetainedVoterCount();
     List<Integer> targetIds = new ArrayList<>(getTargetIds(group));
     if (targetIds.size() <= voterCount || !canChangeTarget(group)) {
@@ -316,7 +321,8 @@ final class MovePlanner {
             Placement.computeMetadataVoterCount(nodes, health::isUsable),
             computeRetainedVoterCount());
     for (int group = 0; group < groupCount; group++) {
-      int voterCount = group == groupCount - 1 ? metadataVoterCount : Placement.REPLICA_COUNT;
+      int voterCount =
+          group == shardMap.getMetadataGroup() ? metadataVoterCount : Placement.REPLICA_COUNT;
       if (!getPlacement(group).hasMove() && getTargetIds(group).size() < voterCount) {
         tryMove(group, NO_NODE);
       }
@@ -345,7 +351,7 @@ final class MovePlanner {
         && !isSpaceReserved(group, targetId)) {
       startMove(group, sourceId, targetId);
     } else if (targetId == NO_NODE
-        && group < groupCount - 1
+        && shardMap.isShard(group)
         && chooseTarget(group, sourceId, insufficientIds) != NO_NODE) {
       deferredSourceIdsByShard.putIfAbsent(group, sourceId);
     }
@@ -353,7 +359,7 @@ final class MovePlanner {
 
   /** Returns whether a running move needs the space that targetId has for a replica of group. */
   private boolean isSpaceReserved(int group, int targetId) {
-    return group < groupCount - 1
+    return shardMap.isShard(group)
         && incomingCounts[targetId] > 0
         && constraints.space().singleMoveIds().get(targetId)
         && !getPlacement(group).getNodeIdsList().contains(targetId);
@@ -405,7 +411,7 @@ final class MovePlanner {
    * sourceId is the last choice, because that machine would hold two replicas during the move.
    */
   private int chooseTarget(int group, int sourceId) {
-    if (group == groupCount - 1) {
+    if (group == shardMap.getMetadataGroup()) {
       return chooseTarget(group, sourceId, candidateIds);
     }
     List<Integer> eligibleIds = new ArrayList<>(shardCandidateIds);
@@ -469,7 +475,7 @@ final class MovePlanner {
 
   /** Changes preferred leaders of shards, where a follower leads at least two shards fewer. */
   private void balanceLeaders() {
-    int shardCount = groupCount - 1;
+    int shardCount = shardMap.getShardCount();
     int[] leaderCounts = new int[nodes.size()];
     for (int shard = 0; shard < shardCount; shard++) {
       leaderCounts[getTargetIds(shard).getFirst()]++;

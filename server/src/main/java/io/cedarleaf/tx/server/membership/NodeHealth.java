@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.membership;
 
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -32,7 +33,7 @@ record NodeHealth(BitSet liveIds, BitSet deadIds) {
    * after demotions, that takes less than a majority of its nodes in map.
    */
   boolean canCommit(ClusterMap map, int group) {
-    return group == Sharding.getMetadataGroup(map)
+    return group == ShardMap.of(map).getMetadataGroup()
         || hasLiveMajority(Sharding.getPlacement(map, group).getNodeIdsList());
   }
 

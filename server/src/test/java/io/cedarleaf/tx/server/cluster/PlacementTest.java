@@ -40,6 +40,7 @@ class PlacementTest {
     int[] replicaCounts = new int[nodeCount];
     int[] leaderCounts = new int[nodeCount];
     ClusterMap map = Placement.createMap("c", nodes, shardCount);
+    assertThat(map.getMetadataGroup()).isEqualTo(shardCount);
     assertThat(map.getShardsList()).allMatch(shard -> shard.getNodeIdsCount() == 3);
     assertThat(map.getMetadata().getNodeIdsCount()).isEqualTo(nodeCount < 5 ? 3 : 5);
     for (List<Integer> group : listGroups(map)) {

@@ -126,7 +126,7 @@ public final class Coordinator {
   }
 
   private int getShard(StepReader step) {
-    return step.getKey().getShard(context.map.getShardsCount());
+    return step.getKey().getShard(context.shardMap);
   }
 
   /**

@@ -126,7 +126,7 @@ public final class ParticipantResolver {
     return context.getDeadlineNanos(
         Math.max(
             MIN_POLL_INTERVAL_MILLIS,
-            POLL_INTERVAL_MILLIS_PER_SHARD * context.map.getShardsCount()));
+            POLL_INTERVAL_MILLIS_PER_SHARD * context.shardMap.getShardCount()));
   }
 
   public void tick() {

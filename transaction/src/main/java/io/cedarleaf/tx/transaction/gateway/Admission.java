@@ -58,7 +58,7 @@ final class Admission {
     this.context = context;
     this.router = router;
     this.starter = starter;
-    queues = new CreditQueue[2 * context.map.getShardsCount() + 1];
+    queues = new CreditQueue[2 * context.shardMap.getShardCount() + 1];
     periodEndNanos = context.getNowNanos();
     earliestDeadlineNanos = periodEndNanos;
   }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.gateway;
 
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.Limits;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.wire.KeyView;
@@ -84,7 +85,7 @@ final class ClientRequest {
           case READ -> EncodedRead.encodeRead(request.getRead());
           default -> request.decodeRequest();
         };
-    this.shards = findShards(request, context.map.getShardsCount());
+    this.shards = findShards(request, context.shardMap);
     this.sizeBytes = request.getBytes().getLength();
     boolean isPage = type == Request.BodyCase.SCAN || type == Request.BodyCase.MAINTENANCE;
     this.cost =
@@ -101,26 +102,26 @@ final class ClientRequest {
             - sink.getQueuedNanos();
   }
 
-  private static int[] findShards(RequestView request, int shardCount) {
+  private static int[] findShards(RequestView request, ShardMap shardMap) {
     if (request.getBodyCase() == Request.BodyCase.READ) {
       ViewList<KeyView> keys = request.getRead().getKeys();
       int[] shards = new int[keys.size()];
       for (int index = 0; index < shards.length; index++) {
-        shards[index] = keys.get(index).getShard(shardCount);
+        shards[index] = keys.get(index).getShard(shardMap);
       }
       return shards;
     }
     if (request.getBodyCase() != Request.BodyCase.COMMIT) {
-      return new int[] {request.getPreferredGroup(shardCount)};
+      return new int[] {request.getPreferredGroup(shardMap)};
     }
     ViewList<StepView> steps = request.getCommit().getSteps();
-    int homeShard = request.getPreferredGroup(shardCount);
+    int homeShard = request.getPreferredGroup(shardMap);
     int[] shards = new int[Math.max(1, steps.size())];
     int count = 0;
     shards[count++] = homeShard;
     for (int index = 0; index < steps.size(); index++) {
       KeyView key = steps.get(index).getKey();
-      int shard = key.isPresent() ? key.getShard(shardCount) : homeShard;
+      int shard = key.isPresent() ? key.getShard(shardMap) : homeShard;
       if (shard != homeShard) {
         shards = Ints.ensureCapacity(shards, count + 1, 0);
         shards[count++] = shard;

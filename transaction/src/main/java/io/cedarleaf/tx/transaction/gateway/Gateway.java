@@ -51,7 +51,7 @@ public final class Gateway {
         Limits.checkLimit(
             "shard",
             request.decodeRequest().getMaintenance().getShard(),
-            context.map.getShardsCount() - 1);
+            context.shardMap.getShardCount() - 1);
       }
     } catch (InvalidRequestException exception) {
       answerAtOnce(request, sink, Response.newBuilder().setRefusal(exception.toRefusal()));

@@ -93,7 +93,7 @@ final class ReadSender {
   int[] sendParts(DistributedRead owner, long snapshot) {
     int[] shards = owner.client.shards;
     int[] nextIndexes = new int[shards.length];
-    firstIndexByShard = Ints.ensureCapacity(firstIndexByShard, context.map.getShardsCount(), 0);
+    firstIndexByShard = Ints.ensureCapacity(firstIndexByShard, context.shardMap.getShardCount(), 0);
     for (int shard : shards) {
       firstIndexByShard[shard] = -1;
     }

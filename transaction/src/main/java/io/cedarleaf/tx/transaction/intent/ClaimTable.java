@@ -46,7 +46,7 @@ public final class ClaimTable {
   public ClaimTable(Leadership leadership, KeyCache keys) {
     this.leadership = leadership;
     this.keys = keys;
-    this.oldestIntents = new Intent[leadership.context.map.getShardsCount()];
+    this.oldestIntents = new Intent[leadership.context.shardMap.getShardCount()];
     this.newestIntents = new Intent[oldestIntents.length];
   }
 

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.rpc;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
@@ -36,10 +37,10 @@ public final class MessageStructure {
   private MessageStructure() {}
 
   /** Throws a RuntimeException unless buffer holds a whole message that its group can handle. */
-  public static void checkMessage(DirectBuffer buffer, int metadataGroup) {
+  public static void checkMessage(DirectBuffer buffer, ShardMap shardMap) {
     checkArgument(buffer.capacity() >= OFFSET, "the message has no header");
     TransactionMessage message = new TransactionMessage().wrap(buffer);
-    checkHeader(message, metadataGroup);
+    checkHeader(message, shardMap);
     int endOffset =
         switch (message.getType()) {
           case GET_TICK, RELAY_TICK -> OFFSET + TickCallDecoder.BLOCK_LENGTH;
@@ -80,9 +81,10 @@ public final class MessageStructure {
         endOffset);
   }
 
-  private static void checkHeader(TransactionMessage message, int metadataGroup) {
+  private static void checkHeader(TransactionMessage message, ShardMap shardMap) {
     int group = message.getGroup();
-    boolean isShard = group >= 0 && group < metadataGroup;
+    int metadataGroup = shardMap.getMetadataGroup();
+    boolean isShard = shardMap.isShard(group);
     boolean isCall = message.getCallerLoopIndex() >= 0;
     boolean isValid =
         switch (message.getType()) {

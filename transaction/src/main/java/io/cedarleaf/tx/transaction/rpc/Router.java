@@ -92,7 +92,7 @@ public final class Router {
     this.messenger = messenger;
     this.probeCallId = context.allocateCallId();
     long replyNanos = context.getNowNanos() - PROBE_INTERVAL_NANOS;
-    for (int shard = 0; shard < context.map.getShardsCount(); shard++) {
+    for (int shard = 0; shard < context.shardMap.getShardCount(); shard++) {
       int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
       routes.add(new Route(shard, preferredLeaderId, messenger, replyNanos));
     }

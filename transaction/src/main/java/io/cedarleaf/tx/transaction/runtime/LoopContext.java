@@ -3,7 +3,7 @@ package io.cedarleaf.tx.transaction.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.ArrayDeque;
@@ -27,6 +27,8 @@ final class LoopContext {
   /** May be stale, which delays calls but never changes a result. The shard count is fixed. */
   public ClusterMap map;
 
+  public final ShardMap shardMap;
+
   /** The estimated memory of the head loads that the leaders of this loop wait for. */
   public long pendingHeadLoadBytes;
 
@@ -38,6 +40,7 @@ final class LoopContext {
   public LoopContext(Environment environment, ClusterMap map, TransactionOptions options) {
     this.environment = environment;
     this.map = map;
+    this.shardMap = ShardMap.of(map);
     this.options = options;
     this.congestion = new CongestionDetector(environment.getNowNanos());
     this.resultPacer = new ResultPacer(environment);
@@ -76,15 +79,15 @@ final class LoopContext {
   }
 
   public int getShard(String partition) {
-    return Sharding.getShard(partition, map.getShardsCount());
+    return shardMap.getShard(partition);
   }
 
   public int getHomeShard(long idHigh, long idLow) {
-    return Sharding.getHomeShard(idHigh, idLow, map.getShardsCount());
+    return shardMap.getHomeShard(idHigh, idLow);
   }
 
   public int getHomeShard(TransactionId id) {
-    return Sharding.getHomeShard(id, map.getShardsCount());
+    return shardMap.getHomeShard(id);
   }
 
   public long allocateCallId() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.math.IntMath;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
@@ -41,7 +42,7 @@ record TickRoute(
 
   /** Returns the route of that loop, which asks for the whole node. */
   static TickRoute createNodeRoute(ClusterMap map, int nodeId, int maxDirectNodeCount) {
-    List<Integer> oracleIds = Sharding.getReplicaNodes(map, Sharding.getMetadataGroup(map));
+    List<Integer> oracleIds = Sharding.getReplicaNodes(map, ShardMap.of(map).getMetadataGroup());
     List<NodeDescriptor> nodes =
         map.getNodesList().stream()
             .filter(node -> node.getState() != MemberState.DECOMMISSIONED)

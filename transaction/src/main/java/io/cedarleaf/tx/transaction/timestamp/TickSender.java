@@ -37,7 +37,7 @@ final class TickSender {
   TickSender(LoopContext context, Messenger messenger) {
     this.context = context;
     this.messenger = messenger;
-    this.group = Sharding.getMetadataGroup(context.map);
+    this.group = context.shardMap.getMetadataGroup();
     this.route = createRoute();
     selectAllReplicas();
     this.nextProbeNanos = context.getNowNanos();

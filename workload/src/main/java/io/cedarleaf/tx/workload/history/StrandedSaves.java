@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Key;
@@ -48,10 +48,10 @@ public final class StrandedSaves {
   private final List<String> participantPartitions = new ArrayList<>();
 
   /** isHome selects the shards that the coordinator leads. At least two others must exist. */
-  public StrandedSaves(int shardCount, IntPredicate isHome) {
-    for (int shard = 0; shard < shardCount; shard++) {
+  public StrandedSaves(ShardMap shardMap, IntPredicate isHome) {
+    for (int shard = 0; shard < shardMap.getShardCount(); shard++) {
       (isHome.test(shard) ? homePartitions : participantPartitions)
-          .add(Sharding.findPartition("stranded/", shard, shardCount));
+          .add(shardMap.findPartition("stranded/", shard));
     }
   }
 

@@ -1,6 +1,6 @@
 package io.cedarleaf.tx.workload.history.random;
 
-import io.cedarleaf.tx.api.Sharding;
+import io.cedarleaf.tx.api.ShardMap;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.Scheduler;
 import io.cedarleaf.tx.workload.Workload;
@@ -50,10 +50,8 @@ public final class RandomRun {
     History history = History.ofFile(historyFile);
     try (var clients = new RecordedClients(clientOptions, CLIENT_COUNT, historyFile)) {
       // The workload tolerates an unreachable cluster, so a wrong address has to fail here.
-      int shardCount =
-          clients.getClients().getFirst().asBlocking().getClusterMap().getShardsCount();
-      List<String> partitions =
-          onAllShards ? findPartitions(options.runId(), shardCount) : List.of();
+      ShardMap shardMap = ShardMap.of(clients.getClients().getFirst().asBlocking().getClusterMap());
+      List<String> partitions = onAllShards ? findPartitions(options.runId(), shardMap) : List.of();
       var workload = new RandomWorkload(clients.getClients(), clients, options, partitions);
       pollForStop(clients, isStopped, workload);
       clients.schedule(duration.toNanos(), workload::stop);
@@ -67,13 +65,13 @@ public final class RandomRun {
   }
 
   /** Returns one partition for each shard. That of the hot counter is a fifth of the list. */
-  static List<String> findPartitions(String runId, int shardCount) {
+  static List<String> findPartitions(String runId, ShardMap shardMap) {
     List<String> partitions = new ArrayList<>();
-    for (int shard = 0; shard < shardCount; shard++) {
-      partitions.add(Sharding.findPartition(runId + "/s", shard, shardCount));
+    for (int shard = 0; shard < shardMap.getShardCount(); shard++) {
+      partitions.add(shardMap.findPartition(runId + "/s", shard));
     }
-    String viralPartition = partitions.get(Workload.getViralShard(shardCount));
-    partitions.addAll(Collections.nCopies(shardCount / 4, viralPartition));
+    String viralPartition = partitions.get(Workload.getViralShard(shardMap));
+    partitions.addAll(Collections.nCopies(shardMap.getShardCount() / 4, viralPartition));
     return partitions;
   }
 

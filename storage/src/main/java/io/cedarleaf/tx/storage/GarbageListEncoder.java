@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.raft.memory.Varints;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.GarbageList;
@@ -63,10 +64,6 @@ final class GarbageListEncoder {
   }
 
   private void addVarint(int value) {
-    int bits = value;
-    for (; bits >= 0x80; bits >>>= 7) {
-      buffer.putByte(sizeBytes++, (byte) (bits | 0x80));
-    }
-    buffer.putByte(sizeBytes++, (byte) bits);
+    sizeBytes = Varints.writeVarint(buffer, sizeBytes, value);
   }
 }

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.kv;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.cedarleaf.tx.raft.memory.Varints;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -25,12 +26,14 @@ final class RocksBatchEncoder {
   private static final int PADDING_HEADER_BYTES = 4;
 
   private final byte[] bytes;
+  private final UnsafeBuffer buffer;
   private int length = HEADER_BYTES;
   private int rowCount;
 
   /** capacityBytes must be below 2 MiB. */
   RocksBatchEncoder(int capacityBytes) {
     bytes = new byte[capacityBytes];
+    buffer = new UnsafeBuffer(bytes);
   }
 
   /** Adds the put or delete at position, or returns false if it does not fit. */
@@ -58,7 +61,7 @@ final class RocksBatchEncoder {
     bytes[length++] = (byte) (paddingBytes | 0x80);
     bytes[length++] = (byte) ((paddingBytes >>> 7) | 0x80);
     bytes[length++] = (byte) (paddingBytes >>> 14);
-    new UnsafeBuffer(bytes).putInt(COUNT_OFFSET, rowCount, LITTLE_ENDIAN);
+    buffer.putInt(COUNT_OFFSET, rowCount, LITTLE_ENDIAN);
     length = HEADER_BYTES;
     rowCount = 0;
     return new org.rocksdb.WriteBatch(bytes);
@@ -71,10 +74,6 @@ final class RocksBatchEncoder {
   }
 
   private void addVarint(int value) {
-    int bits = value;
-    for (; bits >= 0x80; bits >>>= 7) {
-      bytes[length++] = (byte) (bits | 0x80);
-    }
-    bytes[length++] = (byte) bits;
+    length = Varints.writeVarint(buffer, length, value);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.cedarleaf.tx.raft.memory.BufferViews;
+import io.cedarleaf.tx.raft.memory.Varints;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -67,10 +68,6 @@ public final class WireWriter {
   }
 
   private void writeRawVarint(long value) {
-    long remainder = value;
-    for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {
-      buffer.putByte(offset++, (byte) (remainder | 0x80));
-    }
-    buffer.putByte(offset++, (byte) remainder);
+    offset = Varints.writeVarint(buffer, offset, value);
   }
 }

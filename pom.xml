@@ -46,6 +46,7 @@
     <dependency><groupId>org.jspecify</groupId><artifactId>jspecify</artifactId><version>1.0.1</version></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.junit.platform</groupId><artifactId>junit-platform-launcher</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>org.junit.platform</groupId><artifactId>junit-platform-console</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.assertj</groupId><artifactId>assertj-core</artifactId><version>3.27.7</version><scope>test</scope></dependency>
   </dependencies>
 
@@ -139,12 +140,15 @@
         </plugins>
       </build>
     </profile>
-    <!-- The formatter check and Error Prone on all code, and NullAway on the main sources. -->
     <profile>
-      <id>lint</id>
+      <id>model</id>
       <modules>
         <module>tools/model</module>
       </modules>
+    </profile>
+    <!-- The formatter check and Error Prone on all code, and NullAway on the main sources. -->
+    <profile>
+      <id>lint</id>
       <build>
         <plugins>
           <plugin>

@@ -29,6 +29,7 @@ install_conda_packages() {
 missing_packages=()
 command -v mvn >/dev/null || missing_packages+=(maven)
 command -v "${CHROMIUM:-chromium}" >/dev/null || missing_packages+=(chromium)
+command -v python3 >/dev/null || missing_packages+=(python3)
 command -v cc >/dev/null || missing_packages+=(gcc libc6-dev)
 command -v promtool >/dev/null || missing_packages+=(prometheus)
 [ "${#missing_packages[@]}" = 0 ] || install_system_packages "${missing_packages[@]}"

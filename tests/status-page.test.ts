@@ -168,7 +168,8 @@ test("the status page is green only while the cluster serves", async (context) =
   await waitForText(page, "#health.healthy", "All nodes are up.");
 
   let failureCount = 0;
-  editReport = (node) => (node.responseCount = node.failedResponseCount = failureCount += 1_000_000);
+  editReport = (node) =>
+    (node.responseCount = node.failedResponseCount = failureCount += 1_000_000);
   await waitForText(page, "#health.failed", "100% of the requests fail.");
   editReport = (node) => (node.status.diskSpace = "DISK_SPACE_LOW");
   await waitForText(page, "#health.degraded", "Node 0 is nearly full.");

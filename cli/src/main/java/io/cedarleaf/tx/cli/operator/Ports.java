@@ -6,6 +6,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Finds and checks TCP ports on loopback. */
@@ -13,16 +15,28 @@ public final class Ports {
   static final String HOST = "127.0.0.1";
 
   // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-  private static final int MIN_PORT = 20_000;
-  private static final int MAX_PORT = 32_000;
+  private static final String DEFAULT_RANGE = "20000-31999";
+  private static final String RANGE_VARIABLE = "CEDARTX_PORT_RANGE";
+  private static final Pattern RANGE_PATTERN = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   private Ports() {}
 
-  /** Returns the first of portCount consecutive ports that are free now. */
+  /**
+   * Returns the first of portCount consecutive ports that are free now. The caller binds them
+   * later, so concurrent processes need disjoint values of CEDARTX_PORT_RANGE.
+   */
   public static int findFreeRange(int portCount) {
+    String range = System.getenv().getOrDefault(RANGE_VARIABLE, DEFAULT_RANGE);
+    Matcher bounds = RANGE_PATTERN.matcher(range);
+    if (!bounds.matches()) {
+      throw new CommandException(
+          "%s is \"%s\"; expected FIRST-LAST".formatted(RANGE_VARIABLE, range));
+    }
+    int minPort = Integer.parseInt(bounds.group(1));
+    int maxPort = Integer.parseInt(bounds.group(2));
     return ThreadLocalRandom.current()
-        .ints(MAX_ATTEMPT_COUNT, MIN_PORT, MAX_PORT - portCount)
+        .ints(MAX_ATTEMPT_COUNT, minPort, maxPort + 2 - portCount)
         .filter(first -> IntStream.range(first, first + portCount).allMatch(Ports::isFree))
         .findFirst()
         .orElseThrow(() -> new CommandException("found no " + portCount + " free ports in a row"));

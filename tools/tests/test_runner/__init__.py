@@ -1,0 +1,1 @@
+"""Runs the linters and all tests concurrently. See docs/testing.md."""

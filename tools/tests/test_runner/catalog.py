@@ -1,0 +1,86 @@
+"""Lists the jobs of a built checkout."""
+
+import os
+import re
+import shutil
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+from xml.etree import ElementTree
+
+from .job import Job
+
+ROOT = Path(__file__).resolve().parents[3]
+# The tests of these modules use no real clock and no fixed port, so they can share cores.
+DETERMINISTIC_MODULES = {"api", "model", "raft", "simulation", "test-support", "transaction"}
+# These start first, so that no worker ends long after the others.
+SLOW_JOB_PATTERN = re.compile(r"^lint|ByteFlip|ModelCheck|ErasureTest|FaultsCommand|^typescript")
+JAVA_OPTIONS = [
+    "-ea",
+    "--enable-native-access=ALL-UNNAMED",
+    "--sun-misc-unsafe-memory-access=allow",
+    "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+]
+JUNIT_ARGUMENTS = [
+    "org.junit.platform.console.ConsoleLauncher",
+    "execute",
+    "--details=summary",
+    "--disable-banner",
+    "--disable-ansi-colors",
+    "--fail-if-no-tests",
+]
+BUILD_OUTPUT_NAMES = ("target", "node_modules", ".build", ".git")
+
+
+@dataclass
+class Catalog:
+    real_time: list[Job] = field(default_factory=list)
+    deterministic: list[Job] = field(default_factory=list)
+
+
+def list_java_jobs(module: Path) -> list[Job]:
+    """Returns one job for each test class, so that each has its own JVM."""
+    java = str(Path(os.environ["JAVA_HOME"], "bin", "java"))
+    libraries = (module / "target/test-classpath").read_text()
+    class_path = f"{module}/target/test-classes:{module}/target/classes:{libraries}"
+    source_root = module / "src/test/java"
+    jobs = []
+    for file in sorted(source_root.rglob("*Test.java")):
+        if re.search(rf"\babstract class {file.stem}\b", file.read_text()):
+            continue
+        name = ".".join(file.relative_to(source_root).with_suffix("").parts)
+        command = [java, *JAVA_OPTIONS, "-cp", class_path, *JUNIT_ARGUMENTS, "--select-class", name]
+        jobs.append(Job(name.removeprefix("io.cedarleaf.tx."), command, module))
+    return jobs
+
+
+def copy_checkout(destination: Path) -> Path:
+    """A job that runs Maven needs a copy, because the other jobs load classes from target/."""
+    shutil.copytree(ROOT, destination, ignore=shutil.ignore_patterns(*BUILD_OUTPUT_NAMES))
+    return destination
+
+
+def list_jobs(name_pattern: str, temporary_directory: Path) -> Catalog:
+    catalog = Catalog()
+    catalog.deterministic.append(
+        Job("lint", ["tools/tests/lint"], copy_checkout(temporary_directory / "lint"))
+    )
+    for element in reversed(ElementTree.parse(ROOT / "pom.xml").findall(".//{*}module")):
+        module = ROOT / str(element.text)
+        is_deterministic = module.name in DETERMINISTIC_MODULES
+        queue = catalog.deterministic if is_deterministic else catalog.real_time
+        queue.extend(list_java_jobs(module))
+    for file in sorted((ROOT / "tests").glob("*.test.ts")):
+        name = file.name.removesuffix(".test.ts")
+        command = ["node", "target/typescript/tests/run.js", name]
+        catalog.real_time.append(Job(f"typescript.{name}", command, ROOT))
+    for directory in sorted({file.parent for file in ROOT.glob("tools/*/test_*.py")}):
+        command = [sys.executable, "-B", "-m", "unittest"]
+        catalog.deterministic.append(Job(f"python.{directory.name}", command, directory))
+    catalog.deterministic.append(Job("lint.typescript", ["npm", "run", "lint"], ROOT))
+    for queue in catalog.real_time, catalog.deterministic:
+        queue[:] = sorted(
+            (job for job in queue if re.search(name_pattern, job.name)),
+            key=lambda job: not SLOW_JOB_PATTERN.search(job.name),
+        )
+    return catalog

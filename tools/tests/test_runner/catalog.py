@@ -1,5 +1,6 @@
 """Lists the jobs of a built checkout."""
 
+import math
 import os
 import re
 import shutil
@@ -13,8 +14,14 @@ from .job import Job
 ROOT = Path(__file__).resolve().parents[3]
 # The tests of these modules use no real clock and no fixed port, so they can share cores.
 DETERMINISTIC_MODULES = {"api", "model", "raft", "simulation", "test-support", "transaction"}
+# A test class of these modules starts clusters, and takes long enough for a JVM of its own.
+CLUSTER_MODULES = {"cli", "harness"}
+# Other classes share a JVM, because its just-in-time compilation costs more than most of them.
+MAX_CLASSES_PER_JVM = 16
 # These start first, so that no worker ends long after the others.
-SLOW_JOB_PATTERN = re.compile(r"^lint|ByteFlip|ModelCheck|ErasureTest|FaultsCommand|^typescript")
+SLOW_JOB_PATTERN = re.compile(
+    r"^lint|^simulation|ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RequestLimits|status-page"
+)
 JAVA_OPTIONS = [
     "-ea",
     "--enable-native-access=ALL-UNNAMED",
@@ -38,20 +45,33 @@ class Catalog:
     deterministic: list[Job] = field(default_factory=list)
 
 
+def list_test_classes(module: Path) -> list[str]:
+    source_root = module / "src/test/java"
+    return [
+        ".".join(file.relative_to(source_root).with_suffix("").parts)
+        for file in sorted(source_root.rglob("*Test.java"))
+        if not re.search(rf"\babstract class {file.stem}\b", file.read_text())
+    ]
+
+
 def list_java_jobs(module: Path) -> list[Job]:
-    """Returns one job for each test class, so that each has its own JVM."""
+    """Divides the test classes of module among JVMs."""
     java = str(Path(os.environ["JAVA_HOME"], "bin", "java"))
     libraries = (module / "target/test-classpath").read_text()
     class_path = f"{module}/target/test-classes:{module}/target/classes:{libraries}"
-    source_root = module / "src/test/java"
-    jobs = []
-    for file in sorted(source_root.rglob("*Test.java")):
-        if re.search(rf"\babstract class {file.stem}\b", file.read_text()):
-            continue
-        name = ".".join(file.relative_to(source_root).with_suffix("").parts)
-        command = [java, *JAVA_OPTIONS, "-cp", class_path, *JUNIT_ARGUMENTS, "--select-class", name]
-        jobs.append(Job(name.removeprefix("io.cedarleaf.tx."), command, module))
-    return jobs
+    command = [java, *JAVA_OPTIONS, "-cp", class_path, *JUNIT_ARGUMENTS]
+    class_names = list_test_classes(module)
+    if module.name in CLUSTER_MODULES:
+        batches = {name.rpartition(".")[2]: [name] for name in class_names}
+    else:
+        count = math.ceil(len(class_names) / MAX_CLASSES_PER_JVM)
+        batches = {f"batch-{index}": class_names[index::count] for index in range(count)}
+    if sum(map(len, batches.values())) != len(class_names):
+        raise ValueError(f"two test classes of module {module.name} have the same simple name")
+    return [
+        Job(f"{module.name}.{name}", command + [f"--select-class={item}" for item in batch], module)
+        for name, batch in batches.items()
+    ]
 
 
 def copy_checkout(destination: Path) -> Path:

@@ -18,21 +18,20 @@ paths:
         '409': {$ref: '#/components/responses/Outcome'}
         '503': {$ref: '#/components/responses/Unknown'}
         default: {$ref: '#/components/responses/Error'}
-  /v1/transactions/{id}/steps/{index}:
+  /v1/transactions/{id}/steps/0:
     parameters:
       - $ref: '#/components/parameters/id'
       - $ref: '#/components/parameters/timeout'
       - $ref: '#/components/parameters/clusterId'
-      - {name: index, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 9999}}
       - {name: lifetime_seconds, in: query, schema: {type: integer, minimum: 0, maximum: 86400, default: 600}}
       - {name: index_inferred, in: query, description: The client chose the index by counting the staged steps. Stored with the step., schema: {type: boolean, default: false}}
     put:
       operationId: stageStep
-      summary: Stages one step durably. 409 means that the transaction is already final.
+      summary: Stages the first step durably. Later steps need stageSteps. 409 means that the transaction is already final.
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Step'}}}}
       responses:
         '200':
-          description: The digest that the commit lists at this index.
+          description: The digest that the commit lists at index 0.
           content: {application/json: {schema: {type: object, required: [digest], properties: {digest: {type: string}}}}}
         '409': {$ref: '#/components/responses/Outcome'}
         '503': {$ref: '#/components/responses/Unknown'}
@@ -181,10 +180,10 @@ components:
         value_base64: {type: string, contentEncoding: base64}
         expected_version:
           type: [string, integer]
-          description: Required for put, delete and check. A version that a read returned, "absent" or "any".
+          description: Required for put, delete and check. A version that a read returned, "absent" or "any". A token absent@SNAPSHOT without its cluster ID needs the header cedartx-cluster-id.
         delta: {$ref: '#/components/schemas/Int64', description: Required for add.}
         prefix: {type: string, description: For check_range. Empty if omitted.}
-        snapshot: {$ref: '#/components/schemas/Int64', description: Required for check_range.}
+        snapshot: {$ref: '#/components/schemas/Int64', description: 'Required for check_range, which also needs the header cedartx-cluster-id.'}
     Commit:
       type: object
       additionalProperties: false
@@ -265,7 +264,7 @@ components:
         partition: {type: string}
         item: {type: string}
         kind: {enum: [value, counter, log, absent]}
-        version: {type: string}
+        version: {type: string, description: 'A commit timestamp, or absent@SNAPSHOT:CLUSTER_ID for an absent key.'}
         value: {type: string, description: 'Text, or the decimal value of a counter.'}
         value_base64: {type: string, contentEncoding: base64}
         entries:

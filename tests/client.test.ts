@@ -422,16 +422,11 @@ test("of concurrent handlers with different steps, one stages all and the others
   assert.deepEqual([await readValue(counter)], sums.map(String));
 });
 
-test("a retry completes an interrupted staging, unless it has fewer steps", async () => {
-  const [[id, stepCount], counter] = [await stageNote(), createKey()];
-  await client.stage(id, 2, { op: "add", ...counter, delta: 10 });
-  const retry = await client.resume(id, stepCount);
-  retry.add(counter, 1);
-  await assert.rejects(retry.stage(), { code: "ID_REUSED" });
-  retry.add(counter, 10);
-  await retry.stage();
-  await retry.commit();
-  assert.equal(await readValue(counter), "11");
+test("staged steps with a gap are not resumed", async () => {
+  const [id, stepCount] = await stageNote();
+  await client.stage(id, 2, { op: "add", ...createKey(), delta: 10 });
+  await assert.rejects(client.resume(id, stepCount), { code: "STEP_MISSING", message: /index 1/ });
+  await client.abort(id);
 });
 
 test("a transaction reads and scans a whole log, unless it passes entryLimit", async () => {

@@ -142,7 +142,7 @@ class Checker:
             return state.timestamp <= int(step["snapshot"])
         expected = step["expected_version"]
         if expected.startswith("absent"):
-            since = expected.partition("@")[2]
+            since = expected.partition("@")[2].partition(":")[0]
             return state.kind == "absent" and (not since or state.timestamp <= int(since))
         return state.kind != "absent" and state.timestamp == int(expected)
 
@@ -169,7 +169,7 @@ class Checker:
             for step in request.get("steps", []):
                 for key in self.get_guarded_keys(step):
                     # The state before a read's version cannot justify a conflict.
-                    version = step.get("snapshot") or step["expected_version"]
+                    version = step.get("snapshot") or step["expected_version"].partition(":")[0]
                     since = int(version.removeprefix("absent").removeprefix("@") or 0)
                     if key[0] in listed_partitions and any(
                         since < state.timestamp

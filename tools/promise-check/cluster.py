@@ -21,11 +21,12 @@ SUPERSEDED_EXIT_CODE = 80
 EVENT_PATTERN = re.compile(r'^cedartx_events_total{event="(\w+)"} (\S+)', re.MULTILINE)
 
 
-def send_request(port, method, path, body=None, timeout_seconds=3.0, host=HOST):
+def send_request(port, method, path, body=None, timeout_seconds=3.0, host=HOST, headers=None):
     """Returns the HTTP code and the reply as a dict. Code 0 means that no reply arrived."""
     connection = http.client.HTTPConnection(host, port, timeout=timeout_seconds)
     try:
-        connection.request(method, path, None if body is None else json.dumps(body).encode())
+        request_body = None if body is None else json.dumps(body).encode()
+        connection.request(method, path, request_body, headers or {})
         response = connection.getresponse()
         content = response.read()
         return response.status, json.loads(content) if content.startswith(b"{") else {
@@ -86,6 +87,12 @@ class Cluster:
 
     def get_data_directory(self, node):
         return self.directory / f"node-{node}"
+
+    def fetch_cluster_id(self):
+        port = self.base_port + self.members[0]
+        return wait_until(
+            lambda: send_request(port, "GET", "/v1/cluster")[1].get("cluster_id"), "a cluster ID"
+        )
 
     def get_oracle_nodes(self):
         _, cluster_map = send_request(self.base_port + self.members[0], "GET", "/v1/cluster")

@@ -97,6 +97,7 @@ def retry_request(request, expected_codes=(200,), timeout_seconds=60):
 class Workload:
     def __init__(self, cluster, history):
         self.cluster = cluster
+        self.cluster_id = cluster.fetch_cluster_id()
         self.history = history
         self.stopped = FORK.Event()
         self.snapshots = []
@@ -116,7 +117,8 @@ class Workload:
         event = {"kind": kind, "node": node, "body": body, "start": time.monotonic(), **fields}
         port = self.cluster.base_port + node
         wire_body = map_values(body, expand_value)
-        code, reply = send_request(port, method, path, wire_body, timeout_seconds, host)
+        headers = {"cedartx-cluster-id": self.cluster_id}
+        code, reply = send_request(port, method, path, wire_body, timeout_seconds, host, headers)
         event |= {"end": time.monotonic(), "code": code, "host": host}
         self.history.append(event | {"reply": map_values(reply, abbreviate_value)})
         if code in (0, 429, 503):
@@ -206,12 +208,13 @@ class Workload:
         wire_steps = list(steps)
         lifetime_seconds = random.choice([1, 600, 600])
         for index in range(random.randint(1, 3)):
-            path = f"/v1/transactions/{transaction_id}/steps/{index}"
+            path = f"/v1/transactions/{transaction_id}/stage"
             path += f"?lifetime_seconds={lifetime_seconds}"
             fields = {"id": transaction_id, "lifetime_seconds": lifetime_seconds}
-            code, reply = self.record_request("stage", "PUT", path, steps[index], **fields)
+            body = {"first_index": index, "steps": [steps[index]]}
+            code, reply = self.record_request("stage", "POST", path, body, **fields)
             if code == 200:
-                wire_steps[index] = {"staged": reply["digest"]}
+                wire_steps[index] = {"staged": reply["digests"][0]}
         self.stopped.wait(random.choice([0, 0, 0.1, 1, 3]))
         if random.random() < 0.9:
             self.commit_with_retry(steps, transaction_id, wire_steps)
@@ -321,7 +324,7 @@ class Workload:
             if not (versions := self.read_keys([key])):
                 continue
             range_check = {"op": "check_range", "partition": key["partition"], "prefix": ""}
-            range_check["snapshot"] = versions[0].removeprefix("absent@")
+            range_check["snapshot"] = versions[0].removeprefix("absent@").partition(":")[0]
             step = random.choice([create_put(key, versions[0]), range_check])
             path = f"/v1/transactions/{transaction_id}/steps/0"
             fields = {"id": transaction_id, "lifetime_seconds": 600}  # The default.

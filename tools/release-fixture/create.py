@@ -34,11 +34,11 @@ TIMEOUT_SECONDS = 120
 ADDRESS_PREFIX = f"127.{random.randrange(1, 255)}.{random.randrange(256)}."
 
 
-def send_request(method, path, body=None):
+def send_request(method, path, body=None, headers=None):
     """Returns the request and its reply as one exchange."""
     text = "" if body is None else json.dumps(body)
     url = f"http://{ADDRESS_PREFIX}1:{CLIENT_PORT}{path}"
-    request = urllib.request.Request(url, text.encode() or None, method=method)
+    request = urllib.request.Request(url, text.encode() or None, headers or {}, method=method)
     try:
         response = urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
     except urllib.error.HTTPError as error:
@@ -55,7 +55,11 @@ def create_step(operation, partition, item="", **fields):
 
 
 def commit_steps(transaction_id, *steps, expected="COMMITTED"):
-    exchange = send_request("POST", f"/v1/transactions/{transaction_id}/commit", {"steps": steps})
+    path = f"/v1/transactions/{transaction_id}/commit"
+    headers = {}
+    if any("snapshot" in step for step in steps):
+        headers["cedartx-cluster-id"] = send_request("GET", "/v1/cluster")["reply"]["cluster_id"]
+    exchange = send_request("POST", path, {"steps": steps}, headers)
     reply = exchange["reply"]
     assert expected in (reply.get("status"), reply.get("reason"), reply.get("error")), exchange
     return exchange
@@ -137,9 +141,9 @@ def stage_steps(phase):
         create_step("put", f"staged/{phase}/{size}", value="s" * size, expected_version="absent")
         for size in (1, 100, 5_000, 100_000)
     ]
-    path = f"/v1/transactions/{transaction_id}/steps/%d?lifetime_seconds=86400"
+    path = f"/v1/transactions/{transaction_id}/stage?lifetime_seconds=86400"
     digests = [
-        send_request("PUT", path % index, step)["reply"]["digest"]
+        send_request("POST", path, {"first_index": index, "steps": [step]})["reply"]["digests"][0]
         for index, step in enumerate(steps)
     ]
     commit = {"steps": [{"staged": digest} for digest in digests]}

@@ -11,9 +11,7 @@ export class ResumePoint {
   readonly inferred: boolean;
   readonly restoredSteps: CompleteStep[];
   readonly #id: string;
-  /** The count of staged steps before the first missing one. */
-  readonly #contiguousCount: number;
-  readonly #lastIndex: number;
+  readonly #stagedCount: number;
   /** The staged writes that new writes could repeat. */
   readonly #repeatableWrites: CompleteStep[];
   /** The count of steps that the transaction has restored or has sent to be staged. */
@@ -21,14 +19,14 @@ export class ResumePoint {
   /** Every value that submittedCount has had. */
   readonly #submittedCounts = new Set<number>();
 
-  /** Throws STEP_MISSING unless the first stepCount steps, by default all, are staged. */
+  /** Throws STEP_MISSING if the staged steps have a gap, or are fewer than stepCount. */
   constructor(id: string, stagedSteps: StagedStep[], stepCount: number | undefined) {
     const contiguousSteps: CompleteStep[] = [];
     for (const staged of stagedSteps) {
       if (staged.step_index !== contiguousSteps.length || !staged.step) break;
       contiguousSteps.push({ ...staged, step: staged.step });
     }
-    if (contiguousSteps.length < (stepCount ?? Math.max(1, stagedSteps.length))) {
+    if (contiguousSteps.length < Math.max(stepCount ?? 1, stagedSteps.length)) {
       throw new RefusalError(
         "STEP_MISSING",
         `transaction ${id} has no staged step at index ${contiguousSteps.length}`,
@@ -39,8 +37,7 @@ export class ResumePoint {
     this.#submittedCount = this.restoredSteps.length;
     this.#submittedCounts.add(this.#submittedCount);
     this.#id = id;
-    this.#contiguousCount = contiguousSteps.length;
-    this.#lastIndex = stagedSteps.at(-1)?.step_index ?? 0;
+    this.#stagedCount = stagedSteps.length;
     this.#repeatableWrites = this.restoredSteps.filter(
       (staged) => this.inferred && staged.index_inferred && isWrite(staged.step),
     );
@@ -49,13 +46,6 @@ export class ResumePoint {
   /** Throws unless steps, which begin with the restored ones, are safe to stage. */
   checkStage(steps: Step[]): void {
     this.#checkRepeat(steps, "ID_REUSED");
-    // Filling the gap of a longer, interrupted attempt would make a mix of both look complete.
-    if (steps.length > this.#contiguousCount && steps.length <= this.#lastIndex) {
-      throw new RefusalError(
-        "ID_REUSED",
-        `an interrupted attempt of transaction ${this.#id} staged a step at index ${this.#lastIndex}, but this one has only ${steps.length} steps`,
-      );
-    }
     this.#submittedCount = steps.length;
     this.#submittedCounts.add(this.#submittedCount);
   }
@@ -78,9 +68,8 @@ export class ResumePoint {
     if (this.#repeatableWrites.length > 0 && this.#getNewWrites(steps).length > 0)
       throw this.#createAmbiguityError();
     // A repeat of the handler that staged these steps would have staged after the last of them too.
-    const stagedCount = this.#contiguousCount;
+    const stagedCount = this.#stagedCount;
     if (
-      stagedCount > this.#lastIndex &&
       this.#submittedCount < stagedCount &&
       steps.length > stagedCount
     ) {

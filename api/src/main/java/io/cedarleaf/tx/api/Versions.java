@@ -2,6 +2,7 @@ package io.cedarleaf.tx.api;
 
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.api.proto.Version;
+import org.jspecify.annotations.Nullable;
 
 /** Creates versions and converts them to and from text. */
 public final class Versions {
@@ -9,6 +10,7 @@ public final class Versions {
   public static final Version ANY = Version.newBuilder().setAny(true).build();
 
   private static final String ABSENT_SINCE_PREFIX = "absent@";
+  private static final char CLUSTER_ID_SEPARATOR = ':';
 
   private Versions() {}
 
@@ -30,7 +32,22 @@ public final class Versions {
     };
   }
 
-  /** Parses the result of formatVersion. An error message refers to text as fieldName. */
+  /** Formats version for a reply of the cluster clusterId, which a snapshot must name. */
+  public static String formatVersion(Version version, String clusterId) {
+    String text = formatVersion(version);
+    return version.hasAbsentSince() ? text + CLUSTER_ID_SEPARATOR + clusterId : text;
+  }
+
+  /** Returns the cluster that text, a valid version, names, or null if it names none. */
+  public static @Nullable String findClusterId(String text) {
+    int separatorIndex = text.indexOf(CLUSTER_ID_SEPARATOR);
+    return separatorIndex < 0 ? null : text.substring(separatorIndex + 1);
+  }
+
+  /**
+   * Parses the result of formatVersion, except for {@link #findClusterId}. An error message refers
+   * to text as fieldName.
+   */
   public static Version parseVersion(String fieldName, String text) {
     if (text.equals("absent")) {
       return ABSENT;
@@ -39,8 +56,11 @@ public final class Versions {
       return ANY;
     }
     boolean absent = text.startsWith(ABSENT_SINCE_PREFIX);
-    Long timestamp = Longs.tryParse(absent ? text.substring(ABSENT_SINCE_PREFIX.length()) : text);
-    if (timestamp == null || timestamp <= 0) {
+    int separatorIndex = text.indexOf(CLUSTER_ID_SEPARATOR);
+    int endIndex = separatorIndex < 0 ? text.length() : separatorIndex;
+    Long timestamp =
+        Longs.tryParse(absent ? text.substring(ABSENT_SINCE_PREFIX.length(), endIndex) : text);
+    if (timestamp == null || timestamp <= 0 || separatorIndex == text.length() - 1) {
       throw InvalidRequestException.createInvalid(
           "%s is \"%.64s\"; expected a version returned by a read, \"absent\" or \"any\""
               .formatted(fieldName, text));

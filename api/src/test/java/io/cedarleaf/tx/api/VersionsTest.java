@@ -14,7 +14,20 @@ class VersionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "0", "-1", "1.5", " 1", "ANY", "absent@", "9223372036854775808"})
+  @ValueSource(
+      strings = {
+        "",
+        "0",
+        "-1",
+        "1.5",
+        " 1",
+        "ANY",
+        "absent@",
+        "absent@1:",
+        "absent@:a",
+        "1:a",
+        "9223372036854775808"
+      })
   void refusesOtherText(String text) {
     assertThatThrownBy(() -> Versions.parseVersion("version", text))
         .isInstanceOf(InvalidRequestException.class)

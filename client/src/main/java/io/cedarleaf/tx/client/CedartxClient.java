@@ -31,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous client. It is thread-safe; use one per process.
@@ -308,6 +309,11 @@ public final class CedartxClient implements AutoCloseable {
                     .setPriority(priority)
                     .addAllBoundaryIndexes(boundaryIndexes))
             .build());
+  }
+
+  /** Returns the ID of the client's cluster, or null until the client has chosen one. */
+  public @Nullable String getClusterId() {
+    return dispatcher.getClusterId();
   }
 
   private ClientOptions getBoundOptions() {

@@ -18,17 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class ResumePoint {
   private final String id;
   private final List<StagedStep> stagedSteps;
-
-  /** The count of staged steps before the first missing one. */
-  private final int contiguousCount;
-
   private final int stepCount;
   private final boolean inferred;
 
   /** The count of restored steps, and the step count at each call of stage. */
   private final NavigableSet<Integer> submittedCounts = new TreeSet<>();
 
-  /** Throws STEP_MISSING unless the first requestedCount steps, by default all, are staged. */
+  /** Throws STEP_MISSING if the staged steps have a gap, or are fewer than requestedCount. */
   ResumePoint(TransactionId id, List<StagedStep> stagedSteps, OptionalInt requestedCount) {
     this.id = TransactionIds.formatId(id);
     this.stagedSteps = stagedSteps;
@@ -41,11 +37,10 @@ final class ResumePoint {
         && stagedSteps.get(index).hasStep()) {
       index++;
     }
-    contiguousCount = index;
-    if (contiguousCount < stepCount) {
+    if (index < Math.max(stepCount, stagedSteps.size())) {
       throw new InvalidRequestException(
           RefusalCode.STEP_MISSING,
-          "transaction %s has no staged step at index %d".formatted(this.id, contiguousCount));
+          "transaction %s has no staged step at index %d".formatted(this.id, index));
     }
   }
 
@@ -63,14 +58,6 @@ final class ResumePoint {
     RuntimeException repeatError = findRepeatError(steps, RefusalCode.ID_REUSED);
     if (repeatError != null) {
       return repeatError;
-    }
-    // Filling the gap of a longer, interrupted attempt would make a mix of both look complete.
-    int lastIndex = stagedSteps.get(stagedSteps.size() - 1).getStepIndex();
-    if (steps.size() > contiguousCount && steps.size() <= lastIndex) {
-      return new InvalidRequestException(
-          RefusalCode.ID_REUSED,
-          "an interrupted attempt of transaction %s staged a step at index %d, but this one has only %d steps"
-              .formatted(id, lastIndex, steps.size()));
     }
     submittedCounts.add(steps.size());
     return null;
@@ -95,16 +82,15 @@ final class ResumePoint {
       return createAmbiguityException();
     }
     // A repeat of the handler that staged these steps would have staged after the last of them too.
-    if (contiguousCount == stagedSteps.size()
-        && submittedCounts.last() < contiguousCount
-        && steps.size() > contiguousCount
+    if (submittedCounts.last() < stagedSteps.size()
+        && steps.size() > stagedSteps.size()
         && steps
-            .subList(0, contiguousCount)
+            .subList(0, stagedSteps.size())
             .equals(Lists.transform(stagedSteps, StagedStep::getStep))) {
       return new InvalidRequestException(
           code,
           "an earlier handler of transaction %s staged %d steps, but this one has %d"
-              .formatted(id, contiguousCount, steps.size()));
+              .formatted(id, stagedSteps.size(), steps.size()));
     }
     return null;
   }

@@ -271,8 +271,7 @@ class TransactionTest {
   void refusesToFillTheGapOfALongerAttempt() {
     cluster.getResult(beginSave().stage());
     cluster.getResult(client.stage(ID, 3, Steps.add(OTHER, 1)));
-    cluster.assertFailure(
-        addOne(client.resume(ID, 2), "citation/1").stage(), InvalidRequestException.class);
+    cluster.assertFailure(client.resume(ID, 2), InvalidRequestException.class);
     assertThat(stagedSteps).containsOnlyKeys(0, 1, 3);
   }
 

@@ -24,7 +24,6 @@ import io.cedarleaf.tx.server.http.SlownessHeader;
 import io.cedarleaf.tx.server.http.UpgradeFilter;
 import io.cedarleaf.tx.server.http.UploadTracker;
 import io.cedarleaf.tx.server.monitoring.NodeMonitor;
-import io.cedarleaf.tx.server.security.Grant;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.ConnectionLimit;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
@@ -127,7 +126,7 @@ final class ClientServer implements AutoCloseable {
     } else {
       security.secureClientPort(builder, address);
     }
-    HttpApi.registerRoutes(builder, dispatcher, budget);
+    HttpApi.registerRoutes(builder, dispatcher, budget, clusterIdSupplier);
     // Runs before authentication: another cluster would report the client's token as unknown.
     builder.decorator(new ClusterIdGuard(clusterIdSupplier));
     builder.decorator(new SlownessHeader(admin::findSlowness));
@@ -224,11 +223,11 @@ final class ClientServer implements AutoCloseable {
 
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-      Grant grant = Grant.findGrant(context);
+      Caller caller = Caller.createForGrpcCall(context, unary);
       RequestStream.MessageExecutor executor =
           unary
-              ? (message, receiver) -> dispatcher.executeRequest(message, grant, receiver)
-              : (message, receiver) -> dispatcher.executeBatch(message, grant, receiver);
+              ? (message, receiver) -> dispatcher.executeRequest(message, caller, receiver)
+              : (message, receiver) -> dispatcher.executeBatch(message, caller, receiver);
       return new RequestStream(
               context, unary, executor, dispatcher.getBudget(), dispatcher.getStageMetrics())
           .serveCall(request);

@@ -89,7 +89,7 @@ final class RequestDispatcher implements RequestExecutor {
     var dispatch =
         new Dispatch(
             Unpooled.wrappedBuffer(view.getBytes().getArray()),
-            grant,
+            Caller.createInternal(grant),
             (response, _) -> callback.accept(decodeOrRefuse(response)));
     dispatch.addRequest(view);
     dispatch.enqueueBatches();
@@ -108,9 +108,9 @@ final class RequestDispatcher implements RequestExecutor {
   }
 
   /** Like executeBatch, for a buffer with one serialized Request. */
-  int executeRequest(ByteBuf request, @Nullable Grant grant, ResponseReceiver receiver) {
+  int executeRequest(ByteBuf request, Caller caller, ResponseReceiver receiver) {
     int offset = request.arrayOffset() + request.readerIndex();
-    var dispatch = new Dispatch(request, grant, receiver);
+    var dispatch = new Dispatch(request, caller, receiver);
     RequestView view = ROUTING_VIEW.get();
     dispatch.addRequest(view.wrap(request.array(), offset, request.readableBytes()));
     view.releaseBytes();
@@ -126,9 +126,8 @@ final class RequestDispatcher implements RequestExecutor {
    *     it
    * @throws IOException if batch is malformed or has too many requests; none of them is then run
    */
-  int executeBatch(ByteBuf batch, @Nullable Grant grant, ResponseReceiver receiver)
-      throws IOException {
-    var dispatch = new Dispatch(batch, grant, receiver);
+  int executeBatch(ByteBuf batch, Caller caller, ResponseReceiver receiver) throws IOException {
+    var dispatch = new Dispatch(batch, caller, receiver);
     RequestView view = ROUTING_VIEW.get();
     int requestCount;
     try {
@@ -172,7 +171,8 @@ final class RequestDispatcher implements RequestExecutor {
     private final long startNanos = System.nanoTime();
     private final List<ClientResponse> refusals = new ArrayList<>();
     private final ByteBuf buffer;
-    private final @Nullable Grant grant;
+    private final Caller caller;
+    private final boolean callerKnewCluster;
     private final ResponseReceiver receiver;
 
     /** Read once, so that a request costs no access to shared memory. */
@@ -181,14 +181,16 @@ final class RequestDispatcher implements RequestExecutor {
     /** The part of buffer that is in no accepted request, but is retained with them. */
     private long unusedBytes;
 
-    Dispatch(ByteBuf buffer, @Nullable Grant grant, ResponseReceiver receiver) {
+    Dispatch(ByteBuf buffer, Caller caller, ResponseReceiver receiver) {
       this.unusedBytes = buffer.readableBytes();
       this.buffer = buffer;
-      this.grant = grant;
+      this.caller = caller;
+      callerKnewCluster = caller.knowsCluster();
       this.receiver = receiver;
     }
 
     void addRequest(RequestView request) {
+      Grant grant = caller.grant;
       if (grant != null && !grant.permitsRequest(request.getBodyCase())) {
         refuseRequest(
             request, RefusalCode.PERMISSION_DENIED, grant.describeDenial(request.getBodyCase()));
@@ -311,7 +313,16 @@ final class RequestDispatcher implements RequestExecutor {
         queue.thread().recordStage(CommitStage.PORT, enqueueNanos - dispatch.startNanos);
         queue.thread().recordStage(CommitStage.QUEUE, queuedNanos);
       }
-      loop.submit(request, this);
+      if (request.getBodyCase() == Request.BodyCase.GET_CLUSTER_MAP) {
+        dispatch.caller.recordMapRequest();
+      }
+      String ambiguity = dispatch.caller.findAmbiguity(request, dispatch.callerKnewCluster);
+      if (ambiguity == null) {
+        loop.submit(request, this);
+      } else {
+        acceptResponse(
+            ClientResponse.createRefusal(request, RefusalCode.INVALID_ARGUMENT, ambiguity));
+      }
       if (2 * submittedCount < ranges.size()) {
         return true;
       }

@@ -78,7 +78,7 @@ final class WarmUpLoad {
         .getDispatcher(random.nextInt(WarmUpCluster.NODE_COUNT))
         .executeBatch(
             Unpooled.wrappedBuffer(batch.build().toByteArray()),
-            /* grant= */ null,
+            Caller.createInternal(/* grant= */ null),
             (response, _) -> responses.add(serializeResponse(response)));
     batch = RequestBatch.newBuilder();
   }

@@ -41,11 +41,11 @@ class RequestDispatcherTest {
       dispatcher = cluster.getDispatcher(0);
       requireNonNull(cluster.findReceiver(0, 0, 0)).reportFatalError(new Error("injected"));
 
-      dispatcher.executeBatch(batch, /* grant= */ null, (_, _) -> {});
+      dispatcher.executeBatch(batch, Caller.createInternal(/* grant= */ null), (_, _) -> {});
       waitUntil(() -> batch.refCnt() == 1);
     }
 
-    dispatcher.executeBatch(batch, /* grant= */ null, (_, _) -> {});
+    dispatcher.executeBatch(batch, Caller.createInternal(/* grant= */ null), (_, _) -> {});
     assertThat(batch.refCnt()).isEqualTo(1);
   }
 

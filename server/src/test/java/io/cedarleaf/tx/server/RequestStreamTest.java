@@ -357,7 +357,7 @@ class RequestStreamTest {
   }
 
   private int dispatchBatch(ByteBuf batch, ResponseReceiver receiver) throws IOException {
-    return dispatcher.executeBatch(batch, null, receiver);
+    return dispatcher.executeBatch(batch, Caller.createInternal(/* grant= */ null), receiver);
   }
 
   private static void answerRequest(

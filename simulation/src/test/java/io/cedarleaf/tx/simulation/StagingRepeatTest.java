@@ -2,12 +2,10 @@ package io.cedarleaf.tx.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.client.Transaction;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,20 +26,6 @@ class StagingRepeatTest extends ScriptedTest {
     Transaction transaction = client.begin();
     transaction.add(getKey(0, "progress"), 1);
     id = cluster.waitFor(transaction.stage());
-  }
-
-  /** Clients of 0.1.0 and 0.2.0 send one request for each step, last step first. */
-  @Test
-  void refusedRetryOfAnOldClientAddsNothing() {
-    cluster.waitFor(client.stage(id, 1, Steps.add(counter, 1)));
-    waitUntilDone(client.stage(id, 2, Steps.add(counter, 1)));
-    var refused = client.stage(id, 1, Steps.append(getKey(2, "log"), ByteString.EMPTY));
-    waitUntilDone(refused);
-    assertThat(refused.exceptionNow()).hasMessageContaining("index 1");
-    cluster.waitFor(cluster.waitFor(client.resume(id)).commit());
-
-    long total = readRecord(1, "counter").getCounter();
-    KnownBug.expectFailure("W25", "but was: 2L", () -> assertThat(total).isEqualTo(1));
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.cedarleaf.tx.cli.data;
 import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
@@ -17,11 +19,13 @@ import io.cedarleaf.tx.cli.EndpointOptions;
 import io.cedarleaf.tx.cli.OutputOptions;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.http.JsonResponses;
+import io.cedarleaf.tx.server.http.SnapshotGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.ExitCode;
@@ -49,7 +53,8 @@ public abstract class DataCommand implements Callable<Integer> {
       description = "Deadline of the request, resends included.")
   private Duration timeout;
 
-  abstract Request.Builder buildRequest(CedartxClient client) throws IOException;
+  abstract Request.Builder buildRequest(CedartxClient client, SnapshotGuard guard)
+      throws IOException;
 
   /** Runs before the response is printed. */
   void processResponse(Response response) throws IOException {}
@@ -60,19 +65,24 @@ public abstract class DataCommand implements Callable<Integer> {
       Request request = Request.getDefaultInstance();
       try {
         checkArguments();
-        request = buildRequest(client).setTimeoutMillis((int) timeout.toMillis()).build();
+        var guard =
+            new SnapshotGuard(
+                Suppliers.memoize(() -> fetchClusterId(client))::get,
+                endpoints.getClusterId() != null,
+                "--cluster-id");
+        request = buildRequest(client, guard).setTimeoutMillis((int) timeout.toMillis()).build();
         if (request.hasCommit() || request.hasGetStatus() || request.hasAbort()) {
-          return decideOutcome(client, request);
+          return decideOutcome(client, guard, request);
         }
         Response response =
             request.hasScan()
                 ? scanPastEmptyPages(client, request.toBuilder())
                 : client.execute(request).join();
         processResponse(response);
-        return reportResponse(request, response);
+        return reportResponse(client, request, response);
       } catch (InvalidRequestException exception) {
         return reportResponse(
-            request, Response.newBuilder().setRefusal(exception.toRefusal()).build());
+            client, request, Response.newBuilder().setRefusal(exception.toRefusal()).build());
       }
     }
   }
@@ -95,6 +105,17 @@ public abstract class DataCommand implements Callable<Integer> {
     return bytes;
   }
 
+  private String fetchClusterId(CedartxClient client) {
+    var request = Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance());
+    Response response =
+        client.execute(request.setTimeoutMillis((int) timeout.toMillis()).build()).join();
+    if (response.hasRefusal()) {
+      throw new InvalidRequestException(
+          response.getRefusal().getCode(), response.getRefusal().getMessage());
+    }
+    return response.getClusterMap().getClusterId();
+  }
+
   private void checkArguments() {
     long timeoutMillis = timeout.toMillis();
     if (timeoutMillis < 1 || timeoutMillis > Limits.MAX_TIMEOUT_MILLIS) {
@@ -115,7 +136,7 @@ public abstract class DataCommand implements Callable<Integer> {
    * From the send until the outcome has been printed, an interrupt or a failure of this process is
    * an unknown outcome, whose ID must not be lost.
    */
-  private int decideOutcome(CedartxClient client, Request request) {
+  private int decideOutcome(CedartxClient client, SnapshotGuard guard, Request request) {
     var reported = new AtomicBoolean();
     Runnable reportUnknown =
         () -> {
@@ -126,7 +147,8 @@ public abstract class DataCommand implements Callable<Integer> {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(reportUnknown));
     try {
-      int exitCode = reportResponse(request, client.execute(request).join());
+      int exitCode =
+          reportResponse(client, request, guard.executeRequest(request, client::execute).join());
       reported.set(true);
       return exitCode;
     } catch (RuntimeException | VirtualMachineError | LinkageError failure) {
@@ -137,8 +159,10 @@ public abstract class DataCommand implements Callable<Integer> {
   }
 
   /** Prints response, and returns the exit code. */
-  private int reportResponse(Request request, Response response) {
-    printResponse(request, response);
+  private int reportResponse(CedartxClient client, Request request, Response response) {
+    // Only a response without versions can precede the cluster ID.
+    String clusterId = Objects.requireNonNullElse(client.getClusterId(), "");
+    printResponse(request, response, clusterId);
     int exitCode = getExitCode(request, response);
     if (!output.reportWriteError()) {
       return exitCode;
@@ -146,7 +170,9 @@ public abstract class DataCommand implements Callable<Integer> {
     if (request.hasCommit() || request.hasAbort()) {
       // The exit code is the outcome. Another one would invite a second commit.
       if (response.hasOutcome()) {
-        output.getErr().println(TextResponses.formatOutcome(getId(request), response.getOutcome()));
+        output
+            .getErr()
+            .println(TextResponses.formatOutcome(getId(request), response.getOutcome(), clusterId));
       }
       return exitCode;
     }
@@ -170,19 +196,21 @@ public abstract class DataCommand implements Callable<Integer> {
     }
   }
 
-  private void printResponse(Request request, Response response) {
+  private void printResponse(Request request, Response response, String clusterId) {
     if (output.isJson()) {
       output
           .getOut()
           .println(
               TerminalText.escapeJson(
-                  new String(JsonResponses.formatResponse(response), UTF_8).strip()));
+                  new String(JsonResponses.formatResponse(response, clusterId), UTF_8).strip()));
     } else if (response.hasRefusal()) {
       output.getErr().println("error: " + TextResponses.formatRefusal(response.getRefusal()));
     } else if (response.hasOutcome()) {
-      output.getOut().println(TextResponses.formatOutcome(getId(request), response.getOutcome()));
+      output
+          .getOut()
+          .println(TextResponses.formatOutcome(getId(request), response.getOutcome(), clusterId));
     } else {
-      output.getOut().println(TextResponses.formatReadResult(response.getReadResult()));
+      output.getOut().println(TextResponses.formatReadResult(response.getReadResult(), clusterId));
     }
     ReadResult result = response.getReadResult();
     if (!output.isJson()

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.http.SnapshotGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +54,7 @@ public final class GetCommand extends DataCommand {
   private @Nullable Path outputFile;
 
   @Override
-  Request.Builder buildRequest(CedartxClient client) {
+  Request.Builder buildRequest(CedartxClient client, SnapshotGuard guard) {
     if (outputFile != null && items.size() > 1) {
       throw createInvalid("--output-file needs exactly one item, but got " + items.size());
     }

@@ -4,6 +4,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.http.SnapshotGuard;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -30,7 +31,7 @@ public final class ScanCommand extends DataCommand {
   @Mixin private PageOptions page;
 
   @Override
-  Request.Builder buildRequest(CedartxClient client) {
+  Request.Builder buildRequest(CedartxClient client, SnapshotGuard guard) {
     return Request.newBuilder()
         .setScan(
             ScanRequest.newBuilder()

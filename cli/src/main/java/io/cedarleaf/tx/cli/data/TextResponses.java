@@ -30,7 +30,7 @@ final class TextResponses {
     return refusal.getCode() + ": " + escapeText(refusal.getMessage());
   }
 
-  static String formatOutcome(TransactionId id, Outcome outcome) {
+  static String formatOutcome(TransactionId id, Outcome outcome, String clusterId) {
     var text = new StringBuilder(outcome.getStatus() + " id=" + TransactionIds.formatId(id));
     switch (outcome.getStatus()) {
       case COMMITTED -> text.append(" commit_timestamp=").append(outcome.getCommitTimestamp());
@@ -55,8 +55,8 @@ final class TextResponses {
           "\n  %s expected_version=%s current_version=%s"
               .formatted(
                   formatKey(conflict.getKey()),
-                  formatVersion(conflict.getExpectedVersion()),
-                  formatVersion(conflict.getCurrentVersion())));
+                  formatVersion(conflict.getExpectedVersion(), clusterId),
+                  formatVersion(conflict.getCurrentVersion(), clusterId)));
     }
     for (StagedStep staged : outcome.getStagedStepsList()) {
       text.append(
@@ -65,27 +65,27 @@ final class TextResponses {
                   staged.getStepIndex(),
                   JsonResponses.formatDigest(staged.getDigest()),
                   formatKey(staged.hasKey() ? staged.getKey() : staged.getStep().getKey()),
-                  staged.hasStep() ? formatStep(staged.getStep()) : ""));
+                  staged.hasStep() ? formatStep(staged.getStep(), clusterId) : ""));
     }
     return text.toString();
   }
 
-  static String formatReadResult(ReadResult result) {
+  static String formatReadResult(ReadResult result, String clusterId) {
     var text = new StringBuilder();
     for (KeyRecord record : result.getRecordsList()) {
-      appendRecord(text, record);
+      appendRecord(text, record, clusterId);
       text.append('\n');
     }
     return text + "snapshot=" + result.getSnapshot() + formatCursor(result.getCursor());
   }
 
-  private static void appendRecord(StringBuilder text, KeyRecord record) {
+  private static void appendRecord(StringBuilder text, KeyRecord record, String clusterId) {
     text.append(
         "%s kind=%s version=%s"
             .formatted(
                 formatKey(record.getKey()),
                 record.getKind().name().toLowerCase(Locale.ROOT),
-                formatVersion(record.getVersion())));
+                formatVersion(record.getVersion(), clusterId)));
     switch (record.getKind()) {
       case VALUE -> text.append(formatValue(record.getValue()));
       case COUNTER -> text.append(" value=").append(record.getCounter());
@@ -112,10 +112,10 @@ final class TextResponses {
     };
   }
 
-  private static String formatStep(Step step) {
+  private static String formatStep(Step step, String clusterId) {
     String condition =
         step.hasExpectedVersion()
-            ? " expected_version=" + formatVersion(step.getExpectedVersion())
+            ? " expected_version=" + formatVersion(step.getExpectedVersion(), clusterId)
             : "";
     String operand =
         switch (StepType.of(step)) {

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.http.JsonRequests;
+import io.cedarleaf.tx.server.http.SnapshotGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,11 @@ public final class TransactionCommand extends DataCommand {
   @ArgGroup private Action action = new Action();
 
   @Override
-  Request.Builder buildRequest(CedartxClient client) throws IOException {
+  Request.Builder buildRequest(CedartxClient client, SnapshotGuard guard) throws IOException {
     var request = Request.newBuilder();
     if (action.commitFile != null) {
       byte[] body = readInput("--commit", action.commitFile, Limits.MAX_MESSAGE_BYTES);
-      CommitRequest.Builder commit = JsonRequests.parseCommit(body);
+      CommitRequest.Builder commit = JsonRequests.parseCommit(body, guard);
       return request.setCommit(
           commit.setId(id == null ? client.generateId(commit.getStepsList()) : parseId()));
     }

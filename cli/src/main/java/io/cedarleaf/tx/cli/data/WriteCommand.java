@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.client.CedartxClient;
+import io.cedarleaf.tx.server.http.SnapshotGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -43,14 +44,14 @@ public abstract class WriteCommand extends DataCommand {
       description = "The transaction ID, generated if omitted. One ID applies at most once.")
   private @Nullable String id;
 
-  abstract Step buildStep(Key key) throws IOException;
+  abstract Step buildStep(Key key, SnapshotGuard guard) throws IOException;
 
   @Override
-  final Request.Builder buildRequest(CedartxClient client) throws IOException {
+  final Request.Builder buildRequest(CedartxClient client, SnapshotGuard guard) throws IOException {
     return Request.newBuilder()
         .setCommit(
             CommitRequest.newBuilder()
-                .addSteps(buildStep(Steps.key(partition, item)))
+                .addSteps(buildStep(Steps.key(partition, item), guard))
                 .setId(id == null ? client.generateId(partition) : TransactionIds.parseId(id)));
   }
 
@@ -62,8 +63,8 @@ public abstract class WriteCommand extends DataCommand {
     @Mixin private ConditionOption condition;
 
     @Override
-    Step buildStep(Key key) throws IOException {
-      return Steps.put(key, value.readValue(), condition.parseVersion());
+    Step buildStep(Key key, SnapshotGuard guard) throws IOException {
+      return Steps.put(key, value.readValue(), condition.parseVersion(guard));
     }
   }
 
@@ -72,8 +73,8 @@ public abstract class WriteCommand extends DataCommand {
     @Mixin private ConditionOption condition;
 
     @Override
-    Step buildStep(Key key) {
-      return Steps.delete(key, condition.parseVersion());
+    Step buildStep(Key key, SnapshotGuard guard) {
+      return Steps.delete(key, condition.parseVersion(guard));
     }
   }
 
@@ -88,7 +89,7 @@ public abstract class WriteCommand extends DataCommand {
     private long delta;
 
     @Override
-    Step buildStep(Key key) {
+    Step buildStep(Key key, SnapshotGuard guard) {
       return Steps.add(key, delta);
     }
   }
@@ -99,7 +100,7 @@ public abstract class WriteCommand extends DataCommand {
     private ValueOptions value;
 
     @Override
-    Step buildStep(Key key) throws IOException {
+    Step buildStep(Key key, SnapshotGuard guard) throws IOException {
       return Steps.append(key, value.readValue());
     }
   }
@@ -134,8 +135,12 @@ public abstract class WriteCommand extends DataCommand {
         description = "The version that get printed, 'absent', or 'any' for no condition.")
     private String text;
 
-    Version parseVersion() {
-      return Versions.parseVersion("--expected-version", text);
+    Version parseVersion(SnapshotGuard guard) {
+      Version version = Versions.parseVersion("--expected-version", text);
+      if (version.hasAbsentSince()) {
+        guard.recordSnapshot(() -> "--expected-version", Versions.findClusterId(text));
+      }
+      return version;
     }
   }
 }

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.CedartxGrpc;
+import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.CommitRequest;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
@@ -30,6 +31,7 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.client.ClusterIdHeader;
 import io.cedarleaf.tx.client.Credentials;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
@@ -38,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +69,7 @@ class RequestLimitsTest {
   @TempDir Path directory;
   private LocalCluster cluster;
   private ManagedChannel channel;
+  private @Nullable String clusterId;
 
   @AfterEach
   void killProcess() throws Exception {
@@ -93,6 +97,8 @@ class RequestLimitsTest {
             .createChannelBuilder(cluster.getEndpoints().getFirst())
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
             .build();
+    var mapRequest = Request.newBuilder().setGetClusterMap(ClusterMapRequest.getDefaultInstance());
+    clusterId = execute(mapRequest).getClusterMap().getClusterId();
 
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       commitEveryOperation(shard);
@@ -210,7 +216,7 @@ class RequestLimitsTest {
 
   private Response execute(Request.Builder request) {
     Response response =
-        CedartxGrpc.newBlockingStub(channel)
+        CedartxGrpc.newBlockingStub(ClusterIdHeader.attachHeader(channel, clusterId))
             .withDeadlineAfter(2, MINUTES)
             .execute(request.setTimeoutMillis(Limits.MAX_TIMEOUT_MILLIS).build());
     assertThat(response.hasRefusal()).as("%s", response.getRefusal()).isFalse();

@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -58,12 +59,19 @@ final class TestCluster {
 
   static Reply sendRequest(String endpoint, String method, String path, String body)
       throws IOException, InterruptedException {
-    HttpRequest request =
+    return sendRequest(endpoint, method, path, body, Map.of());
+  }
+
+  static Reply sendRequest(
+      String endpoint, String method, String path, String body, Map<String, String> headers)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://" + endpoint + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
-            .timeout(Duration.ofSeconds(60))
-            .build();
-    HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+            .timeout(Duration.ofSeconds(60));
+    headers.forEach(request::header);
+    HttpResponse<String> response =
+        HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
     return new Reply(response.statusCode(), response.body());
   }
 

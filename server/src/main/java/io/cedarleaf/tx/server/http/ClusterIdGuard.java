@@ -18,6 +18,8 @@ import java.util.function.Supplier;
  */
 public record ClusterIdGuard(Supplier<String> clusterIdSupplier)
     implements DecoratingHttpServiceFunction {
+  static final String NO_CLUSTER_MESSAGE = "the node is starting, and belongs to no cluster yet";
+
   @Override
   public HttpResponse serve(
       HttpService delegate, ServiceRequestContext context, HttpRequest request) throws Exception {
@@ -27,8 +29,7 @@ public record ClusterIdGuard(Supplier<String> clusterIdSupplier)
     }
     String expectedId = request.headers().get(Headers.CLUSTER_ID);
     if (expectedId != null && clusterId.isEmpty()) {
-      return HttpResponses.refuseCall(
-          request, RefusalCode.UNAVAILABLE, "the node is starting, and belongs to no cluster yet");
+      return HttpResponses.refuseCall(request, RefusalCode.UNAVAILABLE, NO_CLUSTER_MESSAGE);
     }
     if (expectedId != null && !expectedId.equals(clusterId)) {
       return HttpResponses.refuseCall(

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.reactivestreams.Publisher;
 
 /** The HTTP/JSON interface: translates each request for a {@link RequestExecutor}. */
@@ -63,13 +64,18 @@ public final class HttpApi implements HttpService {
   private final RequestExecutor executor;
   private final NodeMemoryBudget budget;
 
+  /** Returns the empty string until the node belongs to a cluster. */
+  private final Supplier<String> clusterIdSupplier;
+
   /** Converts one large body at a time, since that briefly takes many times its size. */
   private final Executor converter =
       MoreExecutors.newSequentialExecutor(CommonPools.blockingTaskExecutor());
 
-  private HttpApi(RequestExecutor executor, NodeMemoryBudget budget) {
+  private HttpApi(
+      RequestExecutor executor, NodeMemoryBudget budget, Supplier<String> clusterIdSupplier) {
     this.executor = executor;
     this.budget = budget;
+    this.clusterIdSupplier = clusterIdSupplier;
   }
 
   /**
@@ -77,13 +83,16 @@ public final class HttpApi implements HttpService {
    * protection against cross-site requests.
    */
   public static void registerRoutes(
-      ServerBuilder builder, RequestExecutor executor, NodeMemoryBudget budget) {
+      ServerBuilder builder,
+      RequestExecutor executor,
+      NodeMemoryBudget budget,
+      Supplier<String> clusterIdSupplier) {
     builder
         .route()
         .pathPrefix("/v1/")
         .maxRequestLength(Limits.MAX_MESSAGE_BYTES)
         .requestTimeoutMillis(UPLOAD_TIMEOUT_MILLIS)
-        .build(new HttpApi(executor, budget));
+        .build(new HttpApi(executor, budget, clusterIdSupplier));
     builder.decorator(new CrossSiteGuard()).errorHandler(new JsonErrorHandler());
   }
 
@@ -159,35 +168,64 @@ public final class HttpApi implements HttpService {
     // From here on only the executor may answer: it knows whether a commit can still take effect.
     context.clearRequestTimeout();
     memory.beginProcessing();
-    var result = new CompletableFuture<TypedResponse>();
     long arrivalNanos = System.nanoTime();
-    Runnable submission =
-        () -> {
-          Request request;
-          try {
-            request = target.parseRequest(body);
-          } finally {
-            // The executor charges the request.
-            memory.releaseAll(Use.REQUESTS);
-          }
-          if (body.length > SMALL_BODY_BYTES) {
-            request =
-                shortenTimeout(request, NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
-          }
-          Request.BodyCase type = request.getBodyCase();
-          executor.execute(
-              request,
-              Grant.findGrant(context),
-              response -> {
-                var charged = new TypedResponse(type, chargeResponse(memory, type, response));
-                context.eventLoop().withoutContext().execute(() -> result.complete(charged));
-              });
-        };
-    if (body.length > SMALL_BODY_BYTES) {
-      return CompletableFuture.runAsync(submission, converter).thenCompose(_ -> result);
+    if (body.length <= SMALL_BODY_BYTES) {
+      return parseAndSubmit(context, memory, target, body, arrivalNanos);
     }
-    submission.run();
+    return CompletableFuture.completedFuture(body)
+        .thenComposeAsync(
+            bytes -> parseAndSubmit(context, memory, target, bytes, arrivalNanos), converter);
+  }
+
+  private CompletableFuture<TypedResponse> parseAndSubmit(
+      ServiceRequestContext context,
+      CallMemory memory,
+      RequestTarget target,
+      byte[] body,
+      long arrivalNanos) {
+    var guard =
+        new SnapshotGuard(
+            this::getClusterId,
+            context.request().headers().contains(Headers.CLUSTER_ID),
+            "the header " + Headers.CLUSTER_ID);
+    Request request;
+    try {
+      request = target.parseRequest(body, guard);
+    } finally {
+      // The executor charges the request, but not while the guard withholds it.
+      if (!guard.hasUnverifiedSnapshot()) {
+        memory.releaseAll(Use.REQUESTS);
+      }
+    }
+    if (body.length > SMALL_BODY_BYTES) {
+      request = shortenTimeout(request, NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
+    }
+    Request.BodyCase type = request.getBodyCase();
+    return guard
+        .executeRequest(request, submitted -> submitRequest(context, memory, submitted))
+        .thenApply(response -> new TypedResponse(type, response));
+  }
+
+  private CompletableFuture<Response> submitRequest(
+      ServiceRequestContext context, CallMemory memory, Request request) {
+    var result = new CompletableFuture<Response>();
+    Request.BodyCase type = request.getBodyCase();
+    executor.execute(
+        request,
+        Grant.findGrant(context),
+        response -> {
+          Response charged = chargeResponse(memory, type, response);
+          context.eventLoop().withoutContext().execute(() -> result.complete(charged));
+        });
     return result;
+  }
+
+  private String getClusterId() {
+    String clusterId = clusterIdSupplier.get();
+    if (clusterId.isEmpty()) {
+      throw new InvalidRequestException(RefusalCode.UNAVAILABLE, ClusterIdGuard.NO_CLUSTER_MESSAGE);
+    }
+    return clusterId;
   }
 
   /** Subtracts the time in the converter. Throws OVERLOADED if none remains. */
@@ -240,21 +278,24 @@ public final class HttpApi implements HttpService {
   private CompletableFuture<HttpResponse> formatResponse(
       CallMemory memory, Route route, TypedResponse typed) {
     Response response = typed.response();
+    String clusterId = clusterIdSupplier.get();
     if (isStreamed(response)) {
       return CompletableFuture.supplyAsync(
           () ->
               StreamedResponse.startResponse(
-                  HttpResponses.buildHeaders(route, response), response, memory),
+                  HttpResponses.buildHeaders(route, response), response, clusterId, memory),
           converter);
     }
-    AggregatedHttpResponse formatted = HttpResponses.createResponse(route, response);
+    AggregatedHttpResponse formatted = HttpResponses.createResponse(route, response, clusterId);
     long jsonChargeBytes = (long) JSON_COPY_FACTOR * formatted.content().length();
     if (ResponseSubstitute.isReplaceable(typed.requestType(), response)
         && !memory.trySetCharge(Use.RESPONSES, jsonChargeBytes)) {
       memory.releaseAll(Use.RESPONSES);
       formatted =
           HttpResponses.createResponse(
-              route, ResponseSubstitute.createSubstitute(typed.requestType(), response, budget));
+              route,
+              ResponseSubstitute.createSubstitute(typed.requestType(), response, budget),
+              clusterId);
     }
     return CompletableFuture.completedFuture(formatted.toHttpResponse());
   }

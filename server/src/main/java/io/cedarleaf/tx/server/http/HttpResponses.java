@@ -30,11 +30,11 @@ public final class HttpResponses {
         : createError(getStatus(code), code.name(), message).toHttpResponse();
   }
 
-  static AggregatedHttpResponse createResponse(Route route, Response response) {
+  static AggregatedHttpResponse createResponse(Route route, Response response, String clusterId) {
     byte[] body =
         route == Route.STAGE_STEPS && response.hasDigest()
             ? JsonResponses.formatDigests(response.getDigest())
-            : JsonResponses.formatResponse(response);
+            : JsonResponses.formatResponse(response, clusterId);
     return createJsonResponse(buildHeaders(route, response), body);
   }
 

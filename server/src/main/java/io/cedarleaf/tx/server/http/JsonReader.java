@@ -166,16 +166,22 @@ final class JsonReader {
     return (int) count;
   }
 
-  Version readVersion() {
+  Version readVersion(SnapshotGuard guard) {
     String expectedForm = "a version returned by a read, \"absent\" or \"any\"";
     if (!isIntegerOrString()) {
       throw createValueError(expectedForm);
     }
+    String text = parser.getString();
+    Version version;
     try {
-      return Versions.parseVersion("version", parser.getString());
+      version = Versions.parseVersion("version", text);
     } catch (InvalidRequestException exception) {
       throw createValueError(expectedForm);
     }
+    if (version.hasAbsentSince()) {
+      guard.recordSnapshot(this::getPath, Versions.findClusterId(text));
+    }
+    return version;
   }
 
   InvalidRequestException createValueError(String expectedForm) {
@@ -226,7 +232,7 @@ final class JsonReader {
     }
   }
 
-  private String getPath() {
+  String getPath() {
     String path = formatPath(parser.streamReadContext());
     return path.isEmpty() ? rootName : path;
   }

@@ -49,8 +49,8 @@ public final class JsonRequests {
   private JsonRequests() {}
 
   /** Returns the commit without its ID. */
-  public static CommitRequest.Builder parseCommit(byte[] body) {
-    return JsonReader.readDocument(body, JsonRequests::readCommit);
+  public static CommitRequest.Builder parseCommit(byte[] body, SnapshotGuard guard) {
+    return JsonReader.readDocument(body, reader -> readCommit(reader, guard));
   }
 
   /** Parses a cursor as {@link JsonResponses#formatCursor} wrote it. */
@@ -65,12 +65,12 @@ public final class JsonRequests {
   }
 
   /** Returns the request without its ID and query parameters. */
-  static StageRequest.Builder parseStage(byte[] body) {
-    return JsonReader.readDocument(body, JsonRequests::readStage);
+  static StageRequest.Builder parseStage(byte[] body, SnapshotGuard guard) {
+    return JsonReader.readDocument(body, reader -> readStage(reader, guard));
   }
 
-  static Step parseStep(byte[] body) {
-    return JsonReader.readDocument(body, JsonRequests::readStep);
+  static Step parseStep(byte[] body, SnapshotGuard guard) {
+    return JsonReader.readDocument(body, reader -> readStep(reader, guard));
   }
 
   static ReadRequest parseRead(byte[] body) {
@@ -88,14 +88,15 @@ public final class JsonRequests {
     }
   }
 
-  private static CommitRequest.Builder readCommit(JsonReader reader) {
+  private static CommitRequest.Builder readCommit(JsonReader reader, SnapshotGuard guard) {
     var commit = CommitRequest.newBuilder();
     reader.readObject(
         COMMIT_FIELDS,
         name -> {
           switch (name) {
             case "steps" ->
-                reader.readArray(Limits.MAX_STEP_COUNT, () -> commit.addSteps(readStep(reader)));
+                reader.readArray(
+                    Limits.MAX_STEP_COUNT, () -> commit.addSteps(readStep(reader, guard)));
             case "priority" -> commit.setPriority(reader.readLong());
             case "boundary_indexes" -> readBoundaryIndexes(reader, commit::addBoundaryIndexes);
             default -> throw new IllegalStateException(name);
@@ -104,7 +105,7 @@ public final class JsonRequests {
     return commit;
   }
 
-  private static StageRequest.Builder readStage(JsonReader reader) {
+  private static StageRequest.Builder readStage(JsonReader reader, SnapshotGuard guard) {
     var stage = StageRequest.newBuilder();
     List<Step> steps = new ArrayList<>();
     List<String> names =
@@ -116,7 +117,8 @@ public final class JsonRequests {
                 case "first_index" ->
                     stage.setStepIndex(reader.readCount(Limits.MAX_STEP_COUNT - 1));
                 case "steps" ->
-                    reader.readArray(Limits.MAX_STEP_COUNT, () -> steps.add(readStep(reader)));
+                    reader.readArray(
+                        Limits.MAX_STEP_COUNT, () -> steps.add(readStep(reader, guard)));
                 default -> throw new IllegalStateException(name);
               }
             });
@@ -132,7 +134,7 @@ public final class JsonRequests {
         Limits.MAX_STEP_COUNT, () -> consumer.accept(reader.readCount(Limits.MAX_STEP_COUNT - 1)));
   }
 
-  private static Step readStep(JsonReader reader) {
+  private static Step readStep(JsonReader reader, SnapshotGuard guard) {
     var step = Step.newBuilder();
     var key = Key.newBuilder();
     List<String> names =
@@ -145,7 +147,7 @@ public final class JsonRequests {
                 case "item", "prefix" -> key.setItem(reader.readString());
                 case "value" -> step.setValue(reader.readUtf8());
                 case "value_base64" -> step.setValue(reader.readBase64());
-                case "expected_version" -> step.setExpectedVersion(reader.readVersion());
+                case "expected_version" -> step.setExpectedVersion(reader.readVersion(guard));
                 case "delta" -> step.setDelta(reader.readLong());
                 case "snapshot" -> step.setSnapshot(reader.readLong());
                 case "staged" ->
@@ -165,6 +167,9 @@ public final class JsonRequests {
       throw reader.createFieldError("op", "is required: " + OPERATION_NAMES);
     }
     checkStepFields(reader, StepForm.getForm(step.getOperation()), names);
+    if (names.contains("snapshot")) {
+      guard.recordSnapshot(() -> reader.getPath() + ".snapshot", /* sourceClusterId= */ null);
+    }
     return step.setKey(key).build();
   }
 

@@ -18,6 +18,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.api.proto.Version;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Base64;
@@ -25,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
@@ -36,16 +38,19 @@ public final class JsonResponses {
 
   private final JsonGenerator json;
 
+  /** The cluster of the response that is being written. */
+  private @Nullable String clusterId;
+
   private JsonResponses(JsonGenerator json) {
     this.json = json;
   }
 
-  public static byte[] formatResponse(Response response) {
-    return formatObject(writer -> writer.writeResponse(response));
+  public static byte[] formatResponse(Response response, String clusterId) {
+    return formatObject(writer -> writer.writeResponse(response, clusterId));
   }
 
-  static void writeResponse(OutputStream output, Response response) {
-    writeObject(output, writer -> writer.writeResponse(response));
+  static void writeResponse(OutputStream output, Response response, String clusterId) {
+    writeObject(output, writer -> writer.writeResponse(response, clusterId));
   }
 
   public static byte[] formatRecord(KeyRecord record) {
@@ -102,7 +107,8 @@ public final class JsonResponses {
     }
   }
 
-  private void writeResponse(Response response) {
+  private void writeResponse(Response response, String responseClusterId) {
+    clusterId = responseClusterId;
     if (response.hasHotSlot()) {
       json.writeNumberProperty("hot_slot", response.getHotSlot());
     }
@@ -151,10 +157,8 @@ public final class JsonResponses {
 
   private void writeConflict(Conflict conflict) {
     writeKey(conflict.getKey());
-    json.writeStringProperty(
-        "expected_version", Versions.formatVersion(conflict.getExpectedVersion()));
-    json.writeStringProperty(
-        "current_version", Versions.formatVersion(conflict.getCurrentVersion()));
+    json.writeStringProperty("expected_version", formatVersion(conflict.getExpectedVersion()));
+    json.writeStringProperty("current_version", formatVersion(conflict.getCurrentVersion()));
   }
 
   private void writeStagedStep(StagedStep staged) {
@@ -182,7 +186,7 @@ public final class JsonResponses {
         case "value" -> writeValue(step.getValue());
         case "value_base64" -> {} // writeValue chooses between the two fields.
         case "expected_version" ->
-            json.writeStringProperty(name, Versions.formatVersion(step.getExpectedVersion()));
+            json.writeStringProperty(name, formatVersion(step.getExpectedVersion()));
         case "delta" -> writeDecimal(name, step.getDelta());
         case "snapshot" -> writeDecimal(name, step.getSnapshot());
         default -> throw new IllegalStateException(name);
@@ -199,7 +203,7 @@ public final class JsonResponses {
   private void writeRecord(KeyRecord record) {
     writeKey(record.getKey());
     json.writeStringProperty("kind", record.getKind().name().toLowerCase(Locale.ROOT));
-    json.writeStringProperty("version", Versions.formatVersion(record.getVersion()));
+    json.writeStringProperty("version", formatVersion(record.getVersion()));
     switch (record.getKind()) {
       case VALUE -> writeValue(record.getValue());
       case COUNTER -> writeDecimal("value", record.getCounter());
@@ -253,6 +257,12 @@ public final class JsonResponses {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  private String formatVersion(Version version) {
+    return clusterId == null
+        ? Versions.formatVersion(version)
+        : Versions.formatVersion(version, clusterId);
   }
 
   private void writeKey(Key key) {

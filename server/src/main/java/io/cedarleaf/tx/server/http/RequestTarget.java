@@ -42,23 +42,21 @@ record RequestTarget(Route route, List<String> segments, QueryParams parameters)
         .splitToList(queryIndex < 0 ? rawTarget : rawTarget.substring(0, queryIndex));
   }
 
-  Request parseRequest(byte[] body) {
+  Request parseRequest(byte[] body, SnapshotGuard guard) {
     checkParameterNames();
     var request =
         Request.newBuilder()
             .setTimeoutMillis(parseCount("timeout_millis", Limits.MAX_TIMEOUT_MILLIS));
     switch (route) {
-      case COMMIT -> request.setCommit(JsonRequests.parseCommit(body).setId(parseId()));
+      case COMMIT -> request.setCommit(JsonRequests.parseCommit(body, guard).setId(parseId()));
       case STAGE -> {
-        int stepIndex =
-            parseCount("step index", segments.get(STEP_INDEX_SEGMENT), Limits.MAX_STEP_COUNT - 1);
+        checkFirstStep();
         request.setStage(
             addStageParameters(
-                StageRequest.newBuilder()
-                    .setStepIndex(stepIndex)
-                    .setStep(JsonRequests.parseStep(body))));
+                StageRequest.newBuilder().setStep(JsonRequests.parseStep(body, guard))));
       }
-      case STAGE_STEPS -> request.setStage(addStageParameters(JsonRequests.parseStage(body)));
+      case STAGE_STEPS ->
+          request.setStage(addStageParameters(JsonRequests.parseStage(body, guard)));
       case GET_STATUS -> request.setGetStatus(parseId());
       case ABORT -> request.setAbort(parseId());
       case INSPECT ->
@@ -74,6 +72,18 @@ record RequestTarget(Route route, List<String> segments, QueryParams parameters)
       JsonRequests.checkEmpty(body);
     }
     return request.build();
+  }
+
+  /** The TypeScript clients before 0.3.0 send a PUT for each step, and the last step first. */
+  private void checkFirstStep() {
+    int stepIndex =
+        parseCount("step index", segments.get(STEP_INDEX_SEGMENT), Limits.MAX_STEP_COUNT - 1);
+    if (stepIndex > 0) {
+      throw createInvalid(
+          ("steps[%d] cannot be staged by PUT, whose retry can apply a step twice; upgrade the client, or"
+                  + " send POST %s with first_index and all steps that belong together")
+              .formatted(stepIndex, Route.STAGE_STEPS.path));
+    }
   }
 
   private StageRequest.Builder addStageParameters(StageRequest.Builder stage) {

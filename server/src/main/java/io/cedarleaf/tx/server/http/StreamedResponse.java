@@ -28,19 +28,19 @@ final class StreamedResponse extends OutputStream {
 
   /** Blocks to compute the content length. */
   static HttpResponse startResponse(
-      ResponseHeadersBuilder headers, Response response, CallMemory memory) {
+      ResponseHeadersBuilder headers, Response response, String clusterId, CallMemory memory) {
     var counter = new CountingOutputStream(ByteStreams.nullOutputStream());
-    JsonResponses.writeResponse(counter, response);
+    JsonResponses.writeResponse(counter, response, clusterId);
     var stream = new StreamedResponse(memory);
     var _ = stream.output.tryWrite(headers.contentLength(counter.getCount()).build());
-    Thread.startVirtualThread(() -> stream.writeBody(response));
+    Thread.startVirtualThread(() -> stream.writeBody(response, clusterId));
     return stream.output;
   }
 
-  private void writeBody(Response response) {
+  private void writeBody(Response response, String clusterId) {
     try {
       var buffered = new BufferedOutputStream(this, CHUNK_BYTES);
-      JsonResponses.writeResponse(buffered, response);
+      JsonResponses.writeResponse(buffered, response, clusterId);
       buffered.flush();
       output.close();
     } catch (IOException | RuntimeException e) {

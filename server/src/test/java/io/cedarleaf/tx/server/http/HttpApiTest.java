@@ -34,7 +34,7 @@ class HttpApiTest {
   @Test
   void commitsEveryKindOfStep() throws IOException {
     Reply reply =
-        fixture.sendRequest(
+        fixture.sendRequestWithClusterId(
             "POST " + TRANSACTION + "/commit?timeout_millis=250",
             """
             {"priority": "77", "steps": [
@@ -86,13 +86,13 @@ class HttpApiTest {
   void stagesStep() throws IOException {
     fixture.setResponse("digest: \"\\001\\377\"");
     assertReply(
-        fixture.sendRequest("PUT " + TRANSACTION + "/steps/3?lifetime_seconds=60", ADD),
+        fixture.sendRequest("PUT " + TRANSACTION + "/steps/0?lifetime_seconds=60", ADD),
         200,
         "{\"digest\": \"01ff\"}");
     assertRequest(
         "stage { id "
             + ID
-            + " step_index: 3 lifetime_seconds: 60 step { operation: ADD key { partition: 'p' } delta: 1 } }");
+            + " lifetime_seconds: 60 step { operation: ADD key { partition: 'p' } delta: 1 } }");
   }
 
   @Test
@@ -141,7 +141,7 @@ class HttpApiTest {
         200,
         """
         {"snapshot": "8192", "records": [
-          {"partition": "a", "item": "", "kind": "absent", "version": "absent@8192"},
+          {"partition": "a", "item": "", "kind": "absent", "version": "absent@8192:id-a"},
           {"partition": "v", "item": "", "kind": "value", "version": "1", "value": "é🌲\\n\\"\\u001b"},
           {"partition": "b", "item": "", "kind": "value", "version": "2", "value_base64": "/w=="},
           {"partition": "c", "item": "", "kind": "counter", "version": "3", "value": "-7"},

@@ -34,6 +34,8 @@ final class HttpFixture implements AutoCloseable {
     }
   }
 
+  static final String CLUSTER_ID = "id-a";
+
   /** The requests that passed validation. */
   final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
 
@@ -51,7 +53,11 @@ final class HttpFixture implements AutoCloseable {
             .idleTimeoutMillis(0)
             .service("/other", (_, _) -> HttpResponse.of("other"));
     HttpApi.registerRoutes(
-        builder, (request, _, callback) -> executeRequest(request, callback), budget);
+        builder,
+        (request, _, callback) -> executeRequest(request, callback),
+        budget,
+        () -> CLUSTER_ID);
+    builder.decorator(new ClusterIdGuard(() -> CLUSTER_ID));
     server = builder.build();
     server.start().join();
   }
@@ -93,6 +99,15 @@ final class HttpFixture implements AutoCloseable {
         "Host: localhost\nContent-Type: application/x-www-form-urlencoded\nContent-Length: "
             + body.length,
         body);
+  }
+
+  Reply sendRequestWithClusterId(String methodAndTarget, String body) throws IOException {
+    byte[] bytes = body.getBytes(UTF_8);
+    return sendRawRequest(
+        methodAndTarget,
+        "Host: localhost\ncedartx-cluster-id: %s\nContent-Length: %d"
+            .formatted(CLUSTER_ID, bytes.length),
+        bytes);
   }
 
   Reply sendRawRequest(String methodAndTarget, String headers, byte[] body) throws IOException {

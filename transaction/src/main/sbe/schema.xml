@@ -168,6 +168,7 @@
     <field name="quorumSize" id="3" type="int32"/>
     <field name="slow" id="6" type="int8" description="1 if the replying loop is far slower than its peers."/>
     <field name="residueStart" id="7" type="int64" description="With a tick: MetadataState.residue_start."/>
+    <field name="lossVersion" id="8" type="int64" description="With a tick: MetadataState.loss_version."/>
     <group name="voters" id="4" description="With a tick: the processes that can confirm it.">
       <field name="nonce" id="5" type="int64"/>
     </group>
@@ -176,11 +177,12 @@
   <sbe:message name="RelayReply" id="66">
     <field name="tick" id="1" type="int64" description="A confirmed tick, which the relay requested after the call had arrived."/>
     <field name="residueStart" id="2" type="int64" description="MetadataState.residue_start."/>
+    <field name="lossVersion" id="3" type="int64" description="MetadataState.loss_version."/>
   </sbe:message>
 
   <sbe:message name="CallHeader" id="32">
     <field name="callId" id="1" type="int64"/>
-    <field name="term" id="2" type="int64" description="In a reply, the term of the replica. In a commit or a protocol buffer call, the term that the caller expects, or 0."/>
+    <field name="term" id="2" type="int64" description="In a reply, the term of the replica. In a commit or a protocol buffer call, the term that the caller expects, or 0. In any other call, the group's loss term in the caller's map."/>
     <field name="groupNumber" id="3" type="int32"/>
     <field name="callerLoopIndex" id="4" type="int16" description="-1 in a reply."/>
     <field name="messageType" id="5" type="MessageType"/>

@@ -88,4 +88,9 @@ public final class Sharding {
     return getPlacement(map, group).getNodeIdsList().contains(nodeId)
         && getTargetNodes(map, group).contains(nodeId);
   }
+
+  /** Returns the first term after the last accepted data loss of group, or 0. */
+  public static long getLossTerm(ClusterMap map, int group) {
+    return group < map.getLossTermsCount() ? map.getLossTerms(group) : 0;
+  }
 }

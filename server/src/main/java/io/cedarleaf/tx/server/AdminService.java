@@ -14,6 +14,8 @@ import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.api.proto.Slowness;
 import io.cedarleaf.tx.api.proto.TrustDiskRequest;
+import io.cedarleaf.tx.api.proto.UnresolvedList;
+import io.cedarleaf.tx.api.proto.UnresolvedListRequest;
 import io.cedarleaf.tx.server.loop.NodeLoop;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.monitoring.SharedQuery;
@@ -28,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -133,6 +136,27 @@ final class AdminService extends CedartxAdminGrpc.CedartxAdminImplBase {
   public void setDraining(SetDrainingRequest request, StreamObserver<NodeStatus> observer) {
     boolean draining = request.getDraining();
     runOnLoops("set draining=" + draining, loop -> loop.setDraining(draining), observer);
+  }
+
+  @Override
+  public void listUnresolvedTransactions(
+      UnresolvedListRequest request, StreamObserver<UnresolvedList> observer) {
+    LoopGroup current = loops;
+    if (current == null) {
+      observer.onError(STARTING.asException());
+      return;
+    }
+    Set<Integer> shards = Set.copyOf(request.getShardsList());
+    var _ =
+        current
+            .queryLoops(loop -> loop.listUnresolvedTransactions(shards))
+            .thenAccept(
+                lists -> {
+                  var merged = UnresolvedList.newBuilder();
+                  lists.forEach(merged::mergeFrom);
+                  observer.onNext(merged.build());
+                  observer.onCompleted();
+                });
   }
 
   @Override

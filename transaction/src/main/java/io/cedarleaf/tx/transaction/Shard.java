@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.participant.IntentQuota;
@@ -12,11 +13,14 @@ import io.cedarleaf.tx.transaction.rpc.Router;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import io.cedarleaf.tx.transaction.state.Proposer;
 import io.cedarleaf.tx.transaction.state.ShardState;
 import io.cedarleaf.tx.transaction.state.StagingReservations;
+import io.cedarleaf.tx.transaction.state.UnresolvedTransactions;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,11 @@ final class Shard implements GroupReplica {
   private final ReplicatedLog log;
   private final ShardStore store;
   private final ShardState state;
+  private final TickClient ticks;
+
+  /** The transactions that survived a data loss here. They settle before an operator can ask. */
+  private UnresolvedList survivorsOfLoss = UnresolvedList.getDefaultInstance();
+
   private @Nullable ShardLeader leader;
   private long stagedChargeBytes;
   private long nextStagingReportNanos;
@@ -52,6 +61,7 @@ final class Shard implements GroupReplica {
     this.messenger = router.messenger;
     this.nextStagingReportNanos = context.getNowNanos();
     this.log = log;
+    this.ticks = ticks;
     this.store = store;
     this.state = new ShardState(store, context.environment.getBufferPool(), scratch.applier);
     // A legal transaction must not fill the staged share alone, which would refuse its last steps.
@@ -99,8 +109,27 @@ final class Shard implements GroupReplica {
 
   @Override
   public void startLeading(long term) {
+    if (state.getLossTerm() < log.getLastLoss().getTerm()) {
+      var survivors = new UnresolvedTransactions(context, Set.of(shard));
+      survivors.addShard(shard, state);
+      survivorsOfLoss = survivors.buildList();
+    }
     leader = leaderFactory.apply(term);
     leader.start();
+    followMap();
+  }
+
+  /** The replicas that a recovery took for lost may still run, and may be a majority. */
+  @Override
+  public void followMap() {
+    if (leader != null && leader.getTerm() < context.getLossTerm(shard)) {
+      stopLeading();
+    }
+  }
+
+  void addUnresolvedTransactions(UnresolvedTransactions transactions) {
+    transactions.addList(survivorsOfLoss);
+    transactions.addShard(shard, state);
   }
 
   @Override
@@ -126,6 +155,8 @@ final class Shard implements GroupReplica {
   public void fillStatus(ReplicaStatus.Builder status) {
     status
         .setServing(leader != null && leader.isServing())
+        .setHighestTimestamp(Math.max(state.getHighestTimestamp(), ticks.getNewestTick()))
+        .setOutcomeHorizonMillis(state.maintenance.getState().getOutcomeHorizonMillis())
         .setRestoring(state.maintenance.isRestoring())
         .setValidatedIntentCount(state.validatedIntents.size())
         .setOldestIntentAgeMillis(leader == null ? 0 : leader.getOldestIntentAgeMillis())
@@ -138,6 +169,7 @@ final class Shard implements GroupReplica {
     // A call for an earlier term may be a copy of one that this node refused before it restarted.
     if (leader != null
         && leader.isServing()
+        && agreesOnLoss(message, leader.getTerm())
         && (!responder.isWrite() || message.getTerm() >= leader.getTerm())) {
       if (messenger.remoteCalls.tryAdmitCall(message, responder)) {
         leader.handleCall(message, responder);
@@ -145,6 +177,16 @@ final class Shard implements GroupReplica {
     } else {
       responder.sendNotLeader(log.getLeaderId());
     }
+  }
+
+  /**
+   * A read names a tick, which must not reach a lost leader. A home that does not know of the loss
+   * could apply a lost leader's watermark to a new intent, since log indexes repeat.
+   */
+  private boolean agreesOnLoss(TransactionMessage call, long leaderTerm) {
+    return call.getType() == MessageType.VALIDATE
+        ? call.getTerm() == context.getLossTerm(shard)
+        : call.getType() != MessageType.READ || call.getTerm() <= leaderTerm;
   }
 
   @Override

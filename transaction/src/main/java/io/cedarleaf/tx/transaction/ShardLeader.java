@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction;
 import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
 import io.cedarleaf.tx.transaction.coordinator.Inspection;
 import io.cedarleaf.tx.transaction.coordinator.InspectionCharges;
@@ -18,6 +19,8 @@ import io.cedarleaf.tx.transaction.participant.IntentQuota;
 import io.cedarleaf.tx.transaction.participant.Participant;
 import io.cedarleaf.tx.transaction.participant.Validator;
 import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.proto.Command;
+import io.cedarleaf.tx.transaction.proto.LossAdoption;
 import io.cedarleaf.tx.transaction.proto.Reply;
 import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.read.Reader;
@@ -52,7 +55,7 @@ final class ShardLeader {
   private boolean serving;
   private long unappliedBytes;
 
-  /** The last tick did not exceed the read ceiling, and no other is requested yet. */
+  /** This leader has no floor, and has requested no tick for one. */
   private boolean needsFloor;
 
   ShardLeader(Leadership leadership, LoopScratch scratch, IntentQuota intentQuota) {
@@ -84,16 +87,37 @@ final class ShardLeader {
   }
 
   private void fetchFloor() {
-    needsFloor = false;
+    // Once the map has the loss, a tick proves that no loop gets a later one without that map.
+    needsFloor =
+        leadership.context.getLossTerm(leadership.shard) < leadership.log.getLastLoss().getTerm();
+    if (needsFloor) {
+      return;
+    }
     leadership.ticks.fetchTick(
         leadership::isActive,
         tick -> {
           if (tick > leadership.state.getReadCeiling()) {
-            startServing(tick);
+            adoptLossAndServe(tick);
           } else {
             needsFloor = true;
           }
         });
+  }
+
+  /** A client may have read a lost write at an earlier snapshot, which must therefore expire. */
+  private void adoptLossAndServe(long tick) {
+    DataLoss loss = leadership.log.getLastLoss();
+    if (leadership.state.getLossTerm() >= loss.getTerm()) {
+      startServing(tick);
+      return;
+    }
+    var adoption =
+        LossAdoption.newBuilder()
+            .setLossTerm(loss.getTerm())
+            .setHorizon(tick)
+            .setOutcomeHorizonMillis(loss.getOutcomeHorizonMillis());
+    leadership.proposals.propose(
+        Command.newBuilder().setAdoptLoss(adoption), _ -> startServing(tick));
   }
 
   /** tick exceeds every timestamp that an earlier leader has read or committed. */
@@ -186,7 +210,7 @@ final class ShardLeader {
     switch (call.getBodyCase()) {
       case REQUEST -> handleRequest(call.getRequest(), responder);
       case DROP_INTENTS -> {
-        participant.resolveAbort(call.getDropIntents());
+        participant.resolveAbort(call.getDropIntents(), call.getHomeTerm());
         responder.sendDone();
       }
       case GET_WATERMARK ->

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.ShardStore;
@@ -20,10 +21,12 @@ import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
+import io.cedarleaf.tx.transaction.state.UnresolvedTransactions;
 import io.cedarleaf.tx.transaction.timestamp.Oracle;
 import io.cedarleaf.tx.transaction.timestamp.TickClient;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -59,7 +62,7 @@ public final class TransactionService {
   public GroupStateMachine addReplica(int group, ReplicatedLog log, ShardStore store) {
     GroupReplica replica =
         group == context.shardMap.getMetadataGroup()
-            ? new Oracle(context, log, store)
+            ? new Oracle(group, context, log, store)
             : new Shard(group, context, scratch, intentQuota, router, ticks, log, store);
     replicas.put(group, replica);
     return replica;
@@ -83,6 +86,19 @@ public final class TransactionService {
   public void updateMap(ClusterMap map) {
     context.map = map;
     ticks.updateRoute();
+    router.forgetLostLeaders();
+    replicas.values().forEach(GroupReplica::followMap);
+  }
+
+  /** Returns what this loop's replicas hold of unfinished transactions that involve shards. */
+  public UnresolvedList listUnresolvedTransactions(Set<Integer> shards) {
+    var transactions = new UnresolvedTransactions(context, shards);
+    for (GroupReplica replica : replicas.values()) {
+      if (replica instanceof Shard shard) {
+        shard.addUnresolvedTransactions(transactions);
+      }
+    }
+    return transactions.buildList();
   }
 
   public void updateLeader(int shard, int leaderId, long term) {

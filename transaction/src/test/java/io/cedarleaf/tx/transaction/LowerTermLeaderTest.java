@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** After an accepted data loss, a node may know a higher term than that of the shard's leader. */
+/** After a start from old disks, a node may know a higher term than that of the shard's leader. */
 class LowerTermLeaderTest extends Scenario {
   @Test
   void followsALeaderWithALowerTermWhileTheKnownOneIsSilent() {

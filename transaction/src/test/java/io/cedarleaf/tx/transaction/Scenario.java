@@ -222,7 +222,8 @@ abstract class Scenario {
   void assertDrained() {
     cluster.advanceMillis(2_000);
     for (int shard = 0; shard < TestCluster.SHARD_COUNT; shard++) {
-      assertThat(cluster.getGroup(shard).getLeader().getStatus())
+      ReplicaStatus status = cluster.getGroup(shard).getLeader().getStatus();
+      assertThat(status.toBuilder().clearHighestTimestamp().clearOutcomeHorizonMillis().build())
           .isEqualTo(ReplicaStatus.newBuilder().setServing(true).build());
     }
   }

@@ -41,7 +41,7 @@ public final class TestCluster {
 
   private final List<TestNode> nodes = new ArrayList<>();
   private final List<TestGroup> groups = new ArrayList<>();
-  private final ClusterMap map = createMap();
+  private ClusterMap map = createMap();
   private long nowNanos;
   private long startEpochMicros = 1_800_000_000_000_000L;
 
@@ -85,6 +85,21 @@ public final class TestCluster {
       gateway.service.updateLeader(shard, leader.leaderId, leader.term);
     }
     return gateway;
+  }
+
+  /** Records the last loss of group in the map of all nodes but uninformedNodes, and returns it. */
+  ClusterMap publishLoss(int group, TestNode... uninformedNodes) {
+    map =
+        map.toBuilder()
+            .setLossVersion(1)
+            .addAllLossTerms(Collections.nCopies(group, 0L))
+            .addLossTerms(getGroup(group).getLeader().lastLoss.getTerm())
+            .build();
+    nodes.stream()
+        .filter(node -> !List.of(uninformedNodes).contains(node))
+        .forEach(node -> node.service.updateMap(map));
+    advanceMillis(100);
+    return map;
   }
 
   List<TestNode> getNodes() {

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,7 +21,13 @@ final class TestGroup {
   /** Former leaders that still act as leaders, and hear nothing from the group. */
   private final List<TestReplica> deposedLeaders = new ArrayList<>();
 
-  private int term = 1;
+  /** The leader that a recovery took for lost. It still commits, as if it had kept a majority. */
+  private TestReplica lostLeader;
+
+  /** The number of entries that the followers store. */
+  private int followerEntryLimit = Integer.MAX_VALUE;
+
+  private long term = 1;
   private boolean commitsHeld;
   private boolean confirmationsHeld;
 
@@ -31,7 +38,7 @@ final class TestGroup {
   }
 
   TestReplica getLeader() {
-    return replicas.get((term - 1) % replicas.size());
+    return replicas.get((int) ((term - 1) % replicas.size()));
   }
 
   void holdCommits() {
@@ -79,6 +86,34 @@ final class TestGroup {
     return deposedLeaders.getLast();
   }
 
+  /** Later entries commit, but reach no follower. */
+  void detachFollowers() {
+    followerEntryLimit = committedEntries.size();
+  }
+
+  /** Starts a new generation from the next replica's log, and returns the lost leader. */
+  TestReplica recoverWithLoss(DataLoss.Builder loss) {
+    lostLeader = getLeader();
+    committedEntries.subList(followerEntryLimit, committedEntries.size()).clear();
+    followerEntryLimit = Integer.MAX_VALUE;
+    term += (long) replicas.size() << 40;
+    loss.setTerm(term + 1);
+    replicas.stream().filter(r -> r != lostLeader).forEach(r -> r.lastLoss = loss.build());
+    return deposeLeader();
+  }
+
+  private boolean advanceLostLeader() {
+    if (lostLeader == null
+        || (lostLeader.uncommittedEntries.isEmpty() && lostLeader.confirmations.isEmpty())) {
+      return false;
+    }
+    lostLeader.uncommittedEntries.forEach(entry -> applyEntry(lostLeader, entry));
+    lostLeader.uncommittedEntries.clear();
+    lostLeader.confirmations.forEach(lostLeader.node::execute);
+    lostLeader.confirmations.clear();
+    return true;
+  }
+
   /** Commits and confirms what it may, and returns whether there was anything. */
   boolean advanceLog() {
     replicas.forEach(TestReplica::takeProposals);
@@ -94,7 +129,7 @@ final class TestGroup {
       leader.confirmations.forEach(leader.node::execute);
       leader.confirmations.clear();
     }
-    return commits || confirms;
+    return advanceLostLeader() || commits || confirms;
   }
 
   private static void stepDown(TestReplica leader) {
@@ -127,15 +162,20 @@ final class TestGroup {
       }
       replica.term = term;
       replica.leaderId = getLeader().node.getNodeId();
-      while (replica.appliedIndex < committedEntries.size()) {
-        ByteString entry = committedEntries.get(replica.appliedIndex++);
-        if (!entry.isEmpty()) {
-          var buffer = new UnsafeBuffer(entry.toByteArray());
-          replica.stateMachine.applyEntry(replica.appliedIndex, buffer, 0, entry.size(), 0);
-          // A state machine must not refer to the entry after the call.
-          buffer.setMemory(0, entry.size(), (byte) 0x55);
-        }
+      int entryLimit = replica == getLeader() ? Integer.MAX_VALUE : followerEntryLimit;
+      while (replica.appliedIndex < Math.min(entryLimit, committedEntries.size())) {
+        applyEntry(replica, committedEntries.get(replica.appliedIndex));
       }
+    }
+  }
+
+  private static void applyEntry(TestReplica replica, ByteString entry) {
+    replica.appliedIndex++;
+    if (!entry.isEmpty()) {
+      var buffer = new UnsafeBuffer(entry.toByteArray());
+      replica.stateMachine.applyEntry(replica.appliedIndex, buffer, 0, entry.size(), 0);
+      // A state machine must not refer to the entry after the call.
+      buffer.setMemory(0, entry.size(), (byte) 0x55);
     }
   }
 }

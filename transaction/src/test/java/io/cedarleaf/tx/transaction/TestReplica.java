@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.LoopStore;
@@ -31,6 +32,7 @@ final class TestReplica implements ReplicatedLog {
   boolean recovering;
   boolean majorityContact = true;
 
+  DataLoss lastLoss = DataLoss.getDefaultInstance();
   DiskShortage diskShortage;
   List<Integer> voterIds;
   final ReplicaStore store;
@@ -149,6 +151,11 @@ final class TestReplica implements ReplicatedLog {
   @Override
   public List<Long> getVoterNonces() {
     return voterIds.stream().map(voterId -> 1L + voterId).toList();
+  }
+
+  @Override
+  public DataLoss getLastLoss() {
+    return lastLoss;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.membership.MembershipEnvironment;
+import io.cedarleaf.tx.server.proto.LossReport;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.MoveResult;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
@@ -64,6 +65,22 @@ final class MoveExecutor implements LoopComponent {
           && !hasPendingTransfer(replica, placement.getMove())) {
         sendToMetadataGroup(MembershipMessage.newBuilder().setWaitingGroup(replica.getGroup()));
       }
+      if (raft.isLeader()
+          && replica.getLastLoss().getTerm()
+              > Sharding.getLossTerm(context.getMap(), replica.getGroup())) {
+        reportLoss(replica);
+      }
+    }
+  }
+
+  /** A recovery with a possible loss ends like a move: the map records it, with a log position. */
+  private void reportLoss(ReplicaDriver replica) {
+    long lossTerm = replica.getLastLoss().getTerm();
+    SnapshotMetadata applied = replica.getRaft().getAppliedMetadata();
+    if (applied.getTerm() >= lossTerm) {
+      var report = LossReport.newBuilder().setGroup(replica.getGroup()).setLossTerm(lossTerm);
+      report.getCommittedPositionBuilder().setIndex(applied.getIndex()).setTerm(applied.getTerm());
+      sendToMetadataGroup(MembershipMessage.newBuilder().setLossReport(report));
     }
   }
 

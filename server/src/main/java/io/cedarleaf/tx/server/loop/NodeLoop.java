@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Slowness;
+import io.cedarleaf.tx.api.proto.UnresolvedList;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.membership.MapAgent;
@@ -27,6 +28,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -243,6 +245,10 @@ public final class NodeLoop implements AutoCloseable {
                     .build())
         .map(status -> isDiskBlocked() ? status.toBuilder().setDiskBlocked(true).build() : status)
         .toList();
+  }
+
+  public UnresolvedList listUnresolvedTransactions(Set<Integer> shards) {
+    return transactions.listUnresolvedTransactions(shards);
   }
 
   public boolean isDiskBlocked() {

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.raft.LogEntry;
 import io.cedarleaf.tx.raft.RaftReplica;
 import io.cedarleaf.tx.raft.StoreState;
 import io.cedarleaf.tx.raft.StoredState;
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.server.loop.ReplicaMarks.Kind;
@@ -438,6 +439,11 @@ final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
   @Override
   public List<Long> getVoterNonces() {
     return raft.getMembership().getVoterNoncesList();
+  }
+
+  @Override
+  public DataLoss getLastLoss() {
+    return raft.getMembership().getLastLoss();
   }
 
   @Override

@@ -198,7 +198,9 @@ public final class MapAgent {
 
   /** Adopts committedMap if it is newer. */
   void learnMap(ClusterMap committedMap) {
-    if (committedMap.getVersion() > map.getVersion()) {
+    // After a data loss, the map lacks a node whose join only lost nodes had stored.
+    if (committedMap.getVersion() > map.getVersion()
+        && committedMap.getNodesCount() > environment.getNodeId()) {
       map = committedMap;
       storeNewestMap();
     }

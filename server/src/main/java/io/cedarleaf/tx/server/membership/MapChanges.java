@@ -11,12 +11,15 @@ import io.cedarleaf.tx.server.proto.MapChange;
 final class MapChanges {
   private MapChanges() {}
 
-  /** Returns what changed after baseVersion; for 0, the whole map. */
+  /**
+   * Returns what changed after baseVersion; or the whole map for 0, and for a version from before a
+   * data loss, which may not be an ancestor of map.
+   */
   static MapChange createChange(ClusterMap map, long baseVersion) {
-    var change = MapChange.newBuilder().setBaseVersion(baseVersion);
-    if (baseVersion == 0) {
-      return change.setChanged(map).build();
+    if (baseVersion == 0 || baseVersion < map.getLossVersion()) {
+      return MapChange.newBuilder().setChanged(map).build();
     }
+    var change = MapChange.newBuilder().setBaseVersion(baseVersion);
     var changed =
         ClusterMap.newBuilder().setVersion(map.getVersion()).setMoveSettings(map.getMoveSettings());
     map.getNodesList().stream()

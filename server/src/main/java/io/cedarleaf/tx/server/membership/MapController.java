@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import io.cedarleaf.tx.server.proto.CommandResult;
+import io.cedarleaf.tx.server.proto.LossReport;
 import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.MoveResult;
@@ -36,6 +37,9 @@ final class MapController {
   private static final int HEARTBEATS_PER_LIVENESS_TIMEOUT = 4;
   private static final int MAX_QUEUED_COMMAND_COUNT = 256;
 
+  /** Exceeds the number of map versions that lost replicas of this group can have made. */
+  private static final long LOSS_VERSION_SKIP = 1_000_000;
+
   private record QueuedCommand(int nodeId, long mapVersion, CommandRequest request) {}
 
   private record PendingResult(QueuedCommand command, String refusal) {}
@@ -43,6 +47,10 @@ final class MapController {
   private record PlanInput(long mapVersion, NodeHealth health, MoveConstraints constraints) {}
 
   private final MapAgent agent;
+
+  /** The term of this group's last data loss, or 0. */
+  private final long lossTerm;
+
   private final Runnable proposalRequester;
   private final Consumer<Runnable> leadershipConfirmer;
   private final MapAnnouncer announcer;
@@ -50,6 +58,7 @@ final class MapController {
   private final SpaceTracker spaceTracker = new SpaceTracker();
   private final Map<Integer, Long> contactTicks = new HashMap<>();
   private final Map<Integer, MoveResult> moveResults = new TreeMap<>();
+  private final Map<Integer, LossReport> lossReports = new TreeMap<>();
   private final Map<Long, QueuedCommand> queuedCommands = new LinkedHashMap<>();
   private final List<PendingResult> pendingResults = new ArrayList<>();
   private @Nullable PlanInput lastPlanInput;
@@ -61,9 +70,13 @@ final class MapController {
 
   /** leadershipConfirmer runs its argument once a majority has confirmed this leader. */
   MapController(
-      MapAgent agent, Runnable proposalRequester, Consumer<Runnable> leadershipConfirmer) {
+      MapAgent agent,
+      long lossTerm,
+      Runnable proposalRequester,
+      Consumer<Runnable> leadershipConfirmer) {
     this.leadershipConfirmer = leadershipConfirmer;
     this.agent = agent;
+    this.lossTerm = lossTerm;
     this.proposalRequester = proposalRequester;
     announcer = new MapAnnouncer(agent);
   }
@@ -90,6 +103,10 @@ final class MapController {
     } else if (message.hasMoveResult()) {
       MoveResult result = message.getMoveResult();
       moveResults.merge(result.getGroup(), result, (a, b) -> a.getEpoch() > b.getEpoch() ? a : b);
+    } else if (message.hasLossReport()) {
+      LossReport report = message.getLossReport();
+      lossReports.merge(
+          report.getGroup(), report, (a, b) -> a.getLossTerm() > b.getLossTerm() ? a : b);
     } else if (message.hasCommandRequest() && queuedCommands.size() < MAX_QUEUED_COMMAND_COUNT) {
       CommandRequest request = message.getCommandRequest();
       queuedCommands.put(
@@ -138,7 +155,7 @@ final class MapController {
   void reportApplied(MapChange change) {
     changeInFlight = false;
     sendResults();
-    if (change.getBaseVersion() > 0) {
+    if (change.getBaseVersion() > 0 || change.getChanged().getLossVersion() > 0) {
       IntStream.range(0, agent.getMap().getNodesCount())
           .filter(this::isLive)
           .forEach(nodeId -> announcer.queueChanges(nodeId, change.getBaseVersion()));
@@ -155,7 +172,15 @@ final class MapController {
   }
 
   private ClusterMap planNextMap(ClusterMap map) {
-    var editor = new MapEditor(map);
+    int metadataGroup = ShardMap.of(map).getMetadataGroup();
+    boolean followsLoss = Sharding.getLossTerm(map, metadataGroup) < lossTerm;
+    if (followsLoss && !lossReports.containsKey(metadataGroup)) {
+      // A lost node may have stored another map under the next version.
+      return map;
+    }
+    var editor = new MapEditor(map, map.getVersion() + (followsLoss ? LOSS_VERSION_SKIP : 1));
+    lossReports.values().forEach(editor::putLoss);
+    lossReports.clear();
     moveResults.values().forEach(result -> finishMove(editor, result));
     moveResults.clear();
     NodeHealth health = assessHealth(map);
@@ -185,7 +210,10 @@ final class MapController {
 
   private static void finishMove(MapEditor editor, MoveResult result) {
     GroupPlacement placement = Sharding.getPlacement(editor.getMap(), result.getGroup());
-    if (placement.hasMove() && placement.getMove().getEpoch() == result.getEpoch()) {
+    if (placement.hasMove()
+        && placement.getMove().getEpoch() == result.getEpoch()
+        && result.getCommittedPosition().getTerm()
+            >= Sharding.getLossTerm(editor.getMap(), result.getGroup())) {
       editor.putPlacement(
           result.getGroup(),
           GroupPlacement.newBuilder()

@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.server.membership;
 
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
+import io.cedarleaf.tx.server.proto.LossReport;
 
 /** Collects the edits that make up the next version of a map. */
 final class MapEditor {
@@ -12,8 +14,12 @@ final class MapEditor {
   private ClusterMap map;
 
   MapEditor(ClusterMap map) {
+    this(map, map.getVersion() + 1);
+  }
+
+  MapEditor(ClusterMap map, long nextVersion) {
     this.map = map;
-    nextVersion = map.getVersion() + 1;
+    this.nextVersion = nextVersion;
   }
 
   /** Returns the map with all edits so far. Its version increases with the first edit. */
@@ -37,6 +43,27 @@ final class MapEditor {
         group == ShardMap.of(map).getMetadataGroup()
             ? beginEdit().setMetadata(placement).build()
             : beginEdit().setShards(group, placement).build();
+  }
+
+  /** Records a data loss, unless the map has it or a later one. */
+  void putLoss(LossReport report) {
+    int group = report.getGroup();
+    if (report.getLossTerm() <= Sharding.getLossTerm(map, group)) {
+      return;
+    }
+    ClusterMap.Builder edited = beginEdit().setLossVersion(nextVersion);
+    while (edited.getLossTermsCount() <= group) {
+      edited.addLossTerms(0);
+    }
+    map = edited.setLossTerms(group, report.getLossTerm()).build();
+    GroupPlacement placement = Sharding.getPlacement(map, group);
+    if (placement.getCommittedTerm() < report.getLossTerm()) {
+      putPlacement(
+          group,
+          placement.toBuilder()
+              .setCommittedIndex(report.getCommittedPosition().getIndex())
+              .setCommittedTerm(report.getCommittedPosition().getTerm()));
+    }
   }
 
   void putSettings(MoveSettings settings) {

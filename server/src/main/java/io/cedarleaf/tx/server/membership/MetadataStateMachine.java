@@ -69,7 +69,10 @@ public final class MetadataStateMachine implements GroupStateMachine {
     }
     MapChange change = entry.getMapChange();
     verify(
-        entry.hasMapChange() && change.getBaseVersion() == map.getVersion(),
+        entry.hasMapChange()
+            && (change.getBaseVersion() == 0
+                ? change.getChanged().getVersion() > map.getVersion()
+                : change.getBaseVersion() == map.getVersion()),
         "the entry at index=%s has baseVersion=%s, but the map has version=%s",
         index,
         change.getBaseVersion(),
@@ -93,7 +96,9 @@ public final class MetadataStateMachine implements GroupStateMachine {
   @Override
   public void startLeading(long term) {
     oracle.startLeading(term);
-    controller = new MapController(agent, log::requestProposal, log::confirmLeadership);
+    controller =
+        new MapController(
+            agent, log.getLastLoss().getTerm(), log::requestProposal, log::confirmLeadership);
     agent.setController(controller);
     controller.start();
   }

@@ -88,7 +88,9 @@ class MapAgentTest {
   private void electLeader(int nodeId) {
     leaderId = nodeId;
     leader = agents.get(nodeId);
-    controller = new MapController(leader, /* proposalRequester= */ () -> {}, Runnable::run);
+    controller =
+        new MapController(
+            leader, /* lossTerm= */ 0, /* proposalRequester= */ () -> {}, Runnable::run);
     leader.setController(controller);
     controller.start();
   }

@@ -162,6 +162,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private long nextStallCheckNanos;
   private long stageStartNanos;
   private long attemptSequence;
+  private long attemptLossVersion;
   private int pendingReplyCount;
   private long minCommitTimestamp;
   private @Nullable Validation homeValidation;
@@ -284,6 +285,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     stageStartNanos = attemptStartNanos;
     nextStallCheckNanos = leadership.context.getDeadlineNanos(STALL_CHECK_MILLIS);
     attemptSequence = shared.allocateAttemptSequence();
+    attemptLossVersion = leadership.context.map.getLossVersion();
     minCommitTimestamp = 0;
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
       call.logIndex = 0;
@@ -343,6 +345,11 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   @Override
   public void onPassed(EffectList effects) {
     homeValidation = null;
+    if (attemptLossVersion != leadership.context.map.getLossVersion() && firstParticipant != null) {
+      // A recovery may have discarded the intents of this attempt.
+      startAttempt();
+      return;
+    }
     long commitTimestamp = Math.max(Math.max(tick, minCommitTimestamp), leadership.getFloor() + 1);
     if (commitTimestamp > tick && commitTimestamp % Timestamps.TICK_SPACING == 0) {
       // The oracle may still issue this value as a tick, after the commit is acknowledged.

@@ -30,13 +30,23 @@ public final class ParticipantResolver {
   private final class TrackedShard extends PendingCall {
     final int shard;
 
-    /** Cleared once used, since an operator who accepts data loss can rewind the shard's log. */
     long watermark;
+
+    /** The shard's loss term when watermark was recorded. */
+    long lossTerm;
 
     long nextPollNanos = computeNextPollNanos();
 
     TrackedShard(int shard) {
       this.shard = shard;
+    }
+
+    /** Log indexes repeat after a data loss. */
+    void clearWatermarkAfterLoss() {
+      if (lossTerm != context.getLossTerm(shard)) {
+        lossTerm = context.getLossTerm(shard);
+        watermark = 0;
+      }
     }
 
     @Override
@@ -117,6 +127,7 @@ public final class ParticipantResolver {
   void recordWatermark(int shard, long watermark) {
     TrackedShard tracked = trackedShards.get(shard);
     if (tracked != null) {
+      tracked.clearWatermarkAfterLoss();
       tracked.watermark = Math.max(tracked.watermark, watermark);
       tracked.nextPollNanos = computeNextPollNanos();
     }
@@ -137,6 +148,7 @@ public final class ParticipantResolver {
     for (Iterator<TrackedShard> iterator = trackedShards.values().iterator();
         iterator.hasNext(); ) {
       TrackedShard tracked = iterator.next();
+      tracked.clearWatermarkAfterLoss();
       long lowestLogIndex = leadership.state.unresolvedCommits.getLowestLogIndex(tracked.shard);
       if (lowestLogIndex == 0) {
         leadership.router.cancelCall(tracked);

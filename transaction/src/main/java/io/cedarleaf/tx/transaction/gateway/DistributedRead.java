@@ -118,11 +118,12 @@ final class DistributedRead implements TickWaiter {
   }
 
   /**
-   * A stale snapshot expires if the intent that retained it resolves after the offer. A new attempt
-   * then gets a higher snapshot. If it does not, the expiry has another cause and is final.
+   * A stale snapshot expires if the intent that retained it resolves after the offer, and a fresh
+   * one if a shard adopts a data loss. A new attempt then gets a higher snapshot. If it does not,
+   * the expiry has another cause and is final.
    */
   private boolean isRetryableExpiry(TransactionMessage reply) {
-    return isSnapshotStale
+    return (isSnapshotStale || client.getRead().snapshot == 0)
         && snapshot > expiredSnapshot
         && reply.getReply().getResponse().getRefusal().getCode() == RefusalCode.SNAPSHOT_EXPIRED;
   }

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.raft.Generations;
 import io.cedarleaf.tx.transaction.intent.HotCounters;
 import io.cedarleaf.tx.transaction.intent.Intent;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -215,17 +216,18 @@ public final class Participant {
   }
 
   /** Drops whatever this shard holds of a transaction whose record is ABORTED. */
-  public void resolveAbort(TransactionId transactionId) {
+  public void resolveAbort(TransactionId transactionId, long homeTerm) {
     RemoteValidation running = validations.get(transactionId.getHigh(), transactionId.getLow());
     if (running != null) {
       running.cancel();
     }
     Intent intent = validator.claims.findIntent(transactionId.getHigh(), transactionId.getLow());
-    if (intent != null) {
+    if (intent == null) {
+      dropStagedIntents(transactionId);
+    } else if (!Generations.isEarlier(homeTerm, intent.attemptTerm)) {
+      // A later generation of the home has lost the ABORTED record, and may have committed the ID.
       intent.runWhenApplied(
           () -> validator.settler.proposeResolution(intent, 0, /* isFinal= */ true));
-    } else {
-      dropStagedIntents(transactionId);
     }
   }
 

@@ -13,6 +13,9 @@ public interface GroupReplica extends GroupStateMachine {
 
   void finishTurn();
 
+  /** Called when the loop has a newer map. */
+  default void followMap() {}
+
   /** Called when the replica is removed from its loop. */
   default void releaseCharges() {}
 }

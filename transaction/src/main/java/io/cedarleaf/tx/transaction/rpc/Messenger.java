@@ -169,7 +169,7 @@ public final class Messenger {
         .wrap(buffer, 0)
         .groupNumber(group)
         .callId(callId)
-        .term(0)
+        .term(context.getLossTerm(group))
         .callerLoopIndex((short) environment.getLoopIndex())
         .messageType(type)
         .load((short) 0);

@@ -96,6 +96,17 @@ public final class Router {
       int preferredLeaderId = Sharding.getReplicaNodes(context.map, shard).getFirst();
       routes.add(new Route(shard, preferredLeaderId, messenger, replyNanos));
     }
+    forgetLostLeaders();
+  }
+
+  /** Searches for the leader of each shard whose known one precedes a data loss in the map. */
+  public void forgetLostLeaders() {
+    for (Route route : routes) {
+      if (route.term < context.getLossTerm(route.shard)) {
+        route.term = context.getLossTerm(route.shard) - 1;
+        route.serving = false;
+      }
+    }
   }
 
   public int getLeaderId(int shard) {
@@ -212,6 +223,9 @@ public final class Router {
       receiveRedirect(route, sourceNodeId, reply);
       return;
     }
+    if (reply.getTerm() < context.getLossTerm(route.shard)) {
+      return;
+    }
     PendingCall pending = callsById.remove(callId);
     if (pending != null) {
       route.removeCall(pending);
@@ -224,7 +238,7 @@ public final class Router {
       route.replyNanos = context.getNowNanos();
       route.load = reply.getLoad();
     }
-    // After an accepted data loss, a silent leader may have had a higher term than its successor.
+    // If a group has started from old disks, a silent leader may have had a higher term.
     if (reply.getTerm() > route.term
         || (callId == probeCallId
             && (reply.getTerm() == route.term || !route.serving || route.isUnresponsive()))) {

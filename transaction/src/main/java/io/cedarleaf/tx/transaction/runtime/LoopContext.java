@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cedarleaf.tx.api.ShardMap;
+import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.ArrayDeque;
@@ -88,6 +89,11 @@ final class LoopContext {
 
   public int getHomeShard(TransactionId id) {
     return shardMap.getHomeShard(id);
+  }
+
+  /** Returns the term below which a leader of group may have commits that a recovery discarded. */
+  public long getLossTerm(int group) {
+    return Sharding.getLossTerm(map, group);
   }
 
   public long allocateCallId() {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public interface ReplicatedLog {
 
   /** Returns whether this leader heard from a majority within the last election timeout. */
   boolean hasRecentMajorityContact();
+
+  /** Returns the group's last recovery that may have lost commits, or the default instance. */
+  DataLoss getLastLoss();
 
   /** Returns null unless the disk of a voter is nearly full. */
   default @Nullable DiskShortage getDiskShortage() {

@@ -71,6 +71,10 @@ public final class MaintenanceTable {
     }
   }
 
+  void removePins() {
+    pins.copyRows().forEach(pin -> pins.remove(pin.getId().getHigh(), pin.getId().getLow()));
+  }
+
   /** Removes the pins that have expired, and returns as much of horizon as the others permit. */
   long limitHorizon(long horizon) {
     long limit = horizon;

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Finish;
+import io.cedarleaf.tx.transaction.proto.LossAdoption;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.proto.Stage;
 import io.cedarleaf.tx.transaction.runtime.Protos;
@@ -30,6 +31,7 @@ public final class ShardState {
   private static final ByteString TOMBSTONE_HORIZON_KEY = ByteString.copyFromUtf8("tombstone");
   private static final ByteString NEWEST_COMMIT_KEY = ByteString.copyFromUtf8("commit");
   private static final ByteString READ_CEILING_KEY = ByteString.copyFromUtf8("read");
+  private static final ByteString LOSS_TERM_KEY = ByteString.copyFromUtf8("loss");
 
   static final int STAGED_INTENT_TABLE = 2;
 
@@ -54,6 +56,7 @@ public final class ShardState {
   private long tombstoneHorizon;
   private long newestCommitTimestamp;
   private long readCeiling;
+  private long lossTerm;
   private long finishCount;
 
   public ShardState(ShardStore store, BufferPool pool, EntryApplier applier) {
@@ -94,6 +97,15 @@ public final class ShardState {
 
   public long getNewestCommitTimestamp() {
     return newestCommitTimestamp;
+  }
+
+  public long getHighestTimestamp() {
+    return Math.max(horizon, Math.max(newestCommitTimestamp, readCeiling));
+  }
+
+  /** Returns the term of the last data loss that this shard has adopted, or 0. */
+  public long getLossTerm() {
+    return lossTerm;
   }
 
   /** Returns the number of final records that this object has applied. It is not replicated. */
@@ -173,6 +185,7 @@ public final class ShardState {
         horizon = Math.max(horizon, restoreHorizon);
         tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
       }
+      case ADOPT_LOSS -> applyLoss(command.getAdoptLoss());
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
           maintenance.advanceOutcomeHorizon(command.getAdvanceOutcomeHorizonMillis());
@@ -183,6 +196,13 @@ public final class ShardState {
       case BODY_NOT_SET -> throw new VerifyException("unknown command: " + command);
     }
     return true;
+  }
+
+  private void applyLoss(LossAdoption loss) {
+    lossTerm = loss.getLossTerm();
+    maintenance.removePins();
+    maintenance.advanceOutcomeHorizon(loss.getOutcomeHorizonMillis());
+    advanceHorizons(loss.getHorizon(), Steps.NO_SNAPSHOT);
   }
 
   private void advanceHorizons(long proposedHorizon, long conditionSnapshot) {
@@ -280,6 +300,9 @@ public final class ShardState {
     writeTimestamp(TOMBSTONE_HORIZON_KEY, tombstoneHorizon);
     writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
     writeTimestamp(READ_CEILING_KEY, readCeiling);
+    if (lossTerm != 0) {
+      writeTimestamp(LOSS_TERM_KEY, lossTerm);
+    }
   }
 
   private void writeTimestamp(ByteString key, long timestamp) {
@@ -299,6 +322,7 @@ public final class ShardState {
     newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY, 0);
     store.setNewestCommitTimestamp(newestCommitTimestamp);
     readCeiling = findTimestamp(rows, READ_CEILING_KEY, 0);
+    lossTerm = findTimestamp(rows, LOSS_TERM_KEY, 0);
     convertedRows.clear();
     var migration = new Format1Migration();
     for (StateRow row : rows) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.transaction.proto.MetadataState;
@@ -36,6 +37,7 @@ public final class Oracle implements GroupReplica {
   /** The group's other tables hold the cluster map. */
   private static final int TABLE = 0;
 
+  private final int group;
   private final LoopContext context;
   private final ReplicatedLog log;
   private final ShardStore store;
@@ -47,6 +49,10 @@ public final class Oracle implements GroupReplica {
   /** See MetadataState.residue_start. */
   private long residueStart;
 
+  // See MetadataState.
+  private long lossVersion;
+  private long lossTerm;
+
   private boolean leading;
   private boolean ceilingProposed;
   private long lastTick;
@@ -57,7 +63,8 @@ public final class Oracle implements GroupReplica {
 
   private long clockReadMicros;
 
-  public Oracle(LoopContext context, ReplicatedLog log, ShardStore store) {
+  public Oracle(int group, LoopContext context, ReplicatedLog log, ShardStore store) {
+    this.group = group;
     this.context = context;
     this.log = log;
     this.store = store;
@@ -69,6 +76,8 @@ public final class Oracle implements GroupReplica {
         rows -> {
           ceiling = 0;
           residueStart = 0;
+          lossVersion = 0;
+          lossTerm = 0;
           rows.stream().filter(row -> row.table() == TABLE).forEach(r -> applyState(r.value()));
           callback.run();
         });
@@ -84,6 +93,8 @@ public final class Oracle implements GroupReplica {
     MetadataState state = Protos.parse(MetadataState.parser(), data);
     ceiling = Math.max(ceiling, state.getTickCeiling());
     residueStart = Math.max(residueStart, state.getResidueStart());
+    lossVersion = Math.max(lossVersion, state.getLossVersion());
+    lossTerm = Math.max(lossTerm, state.getLossTerm());
     ceilingProposed = false;
     if (!leading) {
       setClock((ceiling - CEILING_INTERVAL) / Timestamps.TICK_SPACING);
@@ -97,7 +108,9 @@ public final class Oracle implements GroupReplica {
 
   @Override
   public void writeCheckpoint() {
-    store.putStateRow(new StateRow(TABLE, ByteString.EMPTY, encodeState(ceiling, residueStart)));
+    store.putStateRow(
+        new StateRow(
+            TABLE, ByteString.EMPTY, encodeState(ceiling, residueStart, lossVersion, lossTerm)));
   }
 
   @Override
@@ -109,7 +122,22 @@ public final class Oracle implements GroupReplica {
       setClock(getWallMicros());
     }
     residue = Timestamps.getResidue(ceiling == 0 ? readClock() : ceiling);
+    if (isLossNew()) {
+      skipLostTicks(log.getLastLoss());
+    }
     log.requestProposal();
+  }
+
+  /**
+   * Clients may hold lost ticks that no node knows. Those were at most a lead past the wall clock.
+   */
+  private void skipLostTicks(DataLoss loss) {
+    if (loss.getMinTimestamp() > ceiling) {
+      residue = Timestamps.getResidue(loss.getMinTimestamp());
+    }
+    long knownMicros = Math.max(ceiling, loss.getMinTimestamp()) / Timestamps.TICK_SPACING;
+    setClock(Math.max(knownMicros, getWallMicros()) + CEILING_INTERVAL / Timestamps.TICK_SPACING);
+    lastTick = readClock();
   }
 
   @Override
@@ -127,17 +155,23 @@ public final class Oracle implements GroupReplica {
         Timestamps.findTickAbove(Math.max(ceiling, readClock() + CEILING_INTERVAL), residue);
     // A leader issues no tick before its first entry, so only earlier releases have used ceiling.
     long nextResidueStart = residueStart == 0 ? ceiling + Timestamps.TICK_SPACING : residueStart;
-    return new UnsafeBuffer(encodeState(nextCeiling, nextResidueStart).toByteArray());
+    ByteString state =
+        encodeState(
+            nextCeiling,
+            nextResidueStart,
+            context.map.getLossVersion(),
+            log.getLastLoss().getTerm());
+    return new UnsafeBuffer(state.toByteArray());
   }
 
   @Override
   public void fillStatus(ReplicaStatus.Builder status) {
-    status.setServing(leading);
+    status.setServing(leading && isOwnLossInMap()).setHighestTimestamp(ceiling);
   }
 
   @Override
   public void handleCall(TransactionMessage message, Responder responder) {
-    long tick = leading ? issueTick(message) : 0;
+    long tick = leading && isOwnLossInMap() && !isLossNew() ? issueTick(message) : 0;
     List<Long> voterNonces = tick == 0 ? List.of() : log.getVoterNonces();
     int length =
         TickReplyEncoder.BLOCK_LENGTH
@@ -151,6 +185,7 @@ public final class Oracle implements GroupReplica {
             .quorumSize(log.getQuorumSize())
             .slow((byte) (context.environment.isSlow() ? 1 : 0))
             .residueStart(residueStart)
+            .lossVersion(lossVersion)
             .votersCount(voterNonces.size());
     for (long nonce : voterNonces) {
       voters.next().nonce(nonce);
@@ -204,7 +239,21 @@ public final class Oracle implements GroupReplica {
   private boolean needsCeiling() {
     return leading
         && !ceilingProposed
-        && (isResidueNew() || ceiling - getNextTick() < CEILING_INTERVAL / 2);
+        && (isResidueNew()
+            || isLossNew()
+            || lossVersion < context.map.getLossVersion()
+            || ceiling - getNextTick() < CEILING_INTERVAL / 2);
+  }
+
+  private boolean isLossNew() {
+    return lossTerm < log.getLastLoss().getTerm();
+  }
+
+  /**
+   * Until then, no loop could tell this leader's ticks from those of a lost one that still runs.
+   */
+  private boolean isOwnLossInMap() {
+    return context.getLossTerm(group) >= log.getLastLoss().getTerm();
   }
 
   /** The next leader takes its residue from the ceiling. */
@@ -233,10 +282,13 @@ public final class Oracle implements GroupReplica {
     return Timestamps.toTickMicros(context.environment.getEpochMicros());
   }
 
-  private static ByteString encodeState(long ceiling, long residueStart) {
+  private static ByteString encodeState(
+      long ceiling, long residueStart, long lossVersion, long lossTerm) {
     return MetadataState.newBuilder()
         .setTickCeiling(ceiling)
         .setResidueStart(residueStart)
+        .setLossVersion(lossVersion)
+        .setLossTerm(lossTerm)
         .build()
         .toByteString();
   }

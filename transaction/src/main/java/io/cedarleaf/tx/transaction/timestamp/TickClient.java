@@ -184,11 +184,14 @@ public final class TickClient {
   private void receiveRoundReply(int sourceNodeId, Round round, TransactionMessage reply) {
     if (reply.getType() == MessageType.RELAYED_TICK) {
       relayDecoder.wrap(reply.getBuffer(), reply.getBodyOffset(), relayDecoder.sbeBlockLength(), 0);
-      residueStart = relayDecoder.residueStart();
-      finishRounds(round, relayDecoder.tick());
+      if (matchesKnownLosses(relayDecoder.lossVersion())) {
+        residueStart = relayDecoder.residueStart();
+        finishRounds(round, relayDecoder.tick());
+      }
     } else if (reply.getType() == MessageType.TICK) {
       round.quorum.addReply(sourceNodeId, reply);
-      if (round.quorum.findConfirmingNodes(confirmingIds)) {
+      if (round.quorum.findConfirmingNodes(confirmingIds)
+          && matchesKnownLosses(round.quorum.getLossVersion())) {
         context.countEvent(Event.TICK_FETCHED);
         if (round.quorum.hasSlowReply()) {
           sender.selectAllReplicas();
@@ -199,6 +202,14 @@ public final class TickClient {
         finishRounds(round, round.quorum.getTick());
       }
     }
+  }
+
+  /**
+   * With an older map, this loop would trust a leader whose commits a recovery has discarded. With
+   * a newer one, the tick may be from such a leader. In both cases the request is resent.
+   */
+  private boolean matchesKnownLosses(long lossVersion) {
+    return lossVersion == context.map.getLossVersion();
   }
 
   /** The tick of answered is new enough for the earlier rounds too, but not for later ones. */
@@ -218,7 +229,8 @@ public final class TickClient {
       relayEncoder
           .wrap(buffer, TransactionMessage.BODY_OFFSET)
           .tick(tick)
-          .residueStart(residueStart);
+          .residueStart(residueStart)
+          .lossVersion(context.map.getLossVersion());
     }
     while (!round.waiters.isEmpty()) {
       TickWaiter waiter = round.waiters.remove();

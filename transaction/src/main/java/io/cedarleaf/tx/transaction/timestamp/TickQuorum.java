@@ -18,6 +18,7 @@ final class TickQuorum {
   private final LongArrayList voterNonces = new LongArrayList();
   private long tick;
   private long residueStart;
+  private long lossVersion;
   private long leaderTerm;
   private int leaderId;
   private int quorumSize;
@@ -48,6 +49,7 @@ final class TickQuorum {
     if (reply.tick() > tick) {
       tick = reply.tick();
       residueStart = reply.residueStart();
+      lossVersion = reply.lossVersion();
       leaderTerm = message.getTerm();
       leaderId = sourceNodeId;
       quorumSize = reply.quorumSize();
@@ -82,6 +84,10 @@ final class TickQuorum {
 
   long getTick() {
     return tick;
+  }
+
+  long getLossVersion() {
+    return lossVersion;
   }
 
   long getResidueStart() {

@@ -1,0 +1,258 @@
+package io.cedarleaf.tx.transaction;
+
+import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.put;
+import static io.cedarleaf.tx.api.Versions.ANY;
+import static io.cedarleaf.tx.transaction.TestNetwork.isCall;
+import static io.cedarleaf.tx.transaction.TestNetwork.isFrom;
+import static io.cedarleaf.tx.transaction.TestNetwork.isTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.MaintenanceRequest;
+import io.cedarleaf.tx.api.proto.PageRequest;
+import io.cedarleaf.tx.api.proto.PinRequest;
+import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.UnresolvedTransaction;
+import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.raft.proto.DataLoss;
+import io.cedarleaf.tx.transaction.TestNetwork.Filter;
+import io.cedarleaf.tx.transaction.proto.Call;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.sbe.MessageType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Transactions after a recovery that has discarded commits, while the lost leader still runs. */
+class DataLossTest extends Scenario {
+  private static final long CLEANUP_MILLIS = 4_000;
+
+  @Test
+  void servesOnlyOnceTheMapHasTheLoss() {
+    loseCommits(PARTICIPANT);
+    cluster.advanceMillis(1_000);
+    assertThat(participant.getLeader().getStatus().getServing()).isFalse();
+
+    cluster.publishLoss(PARTICIPANT);
+    assertThat(participant.getLeader().getStatus().getServing()).isTrue();
+  }
+
+  @Test
+  void lostLeaderCommitsNothingWithOrWithoutTheNewMap() {
+    TestReplica lostLeader = loseCommits(PARTICIPANT);
+    ClusterMap map = cluster.publishLoss(PARTICIPANT, lostLeader.node);
+    Filter probes = network.hold(isCall(Call.BodyCase.PROBE, PARTICIPANT));
+
+    PendingResponse commit =
+        submit(lostLeader.node, createCommit(createId(PARTICIPANT), add(KEY, 1)));
+    cluster.advanceMillis(500);
+    assertThat(commit.isDone()).isFalse();
+    lostLeader.node.service.updateMap(map);
+    probes.remove();
+
+    commit.awaitCommit();
+    assertThat(lostLeader.getStatus().getServing()).isFalse();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsAttemptThatLostLeaderHasValidated() {
+    TestReplica lostLeader = loseCommits(PARTICIPANT);
+    ClusterMap map = cluster.publishLoss(PARTICIPANT, lostLeader.node, home.getLeader().node);
+
+    PendingResponse commit = startCommit(HOME, add(KEY, 1));
+    assertThat(lostLeader.getStatus().getValidatedIntentCount()).isOne();
+    home.getLeader().node.service.updateMap(map);
+
+    commit.awaitCommit();
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void discardsWatermarkFromBeforeTheLoss() {
+    participant.detachFollowers();
+    for (int count = 0; count < 20; count++) {
+      commit(HOME, add(KEY, 10));
+    }
+    participant.recoverWithLoss(DataLoss.newBuilder());
+    cluster.publishLoss(PARTICIPANT);
+
+    assertNextCommitSurvivesCleanup(() -> {});
+  }
+
+  @Test
+  void ignoresDelayedWatermarkOfLostLeader() {
+    participant.detachFollowers();
+    for (int count = 0; count < 20; count++) {
+      commit(PARTICIPANT, add(KEY, 10));
+    }
+    commit(HOME, add(KEY, 10));
+    Filter replies = network.hold(isFrom(participant.getLeader()).and(isTo(home.getLeader())));
+    cluster.advanceMillis(CLEANUP_MILLIS);
+    TestReplica lostLeader = participant.recoverWithLoss(DataLoss.newBuilder());
+    network.hold(isCall(Call.BodyCase.GET_WATERMARK, PARTICIPANT));
+    cluster.publishLoss(PARTICIPANT, lostLeader.node);
+
+    assertNextCommitSurvivesCleanup(replies::release);
+  }
+
+  @Test
+  void refusesValidationByHomeThatDoesNotKnowTheLoss() {
+    loseCommits(PARTICIPANT);
+    TestNode homeNode = home.getLeader().node;
+    cluster.publishLoss(PARTICIPANT, homeNode);
+    TestReplica leader = participant.getLeader();
+    homeNode.service.updateLeader(PARTICIPANT, leader.leaderId, leader.term);
+
+    startCommit(HOME, add(KEY, 1));
+
+    assertThat(leader.getStatus().getValidatedIntentCount()).isZero();
+  }
+
+  @Test
+  void lostAbortDoesNotDropIntentOfLaterCommit() {
+    home.detachFollowers();
+    Filter replies = holdValidatedReplies(PARTICIPANT);
+    Filter drops = network.hold(isCall(Call.BodyCase.DROP_INTENTS, PARTICIPANT));
+    startCommit(id, add(KEY, 1));
+    startAbort().awaitAbort(AbortReason.ABORT_REASON_REQUESTED);
+    replies.remove();
+    home.recoverWithLoss(DataLoss.newBuilder());
+    cluster.publishLoss(HOME);
+
+    holdResolutions(PARTICIPANT);
+    startCommit(id, add(KEY, 1)).awaitCommit();
+    assertThat(drops.getMessageCount()).isPositive();
+    drops.release();
+
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void expiresSnapshotsConditionsAndPinsFromBeforeTheLoss() {
+    long snapshot = takeSnapshot();
+    Step staged = stage(0, put(KEY, NEW, Version.newBuilder().setAbsentSince(snapshot).build()));
+    var pin = PinRequest.newBuilder().setPinId(id).setSnapshot(snapshot).setLifetimeSeconds(60);
+    runMaintenance(PARTICIPANT, MaintenanceRequest.newBuilder().setPin(pin));
+    loseCommits(PARTICIPANT);
+    cluster.publishLoss(PARTICIPANT);
+
+    submit(createRead(snapshot, KEY)).awaitRefusal(RefusalCode.SNAPSHOT_EXPIRED);
+    startCommit(id, staged).awaitAbort(AbortReason.ABORT_REASON_SNAPSHOT_EXPIRED);
+    var page = PageRequest.newBuilder().setPinId(id).setSizeBytes(1_024);
+    startMaintenance(PARTICIPANT, MaintenanceRequest.newBuilder().setReadPage(page))
+        .awaitRefusal(RefusalCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void laterLeaderExpiresNoSnapshot() {
+    loseCommits(PARTICIPANT);
+    cluster.publishLoss(PARTICIPANT);
+    long version = commit(PARTICIPANT, put(KEY, NEW, ANY));
+    participant.replicas.getLast().writeCheckpoint();
+    participant.replicas.getLast().restoreCheckpoint();
+    participant.replaceLeader();
+
+    assertThat(readAt(version, KEY).getValue()).isEqualTo(NEW);
+  }
+
+  @Test
+  void readThatWaitsForTheRecoveryGetsAFreshSnapshot() {
+    TestReplica lostLeader = loseCommits(PARTICIPANT);
+    network.hold(isTo(lostLeader));
+    PendingResponse read = startRead(KEY, OTHER_KEY);
+    cluster.publishLoss(PARTICIPANT);
+
+    assertThat(read.awaitRecord().getCounter()).isZero();
+  }
+
+  @Test
+  void adoptsTheOutcomeHorizonOfTheCluster() {
+    home.detachFollowers();
+    home.recoverWithLoss(DataLoss.newBuilder().setOutcomeHorizonMillis(1_000));
+    cluster.publishLoss(HOME);
+
+    startCommit(id, add(KEY, 1)).awaitRefusal(RefusalCode.EXPIRED);
+  }
+
+  @Test
+  void listsBothSidesOfTransactionsThatTheLossSplits() {
+    Filter resolutions = holdResolutions(PARTICIPANT);
+    startCommit(id, add(KEY, 1)).awaitCommit();
+    participant.detachFollowers();
+    resolutions.release();
+    cluster.advanceMillis(CLEANUP_MILLIS);
+    long lostTimestamp = commit(HOME, add(KEY, 10));
+    commit(HOME, add(OTHER_KEY, 1));
+    participant.recoverWithLoss(DataLoss.newBuilder());
+    cluster.publishLoss(PARTICIPANT);
+
+    assertThat(read(KEY).getCounter()).isZero();
+    assertThat(listUnresolved(participant))
+        .singleElement()
+        .matches(intent -> intent.getId().equals(id) && intent.getKeysList().equals(List.of(KEY)));
+    assertThat(listUnresolved(home))
+        .extracting(UnresolvedTransaction::getCommitTimestamp)
+        .containsExactly(lostTimestamp);
+  }
+
+  @Test
+  void oracleStartsAboveTheCollectedTimestampAndKeepsItsResidue() {
+    oracle.detachFollowers();
+    cluster.advanceMillis(10_000);
+    long lostTick = takeSnapshot();
+    long minTimestamp =
+        Timestamps.findTickAbove(
+            lostTick + Timestamps.toInterval(Duration.ofHours(1)),
+            Timestamps.getResidue(lostTick) + 1);
+    TestReplica lostLeader =
+        oracle.recoverWithLoss(DataLoss.newBuilder().setMinTimestamp(minTimestamp));
+    cluster.publishLoss(ORACLE, lostLeader.node);
+
+    long tick = takeSnapshot();
+    assertThat(tick).isGreaterThan(minTimestamp);
+    assertThat(Timestamps.getResidue(tick)).isEqualTo(Timestamps.getResidue(minTimestamp));
+  }
+
+  @Test
+  void oracleStartsAboveTicksThatOnlyLostNodesKnew() {
+    oracle.detachFollowers();
+    cluster.advanceMillis(10_000);
+    network.hold(isCall(MessageType.GET_TICK, ORACLE));
+    long lostCeiling = oracle.getLeader().getStatus().getHighestTimestamp();
+    oracle.recoverWithLoss(DataLoss.newBuilder());
+
+    assertThat(oracle.getLeader().getStatus().getHighestTimestamp())
+        .isGreaterThan(lostCeiling + Timestamps.toInterval(Duration.ofMillis(1_900)));
+  }
+
+  private TestReplica loseCommits(int shard) {
+    cluster.getGroup(shard).detachFollowers();
+    commit(shard, add(createKey(shard, "key"), 100));
+    return cluster.getGroup(shard).recoverWithLoss(DataLoss.newBuilder());
+  }
+
+  private void assertNextCommitSurvivesCleanup(Runnable afterCommit) {
+    holdResolutions(PARTICIPANT);
+    Filter settlement = network.hold(isCall(MessageType.SETTLE, HOME));
+    commit(HOME, add(KEY, 1));
+    afterCommit.run();
+    cluster.advanceMillis(CLEANUP_MILLIS);
+    settlement.release();
+
+    assertThat(read(KEY).getCounter()).isEqualTo(1);
+  }
+
+  private static List<UnresolvedTransaction> listUnresolved(TestGroup group) {
+    return group
+        .getLeader()
+        .node
+        .service
+        .listUnresolvedTransactions(Set.of(PARTICIPANT))
+        .getTransactionsList();
+  }
+}

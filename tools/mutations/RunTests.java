@@ -1,3 +1,6 @@
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Set;
 import org.junit.platform.engine.FilterResult;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
@@ -7,7 +10,7 @@ import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 
-/** Usage: RunTests CLASS METHOD. Runs one test method and prints its result as the last line. */
+/** Usage: RunTests CLASS METHOD FILE. Runs one test method and writes its outcome to FILE. */
 public final class RunTests {
   /** The exceptions of Guava's Verify and Preconditions, and of the log's integrity checks. */
   private static final Set<String> INVARIANT_EXCEPTIONS =
@@ -17,7 +20,7 @@ public final class RunTests {
           "IllegalArgumentException",
           "CorruptLogException");
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     PostDiscoveryFilter methodFilter =
         descriptor ->
             FilterResult.includedIf(
@@ -32,21 +35,21 @@ public final class RunTests {
                 .build(),
             listener);
     var summary = listener.getSummary();
-    String result = summary.getTestsSucceededCount() > 0 ? "passed" : "no such test";
+    String outcome = summary.getTestsSucceededCount() > 0 ? "passed" : "no such test";
     if (!summary.getFailures().isEmpty()) {
       Throwable failure = summary.getFailures().getFirst().getException();
       failure.printStackTrace(System.out);
-      result = classifyFailure(failure);
+      outcome = classifyFailure(failure);
     }
-    System.out.println("\n" + result);
+    Files.writeString(Path.of(arguments[2]), outcome);
     System.exit(0);
   }
 
   private static String classifyFailure(Throwable failure) {
     if (failure instanceof AssertionError) {
-      return "caught by an assertion";
+      return "failed an assertion";
     }
     String name = failure.getClass().getSimpleName();
-    return INVARIANT_EXCEPTIONS.contains(name) ? "caught by an invariant" : "threw " + name;
+    return INVARIANT_EXCEPTIONS.contains(name) ? "failed an invariant" : "threw " + name;
   }
 }

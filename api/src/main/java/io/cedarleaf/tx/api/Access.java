@@ -9,6 +9,7 @@ public enum Access {
 
   /** Only accesses that commute may be validated on one key at the same time. */
   public boolean isCompatible(Access other) {
+    // mutation transaction-compatibility: replace `this == other` with `other != EXCLUSIVE`
     return this == other && this != EXCLUSIVE;
   }
 }

@@ -71,6 +71,7 @@ public final class RequestValidator {
     for (int index = 0; index < request.getRead().getKeysCount(); index++) {
       getEncodedLength("keys", index, request.getRead().getKeys(index));
     }
+    // mutation text-scan-surrogate: replace condition with `request.hasScan() && request.hasRead()`
     if (request.hasScan()) {
       checkUnicode("partition", request.getScan().getPartition());
       checkUnicode("prefix", request.getScan().getPrefix());

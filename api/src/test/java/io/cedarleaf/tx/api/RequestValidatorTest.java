@@ -21,6 +21,7 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -140,6 +141,9 @@ class RequestValidatorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "text-scan-surrogate",
+      rule = "A scan with an unpaired surrogate is refused before it is serialized.")
   void refusesToSerializeScanWithUnpairedSurrogate() {
     assertThatThrownBy(
             () -> RequestValidator.serializeRequest(createScan(buildScan().setPrefix("\ud83d"))))

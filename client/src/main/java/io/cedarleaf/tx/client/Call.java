@@ -81,6 +81,8 @@ final class Call {
    * large.
    */
   boolean shouldBypassDownload() {
+    // mutation client-download-earlier-commit: replace `Math.max(sentNanos, node.pendingReadNanos)`
+    // with `sentNanos`
     return hasSmallResponse()
         && !isLarge()
         && node != null
@@ -110,6 +112,7 @@ final class Call {
     long stallNanos =
         MAX_UPLOAD_STALL_NANOS * Math.min(serializedRequest.size(), FRAME_BYTES) / FRAME_BYTES;
     // A node also answers separate probes if a firewall has dropped the upload's connection.
+    // mutation client-upload-stall: replace `target.uploadNanos` with `contactNanos`
     return Math.min(
         contactNanos + FailureDetector.PROBE_INTERVAL_NANOS + FailureDetector.PROBE_TIMEOUT_NANOS,
         Math.max(sentNanos, target.uploadNanos) + Math.min(stallNanos, timeoutNanos / 3));
@@ -126,8 +129,10 @@ final class Call {
    */
   Response adjustResponse(Response response) {
     if (hasUnknownOutcome()) {
+      // mutation client-doubt: replace statement with `return response;`
       return Responses.convertToUnknownOutcome(response);
     }
+    // mutation client-staging-doubt: replace `inDoubt && stagesSteps` with `false`
     return inDoubt && stagesSteps ? Responses.convertToUnknownStaging(response) : response;
   }
 

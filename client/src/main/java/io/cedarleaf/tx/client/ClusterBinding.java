@@ -88,6 +88,7 @@ final class ClusterBinding {
       source = endpoint;
       firstAnswerNanos = nowNanos;
     }
+    // mutation client-foreign-node: replace condition with `bound || reportedId.equals(clusterId)`
     if (reportedId.equals(clusterId)) {
       foreignIds.remove(endpoint);
       if (!bound) {
@@ -97,6 +98,7 @@ final class ClusterBinding {
       return true;
     }
     foreignIds.put(endpoint, reportedId);
+    // mutation client-late-endpoint: replace `(bound && isMember)` with `bound`
     if (isFirstAnswer && !(bound && isMember)) {
       mixedEndpointsError =
           "the endpoints mix clusters: %s belongs to cluster %s, and %s to cluster %s; list the nodes of only one cluster"
@@ -113,6 +115,8 @@ final class ClusterBinding {
       for (NodeDescriptor node : map.getNodesList()) {
         String address = node.getClientAddress();
         addresses.add(address);
+        // mutation client-alias-configured: delete `!configuredEndpoints.contains(address) &&`
+        // mutation client-alias-decommissioned: replace `DECOMMISSIONED` with `UNRECOGNIZED`
         if (node.getState() != MemberState.DECOMMISSIONED
             && !configuredEndpoints.contains(address)
             && !confirmedAddresses.contains(address)) {
@@ -205,6 +209,9 @@ final class ClusterBinding {
     if (mixedEndpointsError != null) {
       return false;
     }
+    // mutation client-alias-count: replace `getBlockingEndpoints().size()` with `Math.min(1,
+    // getBlockingEndpoints().size())`
+    // mutation client-unlisted-endpoint: replace `getBlockingEndpoints().size()` with `0`
     int blockingCount = getBlockingEndpoints().size();
     if (blockingCount > 0
         && blockingCount > countUnreachableMembers(call.timeoutNanos / 3, nowNanos)) {
@@ -212,6 +219,7 @@ final class ClusterBinding {
     }
     if (!bound && clusterId != null) {
       // The endpoints that have answered are more likely to be foreign if they are a minority.
+      // mutation client-minority-wait: replace `checkedCount` with `checkedCount + 100`
       long waitNanos =
           pendingEndpoints.size() - unprobedCount > checkedCount
               ? call.timeoutNanos / 3

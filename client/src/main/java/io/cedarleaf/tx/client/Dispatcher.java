@@ -143,6 +143,7 @@ final class Dispatcher implements Transport.Listener {
     detector.recordResponses(node, responses, nowNanos);
     String clusterError = binding.findError(router.getEndpointCount());
     if (clusterError != null) {
+      // mutation client-delayed-batch-mix: delete statement
       outbox.clear();
       failCalls(Responses.createRefusal(RefusalCode.WRONG_CLUSTER, clusterError));
       return;
@@ -330,6 +331,7 @@ final class Dispatcher implements Transport.Listener {
           checkResendTarget(call, call.node);
         }
         if (router.checkStall(call, call.node, nowNanos)) {
+          // mutation client-stalled-proxy: insert `call.node.stalledSinceNanos = nowNanos;`
           reconnectStalledProxy(call, call.node);
         }
         if (call.readsRecords) {
@@ -450,6 +452,7 @@ final class Dispatcher implements Transport.Listener {
 
   private void sendCall(Call call, @Nullable Node node) {
     long remainingNanos = call.deadlineNanos - nowNanos;
+    // mutation client-endpoint-agreement: delete `|| !binding.tryBind(call, nowNanos)`
     if (node == null || remainingNanos <= 0 || !binding.tryBind(call, nowNanos)) {
       return;
     }
@@ -459,6 +462,7 @@ final class Dispatcher implements Transport.Listener {
     }
     call.abandonSend();
     node.hasCalls = true;
+    // mutation client-short-timeout: replace `node.lastResponseNanos` with `nowNanos`
     if (node.firstUnansweredSendNanos <= node.lastResponseNanos) {
       node.firstUnansweredSendNanos = nowNanos;
     }
@@ -501,6 +505,7 @@ final class Dispatcher implements Transport.Listener {
             : response;
     RefusalCode code = call.lastRefusal.getRefusal().getCode();
     // A staging has no UNKNOWN outcome, so a node reports one in doubt as UNAVAILABLE.
+    // mutation client-staging-unavailable: delete statement
     call.inDoubt |= call.stagesSteps && code == RefusalCode.UNAVAILABLE;
     boolean retryable = code == RefusalCode.UNAVAILABLE;
     if (call.lastRefusal.getRefusal().hasContendedKey()) {

@@ -85,6 +85,7 @@ final class FailureDetector {
     node.silent = false;
     node.lastResponseNanos = nowNanos;
     node.downloadNanos = nowNanos;
+    // mutation client-download-bypass: delete statement
     node.downloadStartNanos = Math.min(node.downloadStartNanos, nowNanos);
   }
 
@@ -101,6 +102,7 @@ final class FailureDetector {
   void recordDisconnect(Node node, String cause, long nowNanos) {
     lastFailure = node.endpoint + ": " + cause;
     binding.recordProbeEnd(node.endpoint);
+    // mutation client-delayed-batch-disconnect: delete statement
     outbox.discardRequests(node);
     node.accessDenied = false;
     node.available = false;

@@ -40,6 +40,7 @@ final class GrpcTransport implements Transport {
    * node look unavailable. The size also keeps a batch below {@link
    * Limits#MAX_BATCH_REQUEST_COUNT}.
    */
+  // mutation client-batch-count: replace `32 << 10` with `1 << 20`
   private static final int MAX_BATCH_BYTES = 32 << 10;
 
   /**
@@ -311,6 +312,7 @@ final class GrpcTransport implements Transport {
                 || batchBytes + queue.element().bytes().size() <= MAX_BATCH_BYTES)) {
           SerializedRequest request = queue.remove();
           addQueuedBytes(-request.bytes().size());
+          // mutation client-completed-requests: replace condition with `request.callNumber() >= 0`
           if (!listener.isCallCompleted(request.callNumber())) {
             requests.addLengthDelimited(request.bytes());
             batchBytes += request.bytes().size();

@@ -84,6 +84,7 @@ final class Node {
   }
 
   OverloadWindow getWindow(Call call) {
+    // mutation client-staging-window: delete `call.stagesSteps ? stagingWindow :`
     return call.stagesSteps ? stagingWindow : window;
   }
 
@@ -92,6 +93,7 @@ final class Node {
     getWindow(call).recordServed(getWindow(call).callCount - 1);
     OverloadWindow otherWindow = call.stagesSteps ? window : stagingWindow;
     if (otherWindow.callCount == 0) {
+      // mutation client-idle-overload-window: delete statement
       otherWindow.recordServed(0);
     }
   }

@@ -58,6 +58,8 @@ final class PagedRead {
             .clearEntries()
             .addAllEntries(log.getEntriesList().subList(entryCount - entryLimit, entryCount));
     // Own appends have no commit timestamp, and an own delete leaves no stored entry.
+    // mutation client-cursor-own-delete: replace condition with
+    // `log.getEntries(0).getCommitTimestamp() >= 0`
     if (log.getEntries(0).getCommitTimestamp() != 0) {
       trimmed.setCursor(
           computeCursorPrefix(log.getKey())
@@ -78,6 +80,7 @@ final class PagedRead {
     Long snapshot = null;
     if (request.getKeysCount() == 1) {
       ByteString prefix = computeCursorPrefix(request.getKeys(0));
+      // mutation client-cursor-key: replace condition with `cursor.size() > prefix.size()`
       if (cursor.startsWith(prefix)) {
         snapshot = Longs.tryParse(cursor.substring(prefix.size()).toStringUtf8());
       }
@@ -91,6 +94,8 @@ final class PagedRead {
           "snapshot is %d, but cursor continues a read at snapshot %d; omit snapshot or pass that one"
               .formatted(request.getSnapshot(), snapshot));
     }
+    // mutation client-cursor-snapshot: replace statement with `return
+    // request.toBuilder().clearCursor().setSnapshot(snapshot).build();`
     return request.toBuilder().setCursor(SnapshotCursors.encodeCursor(snapshot)).build();
   }
 
@@ -143,6 +148,8 @@ final class PagedRead {
 
   /** A page also ends at the size limit of a response, possibly before the first entry of a log. */
   private boolean isIncomplete(KeyRecord record) {
+    // mutation client-complete-log: replace `!record.getCursor().isEmpty()` with `logBytes < 0 &&
+    // !record.getCursor().isEmpty()`
     return !record.getCursor().isEmpty()
         && record.getEntriesCount() < getStoredLimit(record.getKey());
   }

@@ -56,6 +56,7 @@ final class ResumePoint {
   /** Returns null if steps, which begin with the restored ones, are safe to stage. */
   @Nullable RuntimeException findStageError(List<Step> steps) {
     RuntimeException repeatError = findRepeatError(steps, RefusalCode.ID_REUSED);
+    // mutation client-resume-stage: replace `null` with `null && !inferred`
     if (repeatError != null) {
       return repeatError;
     }
@@ -72,6 +73,7 @@ final class ResumePoint {
 
   /** Returns null if steps are safe to commit. */
   @Nullable RuntimeException findCommitError(List<Step> steps) {
+    // mutation client-resume-commit: replace `return` with `return inferred ? null :`
     return findRepeatError(steps, RefusalCode.STEP_MISSING);
   }
 

@@ -175,6 +175,7 @@ final class Router {
   /** Returns the node for the first send of call, or null if there is none. */
   @Nullable Node chooseFirstNode(Call call, long nowNanos) {
     Route route = getRoute(call);
+    // mutation client-alias-leader: delete `&& isMember(route.replicas.get(0))`
     if (route != null
         && !route.replicas.isEmpty()
         // The presumed leader may be a configured alias, which has no node ID and so no column.
@@ -253,6 +254,7 @@ final class Router {
    * response may be large stays at node: concurrent downloads on one slow link could all time out.
    */
   Node bypassDownload(Node node, Call call, @Nullable Node excluded) {
+    // mutation client-download-reads: delete `call.hasSmallResponse() &&`
     if (call.hasSmallResponse() && node.isBlockedByDownload()) {
       Route route = getRoute(call);
       for (Node other :

@@ -296,6 +296,8 @@ public final class Transaction {
         .inspect(sharedId, false)
         .thenApply(
             outcome -> {
+              // mutation client-read-own-commit: replace `outcome.getCommitTimestamp() <=
+              // result.getSnapshot()` with `outcome.getCommitTimestamp() < result.getSnapshot()`
               if (outcome.getStatus() == TransactionStatus.COMMITTED
                   && outcome.getCommitTimestamp() <= result.getSnapshot()) {
                 throw Responses.createException(sharedId, outcome);

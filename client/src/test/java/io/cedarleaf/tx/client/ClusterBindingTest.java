@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.client.FakeCluster.Send;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-endpoint-agreement",
+      rule = "A client sends no request before its endpoints agree on a cluster ID.")
   void sendsNothingIfASlowerEndpointNamesAnotherCluster() {
     cluster.silentEndpoints.addAll(MEMBERS);
     CedartxClient client = cluster.createClient(MIXED_OPTIONS);
@@ -58,6 +62,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-late-endpoint",
+      rule = "A client fails once a late endpoint names another cluster.")
   void failsForGoodOnceALateEndpointNamesAnotherCluster() {
     cluster.silentEndpoints.add("other:1");
     CedartxClient client = cluster.createClient(MIXED_ALIAS_OPTIONS);
@@ -68,6 +75,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-minority-wait",
+      rule = "A client waits longer for its endpoints while only a minority has answered.")
   void waitsLongerWhileOnlyAMinorityHasAnswered() {
     cluster.silentEndpoints.addAll(MEMBERS);
     var options = ClientOptions.create(List.of("other:443", "n:0", "n:1"));
@@ -86,6 +96,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-unlisted-endpoint",
+      rule = "A client does not bind while a silent endpoint is absent from the cluster map.")
   void sendsNothingToAForeignClusterWhileItsOwnIsDown() {
     cluster.silentEndpoints.addAll(MEMBERS);
     CedartxClient client = cluster.createClient(MIXED_OPTIONS);
@@ -131,6 +144,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-alias-count",
+      rule = "An unreachable node accounts for only one silent endpoint.")
   void sendsNothingToAForeignClusterWithFewerSilentNodesThanEndpoints() {
     cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "other:2"));
     var options = ClientOptions.create(List.of("other:1", "n:0", "n:1"));
@@ -140,6 +156,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-alias-decommissioned",
+      rule = "A decommissioned node accounts for no silent endpoint.")
   void sendsNothingToAForeignClusterWithADecommissionedNode() {
     var response = cluster.mapResponse.toBuilder();
     response
@@ -155,6 +174,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-alias-configured",
+      rule = "A node that is a configured endpoint accounts for no other silent endpoint.")
   void sendsNothingToAForeignClusterWhoseSilentNodeIsAnEndpoint() {
     cluster.silentEndpoints.addAll(List.of("n:0", "other:2"));
     var options = ClientOptions.create(List.of("other:1", "other:2", "n:0"));
@@ -197,6 +219,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-delayed-batch-mix",
+      rule = "A client drops its delayed batches once its endpoints mix clusters.")
   void dropsADelayedBatchOnceTheEndpointsMixClusters() {
     cluster.silentEndpoints.add("other:1");
     queueDelayedCommit(cluster.createClient(MIXED_ALIAS_OPTIONS));
@@ -206,6 +231,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-delayed-batch-disconnect",
+      rule = "A client sends no delayed batch on a new, unchecked connection.")
   void sendsNoDelayedBatchOnANewConnection() {
     queueDelayedCommit(createBoundClient());
     replaceNode("n:0");
@@ -240,6 +268,9 @@ class ClusterBindingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-foreign-node",
+      rule = "A client sends no request to a node of another cluster.")
   void avoidsOneAddressThatAnotherClusterHasTaken() {
     CedartxClient client = createBoundClient();
     replaceNode("n:0");

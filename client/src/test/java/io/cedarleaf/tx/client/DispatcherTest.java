@@ -20,6 +20,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.client.FakeCluster.Send;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,6 +120,9 @@ class DispatcherTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 100, 170})
+  @DetectsMutation(
+      name = "client-short-timeout",
+      rule = "A node's silence is measured across calls.")
   void avoidsASilentNodeWithATimeoutBelowTheProbeInterval(int timeoutMillis) {
     var client =
         cluster.createClient(
@@ -223,6 +227,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-download-bypass",
+      rule = "Calls bypass a node whose stream a long download blocks.")
   void servesOtherCallsThroughAnotherNodeDuringALongDownload() {
     var client = cluster.createConnectedClient();
     cluster.silentEndpoints.add("n:0");
@@ -251,6 +258,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-download-earlier-commit",
+      rule = "A commit bypasses a read's download that began after its send.")
   void resendsACommitThatWasSentBeforeTheDownloadOfAReadBegan() {
     var client = cluster.createConnectedClient();
     cluster.silentEndpoints.add("n:0");
@@ -267,6 +277,9 @@ class DispatcherTest {
 
   /** Concurrent downloads would share one slow link, and could all exceed their timeouts. */
   @Test
+  @DetectsMutation(
+      name = "client-download-reads",
+      rule = "A call whose response may be large does not bypass a download.")
   void keepsReadsOnTheConnectionOfALongDownload() {
     var client = cluster.createConnectedClient();
     cluster.silentEndpoints.add("n:0");
@@ -435,6 +448,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-staging-doubt",
+      rule = "A refusal after an unanswered staging request does not claim that nothing is staged.")
   void reportsARefusalAfterAnUnansweredStagingAsUnavailable() {
     Response diskFull = Responses.createRefusal(RefusalCode.DISK_FULL, "no space");
     cluster.handler = request -> diskFull;
@@ -446,6 +462,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-staging-unavailable",
+      rule = "A staging that a node has answered with UNAVAILABLE stays in doubt.")
   void reportsARefusalAfterAnUnavailableStagingAsUnavailable() {
     cluster.handler =
         request ->
@@ -457,6 +476,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-upload-stall",
+      rule = "Answers to separate probes keep a large request at its node only for a limited time.")
   void resendsALargeRequestWhoseUploadDoesNotAdvance() {
     var steps = List.of(Steps.append(FakeCluster.NOTE, ByteString.copyFrom(new byte[1 << 20])));
     var commit = cluster.createConnectedClient().commit(ID, steps);
@@ -489,6 +511,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-alias-leader",
+      rule = "The router looks only members up in the grid.")
   void sendsDirectlyToAnAliasThatHasAnsweredAsTheLeader() {
     Response.Builder response = createGridMapResponse(17).toBuilder();
     response.getClusterMapBuilder().getNodesBuilder(0).setState(MemberState.DECOMMISSIONED);
@@ -519,6 +544,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-stalled-proxy",
+      rule = "The connection to a load balancer that stays stalled is replaced.")
   void reconnectsToALoadBalancerWhoseNodeServesNothing() {
     cluster.silentEndpoints.addAll(List.of("n:0", "n:1", "n:2"));
     cluster.handler =
@@ -608,6 +636,10 @@ class DispatcherTest {
 
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "UNAVAILABLE", "STEP_MISSING", "INVALID_ARGUMENT"})
+  @DetectsMutation(
+      name = "client-doubt",
+      rule =
+          "Once any send of a commit has gone unanswered, the client reports a later refusal as UNKNOWN.")
   void reportsRefusalAfterUnansweredSendAsUnknown(RefusalCode code) {
     var commit = cluster.createConnectedClient().commit(ID, STEPS);
     cluster.advanceMillis(10);
@@ -690,6 +722,9 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-staging-window",
+      rule = "Refused stagings make the client shed no other call.")
   void shedsOnlyStagingsAfterRefusalsOfStagings() {
     var client = cluster.createConnectedClient();
     cluster.handler = request -> request.hasStage() ? OVERLOADED : COMMITTED;
@@ -709,6 +744,10 @@ class DispatcherTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-idle-overload-window",
+      rule =
+          "The bound on stagings ends once other calls are served and no staging is outstanding.")
   void shedsNoStagingsOnceCommitsAreServedAfterTheOverload() {
     var client = cluster.createConnectedClient();
     cluster.handler = request -> request.hasStage() ? OVERLOADED : COMMITTED;

@@ -21,6 +21,7 @@ import io.cedarleaf.tx.api.proto.RequestBatch;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ResponseBatch;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -90,6 +91,9 @@ class GrpcTransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-batch-count",
+      rule = "A batch is short on a slow link, and has no more requests than a node accepts.")
   void splitsTinyRequestsWithinRequestCountLimit() throws Exception {
     var scheduler = new SystemScheduler();
     var transport = new GrpcTransport(scheduler, Credentials.NONE);
@@ -122,6 +126,9 @@ class GrpcTransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-completed-requests",
+      rule = "A queued request of a completed call is not sent.")
   void dropsTheQueuedRequestsOfCompletedCalls() throws Exception {
     var scheduler = new SystemScheduler();
     var transport = new GrpcTransport(scheduler, Credentials.NONE);

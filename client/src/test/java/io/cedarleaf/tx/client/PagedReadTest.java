@@ -17,6 +17,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,9 @@ class PagedReadTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-complete-log",
+      rule = "A read in a transaction follows the cursor of each log.")
   void readsAndScansEveryEntryAtOneSnapshot() {
     assertEntriesFrom(0, cluster.getResult(transaction.read(NOTE)));
     assertThat(cluster.sends.stream().skip(1))
@@ -89,6 +93,9 @@ class PagedReadTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-cursor-own-delete",
+      rule = "A read returns no cursor to entries that its transaction has deleted.")
   void returnsNoCursorToEntriesThatTheTransactionDeleted() {
     transaction.delete(NOTE, Versions.ANY);
     transaction.append(NOTE, ByteString.EMPTY);
@@ -102,6 +109,9 @@ class PagedReadTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-cursor-key",
+      rule = "A cursor that the client made continues only its own log.")
   void refusesCursorBelowOwnAppendsForOtherKeysOrAnotherSnapshot() {
     var request = ReadRequest.newBuilder().setCursor(appendAndReadOneEntry().getCursor());
     Key otherItem = NOTE.toBuilder().setItem("other").build();
@@ -122,6 +132,9 @@ class PagedReadTest {
 
   /** A node's cursor takes a new snapshot, so it remains valid after the first one has expired. */
   @Test
+  @DetectsMutation(
+      name = "client-cursor-snapshot",
+      rule = "A cursor that the client made takes a new snapshot.")
   void cursorBelowOwnAppendsDoesNotNeedTheTransactionsSnapshot() {
     ByteString cursor = appendAndReadOneEntry().getCursor();
     cluster.sends.clear();

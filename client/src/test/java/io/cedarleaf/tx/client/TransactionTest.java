@@ -27,6 +27,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.client.FakeCluster.Send;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -175,6 +176,9 @@ class TransactionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-resume-stage",
+      rule = "A second resume without a step count stages no write.")
   void refusesToStageAfterASecondResumeWithoutStepCount() {
     cluster.getResult(beginSave().stage());
     cluster.getResult(addOne(client.resume(ID), "citation/1").stage());
@@ -185,6 +189,9 @@ class TransactionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-resume-commit",
+      rule = "A resume without a step count commits no write after an earlier one has staged any.")
   void refusesToCommitAWriteThatAnEarlierResumeMayHaveStaged() {
     cluster.getResult(beginSave().stage());
     cluster.getResult(addOne(client.resume(ID), "citation/1").stage());
@@ -229,6 +236,9 @@ class TransactionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-read-own-commit",
+      rule = "A transaction returns no read whose snapshot includes its own commit.")
   void refusesReadWhoseSnapshotIncludesTheOwnCommit() {
     Transaction staged = beginSave();
     cluster.getResult(staged.stage());

@@ -66,6 +66,7 @@ final class Applier {
 
   /** Keeps only fetched entries that can be applied, since other groups wait for their memory. */
   void flush(RaftEffects effects, int maxFetchBytes) {
+    // mutation memory-unusable-fetch: delete `else { reader.discardFetchedEntries(); }`
     if (hasUnappliedEntry()) {
       reader.fetchIfMissing(effects, appliedIndex + 1, log.getCommitIndex(), maxFetchBytes);
     } else {

@@ -48,6 +48,8 @@ final class DamagedLogReports {
 
   /** A repeated acceptance discards all reports. A sender that still runs repeats its report. */
   void recordAcceptedLoss() {
+    // mutation raft-accepted-loss-repeated: replace condition with `wasLossAccepted ||
+    // !logEndsByNodeId.isEmpty()`
     if (wasLossAccepted) {
       logEndsByNodeId.clear();
     }

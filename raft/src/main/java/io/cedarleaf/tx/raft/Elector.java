@@ -84,6 +84,7 @@ final class Elector {
     if (election != null) {
       election.handleNodeDown(nodeId);
     }
+    // mutation raft-accepted-loss-damaged-restart: replace condition with `nodeId != state.nodeId`
     if (!hasAcceptedLoss() && !state.damagedLogReports.hasPeerAcceptedLoss()) {
       // A later acceptance covers the nodes that are down by then.
       state.damagedLogReports.removeReport(nodeId);
@@ -139,6 +140,8 @@ final class Elector {
     boolean isNamed = Memberships.getNonce(state.log.getMembership(), state.nodeId) == state.nonce;
     // With a Failing store, this replica would lead without serving or sending a snapshot. The
     // sender of transfer holds all of its entries, so no other replica needs it as the leader.
+    // mutation raft-failing-store-ignores-transfer: delete `&&
+    // !state.applier.getStoreState().isDamaged()`
     if (isNamed && canCampaign() && !state.applier.getStoreState().isDamaged()) {
       startVote(Election.createTransferVote(state, transfer));
     }
@@ -198,6 +201,8 @@ final class Elector {
    * message is a start notice, which has no log position, its sender compares the logs.
    */
   void reportNewerDamagedLog(RaftMessage message) {
+    // mutation raft-accepted-loss-damaged-copy: replace `hasAcceptedLoss()` with `hasAcceptedLoss()
+    // && !state.voter.isLost()`
     if (state.applier.getStoreState().isDamaged()
         && !hasAcceptedLoss()
         && state.log.compareWith(message.getControl().getVoteRequest().getLastPosition()) > 0) {
@@ -220,6 +225,10 @@ final class Elector {
 
   /** The candidate may have dropped or never received a report that this replica holds. */
   private boolean isBlockedByDamagedLog(RaftMessage request) {
+    // mutation raft-accepted-loss-admitted-candidate: replace `state` with `request.isRecovering()
+    // && state`
+    // mutation raft-accepted-loss-admitted-voter: replace `(hasAcceptedLoss() || request.getTrust()
+    // == Trust.DATA_LOSS_ACCEPTED)` with `hasAcceptedLoss()`
     return (hasAcceptedLoss() || request.getTrust() == Trust.DATA_LOSS_ACCEPTED)
         && state.damagedLogReports.hasLogNewerThan(
             request.getControl().getVoteRequest().getLastPosition());
@@ -234,6 +243,7 @@ final class Elector {
     if (election == null || !election.isWon()) {
       return null;
     }
+    // mutation raft-committed-position-recheck: replace condition with `state.nodeId < 0`
     if (!state.hasCommittedEntry()) {
       // The entry was reported after the election began.
       election = null;
@@ -252,6 +262,8 @@ final class Elector {
         leaderId == state.nodeId
             || (leaderId != RaftReplica.NO_NODE
                 && state.nowTick - leaderContactTick < state.options.minElectionTicks());
+    // mutation raft-leader-twin-request: replace `request.getNonce() != leaderNonce` with
+    // `leaderNonce == 0`
     return leaderAlive
         && (request.getSourceId() != leaderId || request.getNonce() != leaderNonce)
         && !request.getControl().getVoteRequest().getTransfer();
@@ -273,11 +285,15 @@ final class Elector {
       }
       return;
     }
+    // mutation raft-committed-position-vote: replace condition with `candidateId < 0`
     if (state.lacksCommittedEntry(request.getLastPosition())) {
       // This replica may have been removed and added again, and then holds less than it once did.
       return;
     }
+    // mutation raft-wiped-new-voter: delete statement
     state.voter.detectLostLog(request, state.getElectionMembership());
+    // mutation raft-accepted-loss-voter-report: replace condition with
+    // `isBlockedByDamagedLog(message) && candidateId < 0`
     if (isBlockedByDamagedLog(message)) {
       return;
     }

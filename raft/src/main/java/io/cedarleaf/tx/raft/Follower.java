@@ -33,6 +33,7 @@ final class Follower {
   }
 
   long getLeaderCommitIndex() {
+    // mutation memory-catch-up-intents: replace `leaderCommitIndex` with `0`
     return leaderCommitIndex;
   }
 
@@ -76,6 +77,7 @@ final class Follower {
         .snapshotIndex(needsSnapshot ? log.getCommitIndex() : RaftMessage.NO_INDEX)
         .snapshotTerm(needsSnapshot ? log.getTermAt(log.getCommitIndex()) : 0);
     acknowledgedIndex = durableMatchIndex;
+    // mutation raft-all-voter-named-lost-voter: delete statement
     state.mayBeNamed |= durableMatchIndex > 0;
     rejectionHint = null;
     responseDue = false;
@@ -99,6 +101,7 @@ final class Follower {
   }
 
   private long getDurableMatchIndex() {
+    // mutation raft-follower-fsync: replace statement with `return matchIndex;`
     return Math.min(matchIndex, log.getDurableIndex());
   }
 }

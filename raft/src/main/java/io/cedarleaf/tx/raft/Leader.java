@@ -36,6 +36,7 @@ final class Leader {
     peers = new ReplicatorSet(state);
     planner =
         new MembershipPlanner(state, peers, () -> appendEntry(EntryKind.EMPTY, new UnsafeBuffer()));
+    // mutation raft-leader-fsync: replace `getDurableIndex` with `getLastIndex`
     quorumMatchIndex = peers.createQuorumQuery(log::getDurableIndex, Replicator::getMatchIndex);
     quorumRound = peers.createQuorumQuery(() -> requestedRound, Replicator::getAcknowledgedRound);
     quorumRank = peers.createQuorumQuery(() -> Long.MAX_VALUE, Replicator::getRank);
@@ -120,11 +121,16 @@ final class Leader {
 
   /** Advances the commit index and the confirmed round to what a quorum has acknowledged. */
   void updateQuorumState() {
+    // mutation raft-majority-wait: replace `quorumMatchIndex.getAsLong()` with
+    // `log.getDurableIndex()`
     long quorumIndex = quorumMatchIndex.getAsLong();
+    // mutation raft-own-term-commit: replace `firstIndex` with `0`
     if (quorumIndex >= firstIndex) {
       log.advanceCommitIndex(quorumIndex);
     }
     if (confirmedRound < requestedRound) {
+      // mutation raft-recovering-confirmation: replace `quorumRound.getAsLong()` with
+      // `peers.getReplicators().stream().mapToLong(Replicator::getAcknowledgedRound).max().orElse(requestedRound)`
       confirmedRound = Math.max(confirmedRound, quorumRound.getAsLong());
     }
   }
@@ -171,6 +177,7 @@ final class Leader {
     }
     if (heartbeatDue) {
       peers.getReplicators().forEach(Replicator::requestPeriodicHeartbeat);
+      // mutation raft-demotion-probe: delete statement
       PresenceProbes.sendProbes(state, peers);
       timeoutNowDue = true;
     }
@@ -243,6 +250,8 @@ final class Leader {
 
   /** Until an entry of this term commits, an earlier leader's change may still take effect. */
   private boolean canChangeMembership() {
+    // mutation raft-membership-own-term: delete `log.getCommitIndex() >= firstIndex &&`
+    // mutation raft-one-membership-change: delete `&& log.isMembershipCommitted()`
     return log.getCommitIndex() >= firstIndex
         && log.isMembershipCommitted()
         && transferTargetId == RaftReplica.NO_NODE;

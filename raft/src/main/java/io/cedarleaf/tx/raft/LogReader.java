@@ -49,6 +49,7 @@ final class LogReader {
 
   /** See {@link RaftReplica#confirmFetch}. */
   boolean confirmFetch(EntryFetch fetch) {
+    // mutation memory-obsolete-fetch: delete `fetch.firstIndex() > log.getBaseIndex() &&`
     fetching &=
         fetch.firstIndex() > log.getBaseIndex() && fetch.lastIndex() <= log.getLastEvictedIndex();
     return fetching;

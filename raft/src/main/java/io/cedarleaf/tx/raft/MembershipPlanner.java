@@ -78,16 +78,22 @@ final class MembershipPlanner {
         // A slot that leaves the quorum size unchanged delays no commit. Under sustained load a
         // demoted voter may never catch up, and the group would tolerate one failure fewer.
         boolean mayLag = !isOdd && current.getDemotedIdsList().contains(voterId);
+        // mutation raft-demotion-lagging-return: delete `mayLag ||`
         if (replicator == null || !(mayLag || replicator.isCaughtUp()) || !canAdmit(voterId)) {
           return null;
         }
+        // mutation raft-return-vacant-slot: replace statement with `return admitProcess(next,
+        // voterId);`
         return isOdd ? admitProcess(next, voterId) : next;
       }
     }
     for (int voterId : current.getVoterIdsList()) {
+      // mutation raft-trust-removed-voter: replace `next.getVoterIdsCount() == 2` with `voterId <
+      // 0`
       if (next.getVoterIdsCount() == 2 && !Memberships.getMemberIds(next).contains(voterId)) {
         next = next.toBuilder().addLearnerIds(voterId).build();
       }
+      // mutation raft-removal-retires-first: replace `isOdd` with `voterId < 0`
       if (isOdd && !target.getVoterIdsList().contains(voterId) && !isVacant(voterId)) {
         pendingRemoval = next;
         return retireProcess(voterId);
@@ -140,6 +146,7 @@ final class MembershipPlanner {
       List<Integer> nodeIds, IntFunction<@Nullable Membership> planner) {
     for (int nodeId : nodeIds) {
       Membership next = planner.apply(nodeId);
+      // mutation raft-retire-committable: replace condition with `next != null`
       if (next != null && peers.hasQuorum(next, Replicator::isResponsive)) {
         return next;
       }
@@ -148,6 +155,9 @@ final class MembershipPlanner {
   }
 
   private @Nullable Membership planSlotChange(int voterId) {
+    // mutation raft-demotion-retires-first: replace condition with `!isVacant(voterId) &&
+    // !isDemotionDue(voterId)`
+    // mutation raft-retire-before-admit: replace condition with `isNamed(voterId)`
     if (!isVacant(voterId)) {
       return !isNamed(voterId) || (isDemotionDue(voterId) && checkQuorum(voterId))
           ? retireProcess(voterId)
@@ -174,6 +184,7 @@ final class MembershipPlanner {
     if (quorumCheckIndex == 0) {
       quorumCheckIndex = emptyEntryAppender.getAsLong();
     }
+    // mutation raft-blocked-disk-empty-entry: replace statement with `return true;`
     return log.getCommitIndex() >= quorumCheckIndex;
   }
 
@@ -200,6 +211,8 @@ final class MembershipPlanner {
 
   private boolean isDemotionDue(int voterId) {
     Replicator replicator = peers.getReplicator(voterId);
+    // mutation raft-blocked-disk-quorum: delete `&& (!replicator.isResponsive() ||
+    // !replicator.isDiskBlocked() || canCommitWithout(voterId))`
     return replicator != null
         && replicator.getAbsentTicks() >= state.options.demotionTicks()
         && state.getVoterIds().size() > MIN_VOTER_COUNT

@@ -47,6 +47,7 @@ final class PresenceProbes {
     if (destinationId != state.nodeId) {
       queueProbe(state, destinationId, probe);
     } else if (!probe.getAnswered()) {
+      // mutation raft-demotion-probe-process: replace condition with `true`
       if (probe.getVoterNonce() == state.nonce) {
         queueProbe(state, message.getSourceId(), probe.toBuilder().setAnswered(true).build());
       }

@@ -93,16 +93,20 @@ final class Quorum {
    * other half may have become a majority of three.
    */
   private long getNonVoterValue(Membership membership, IntToLongFunction valuesById) {
+    // mutation raft-trust-four-voters: replace statement with `long valueOfAll = Long.MAX_VALUE;`
     long valueOfAll = membership.getVoterIdsCount() == 2 ? Long.MAX_VALUE : 0;
     long forcedValue = 0;
     for (int i = 0; i < membership.getDemotedIdsCount(); i++) {
       int nodeId = membership.getDemotedIds(i);
       long value = getCountedValue(membership, nodeId, valuesById);
       valueOfAll = Math.min(valueOfAll, value);
+      // mutation raft-trust-all-demoted: replace condition with
+      // `processesById.apply(nodeId).isTrusted()`
       if (processesById.apply(nodeId).trust() == Trust.DATA_LOSS_ACCEPTED) {
         forcedValue = Math.max(forcedValue, value);
       }
     }
+    // mutation raft-trust-learners: replace `membership.getLearnerIdsCount()` with `0`
     for (int i = 0; i < membership.getLearnerIdsCount(); i++) {
       long value = getCountedValue(membership, membership.getLearnerIds(i), valuesById);
       valueOfAll = Math.min(valueOfAll, value);

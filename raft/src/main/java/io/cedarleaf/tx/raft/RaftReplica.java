@@ -84,7 +84,9 @@ public final class RaftReplica {
     if (isSuperseded()) {
       return;
     }
+    // mutation raft-superseded-process: replace condition with `voter.isSuperseded()`
     if (voter.isSenderSuperseded(message)) {
+      // mutation raft-abandoned-log-supersedes: delete `&& !voter.mayBeAbandonedBy(message)`
       if (!message.getControl().hasSupersededNotice() && !voter.mayBeAbandonedBy(message)) {
         state.queueSupersededNotice(message);
       }
@@ -101,6 +103,7 @@ public final class RaftReplica {
     }
     boolean stale = message.getTerm() < getTerm();
     if (!stale && message.getControl().hasVoteRequest()) {
+      // mutation raft-non-voter-refusal: delete statement
       elector.refuseOutdatedCandidate(message);
       if (elector.isDisruptive(message)) {
         return;
@@ -134,6 +137,8 @@ public final class RaftReplica {
   public void checkMessage(RaftMessage message) {
     if (leader != null && message.hasAppendResponse() && message.getTerm() == getTerm()) {
       long matchIndex = message.getAppendResponse().matchIndex();
+      // mutation transport-invalid-acknowledgment: replace `matchIndex <= log.getLastIndex()` with
+      // `true`
       checkArgument(
           matchIndex <= log.getLastIndex(),
           "matchIndex=%s exceeds lastIndex=%s",
@@ -148,6 +153,7 @@ public final class RaftReplica {
     if (isSuperseded()) {
       return;
     }
+    // mutation raft-lost-hard-state: delete statement
     state.storeLostFlag();
     RaftOptions options = state.options;
     if (leader != null) {
@@ -284,6 +290,7 @@ public final class RaftReplica {
    * Returns whether this replica, or a leader that it hears from, has committed further entries.
    */
   public boolean isBehind() {
+    // mutation memory-silent-leader: delete `&& getLeaderId() != NO_NODE`
     boolean hasLeader = follower != null && getLeaderId() != NO_NODE;
     return getAppliedIndex() < getCommitIndex()
         || (hasLeader && getAppliedIndex() < verifyNotNull(follower).getLeaderCommitIndex());
@@ -368,6 +375,7 @@ public final class RaftReplica {
    */
   public void reportOldCopy() {
     checkState(isRecovering(), "nodeId=%s has already recovered", state.nodeId);
+    // mutation raft-old-copy: delete statement
     voter.markOldCopy();
   }
 
@@ -410,6 +418,7 @@ public final class RaftReplica {
   /** Returns whether this replica is lost, damaged, or an erased sole voter. */
   public boolean lacksData() {
     // An interrupted snapshot install costs neither entries nor votes, and a leader repeats it.
+    // mutation raft-lost-trust: replace `isLost()` with `false`
     return isLost()
         || getStoreState().isDamaged()
         || (applier.needsSnapshot() && state.getVoterIds().equals(List.of(state.nodeId)));
@@ -605,6 +614,7 @@ public final class RaftReplica {
     switch (message.getControl().getBodyCase()) {
       case VOTE_REQUEST -> {
         if (leader == null) {
+          // mutation raft-accepted-loss-damaged-log: delete statement
           elector.reportNewerDamagedLog(message);
           elector.handleVoteRequest(message);
         }
@@ -637,6 +647,7 @@ public final class RaftReplica {
   }
 
   private void handleStartNotice(int sourceId, boolean isNewProcess) {
+    // mutation raft-lost-start-notice: replace condition with `false`
     if (isLost() && !state.getVoterIds().contains(sourceId)) {
       // The sender counts this replica as a voter, and gets no start notice that reports the loss.
       state.queueMessage(sourceId, ControlMessage.newBuilder());

@@ -118,7 +118,11 @@ final class Replicator {
     long index = response.matchIndex();
     boolean isLate = response.epoch() < echoedEpoch || (0 < index && index < matchIndex);
     echoedEpoch = Math.max(echoedEpoch, response.epoch());
+    // mutation raft-blocked-disk-demotion: delete `diskBlocked ||`
+    // mutation raft-full-disk-demotion: delete `|| diskBlocked || isBehindOnFullDisk()`
     boolean mustAdvance = awaitsAdmission || diskBlocked || isBehindOnFullDisk();
+    // mutation raft-demotion-late-response: replace `!isLate` with `true`
+    // mutation raft-demotion-progress: replace `0 < matchIndex && matchIndex < index` with `false`
     if (mustAdvance ? 0 < matchIndex && matchIndex < index : !isLate) {
       presenceTick = state.nowTick;
     }
@@ -127,6 +131,8 @@ final class Replicator {
   /** Records that the peer has answered a probe of sendTick through another voter. */
   void recordProbeAnswer(long sendTick) {
     if (!diskBlocked && !isBehindOnFullDisk()) {
+      // mutation raft-demotion-probe-time: replace `Math.max(presenceTick, sendTick)` with
+      // `state.nowTick`
       presenceTick = Math.max(presenceTick, sendTick);
     }
   }
@@ -178,10 +184,13 @@ final class Replicator {
       }
       return true;
     }
+    // mutation raft-earlier-start-acknowledgment: replace `adoptionEpoch` with `0`
+    // mutation raft-late-response: replace `adoptionEpoch` with `0`
     if (message.getAppendResponse().epoch() < adoptionEpoch) {
       requestHeartbeat();
       return false;
     }
+    // mutation raft-concurrent-twins: replace `isResponsive()` with `nonce == 0 && isResponsive()`
     if (earlierNonces.contains(nonce) && isResponsive() && !isNamed(nonce)) {
       // Each ran after the other had started. Alternating between them would admit neither.
       if (isNamed(process.nonce()) && log.isMembershipCommitted() && matchIndex > 0) {
@@ -200,6 +209,7 @@ final class Replicator {
     epoch = epochSource.getAsLong();
     adoptionEpoch = epoch;
     // It may hold less than the replaced process acknowledged.
+    // mutation raft-lower-match-index: delete statement
     matchIndex = 0;
     acknowledgedRound = 0;
     requestHeartbeat();
@@ -288,6 +298,8 @@ final class Replicator {
    */
   private boolean coversAcknowledgments(RaftMessage message) {
     AppendResponseDecoder response = message.getAppendResponse();
+    // mutation raft-trust-late-response: replace statement with `return response.matchIndex() >=
+    // 0;`
     return response.matchIndex() >= matchIndex && response.round() >= acknowledgedRound;
   }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatorSet {
   private final ReplicaState state;
   private final List<Replicator> replicators = new ArrayList<>();
+  // mutation raft-recovering-acknowledgment: replace `this::getProcess` with `_ -> new
+  // ReplicaProcess(1, ReplicaProcess.Trust.DATA_LOSS_ACCEPTED)`
   private final Quorum quorum = new Quorum(this::getProcess);
   // Increases across all peers, so that a peer that is removed and added again reuses no epoch.
   private long lastEpoch;

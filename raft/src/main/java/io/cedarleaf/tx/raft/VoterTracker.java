@@ -23,6 +23,8 @@ final class VoterTracker {
   private final long nonce;
   private final RaftLog log;
   private final ReplicaProcess untrustedProcess;
+  // mutation raft-recovering-state: replace `RECOVERING` with `new Trusted(Trust.CURRENT_DISK, 0,
+  // RECOVERING)`
   private VoterState state = RECOVERING;
   // The index of the last membership that admitted this process, or 0.
   private long admissionIndex;
@@ -84,6 +86,7 @@ final class VoterTracker {
 
   void markAddedEmpty() {
     if (state instanceof Recovering) {
+      // mutation raft-added-empty: delete statement
       state = new Added();
     }
   }
@@ -98,6 +101,7 @@ final class VoterTracker {
    */
   void markTrusted(boolean acceptsDataLoss) {
     boolean wasAccepted = getProcess().trust() == Trust.DATA_LOSS_ACCEPTED;
+    // mutation raft-accepted-loss-plain-trust: delete `|| wasAccepted`
     Trust trust = acceptsDataLoss || wasAccepted ? Trust.DATA_LOSS_ACCEPTED : Trust.CURRENT_DISK;
     long lastIndex = log.getLastIndex();
     state =
@@ -114,6 +118,7 @@ final class VoterTracker {
    * after a demotion. An operator can then trust it.
    */
   void observeVoteRequest(VoteRequest request) {
+    // mutation raft-all-voter-revokes-admission: delete `&& !request.getRequiresAllVoters()`
     boolean isAdmitted = request.getTargetNonce() == nonce && !request.getRequiresAllVoters();
     if (!isAdmitted && log.compareWith(request.getLastPosition()) < 0) {
       unnamedPosition = request.getLastPosition();
@@ -137,9 +142,12 @@ final class VoterTracker {
     boolean isListed = Memberships.getMemberIds(electionMembership).contains(nodeId);
     // A leader may have refilled that entry since, without the later ones.
     boolean hasPredecessor = state instanceof Added && namedNonce != nonce;
+    // mutation raft-old-copy-of-two: replace `log.compareWith(request.getAcknowledgedPosition()) <
+    // 0` with `false`
     boolean isOldCopy =
         namedNonce != nonce
             && (log.compareWith(request.getAcknowledgedPosition()) < 0 || lacksRetirement(request));
+    // mutation raft-erased-new-voter: replace `(knowsMembership && !isListed)` with `!isListed`
     if ((knowsMembership && !isListed) || hasPredecessor || isOldCopy) {
       markLost();
     }
@@ -154,6 +162,8 @@ final class VoterTracker {
   private boolean lacksRetirement(VoteRequest request) {
     Membership membership = log.getMembership();
     long storedNonce = Memberships.getNonce(membership, nodeId);
+    // mutation raft-old-copy-before-admission: replace `storedNonce != Memberships.VACANT` with
+    // `storedNonce == nonce`
     return storedNonce != Memberships.VACANT
         && storedNonce != request.getTargetNonce()
         && log.compareWith(request.getLastPosition()) < 0
@@ -236,6 +246,8 @@ final class VoterTracker {
   }
 
   private boolean isAdmittedBy(Membership membership) {
+    // mutation raft-own-admission: replace `Memberships.getNonce(membership, nodeId) == nonce` with
+    // `Memberships.getNonce(membership, nodeId) != Memberships.VACANT`
     return Memberships.getNonce(membership, nodeId) == nonce && !membership.getRequiresAllVoters();
   }
 

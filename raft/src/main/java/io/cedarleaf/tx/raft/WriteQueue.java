@@ -63,6 +63,7 @@ final class WriteQueue {
   void truncateFrom(long index) {
     entries.removeIf(entry -> entry.getIndex() >= index);
     durableIndex = Math.min(durableIndex, index - 1);
+    // mutation raft-truncated-write: replace `Math.min(lastIndex, index - 1)` with `lastIndex`
     pendingIndexes.replaceAll(lastIndex -> Math.min(lastIndex, index - 1));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class DataLossTest {
   @ParameterizedTest(name = "{1} of {0}")
   @CsvSource({"1, 1", "2, 2", "3, 2", "3, 3", "4, 2", "5, 3"})
+  @DetectsMutation(
+      name = "raft-lost-quorum",
+      rule = "An all-voter election fails if the lost voters could have been a commit quorum.")
   void electsNoLeaderIfTheLostVotersCouldHaveBeenAQuorum(int voterCount, int lostCount) {
     TestCluster cluster = TestCluster.startCluster(voterCount);
     cluster.blockedMessages = message -> message.getTargetId() > voterCount / 2;
@@ -47,6 +51,9 @@ final class DataLossTest {
 
   /** Replicas that are wiped between moves restart with different voters. */
   @Test
+  @DetectsMutation(
+      name = "raft-lost-start-notice",
+      rule = "A lost replica answers the start notice of a node that is not among its voters.")
   void reportsDataLossOfReplicasWithDifferentVoters() {
     var cluster = new TestCluster(3, 2, RaftOptions.DEFAULT, 1);
     cluster.commitValue();
@@ -65,6 +72,9 @@ final class DataLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-lost-trust",
+      rule = "A lost replica is trusted only if data loss is accepted.")
   void trustsALostDiskOnlyIfDataLossIsAccepted() {
     TestCluster cluster = TestCluster.startCluster(1);
     TestNode node = cluster.getNode(0);
@@ -85,6 +95,9 @@ final class DataLossTest {
    */
   @ParameterizedTest
   @CsvSource({"0, true", "100, true", "0, false", "100, false"})
+  @DetectsMutation(
+      name = "raft-accepted-loss-wait",
+      rule = "A quorum that needs an accepted data loss waits for the other members.")
   void keepsTheCommitsOfARunningVoterDespiteAnAcceptedDataLoss(
       int silentTicks, boolean awaitsStepDown) {
     for (int seed = 0; seed < 30; seed++) {
@@ -130,6 +143,9 @@ final class DataLossTest {
 
   /** Node 0 campaigns with the newest log, but at first receives no grant. */
   @Test
+  @DetectsMutation(
+      name = "raft-accepted-loss-newer-log",
+      rule = "A quorum that needs an accepted data loss waits longer while a newer log campaigns.")
   void waitsLongerForANewerLogThatCampaigns() {
     TestCluster cluster = TestCluster.startCluster(3);
     long index = cluster.commitValue();
@@ -143,6 +159,9 @@ final class DataLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-accepted-loss-plain-trust",
+      rule = "A plain trust does not clear an accepted data loss.")
   void keepsAnAcceptedDataLossAfterAPlainTrust() {
     TestCluster cluster = TestCluster.startCluster(3);
     long oldTerm = cluster.getLeader().replica.getTerm();
@@ -210,6 +229,9 @@ final class DataLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-accepted-loss-damaged-copy",
+      rule = "A damaged replica reports its newer log even if it is lost.")
   void startsNoVoteBesideADamagedVoterThatIsAlsoLost() {
     TestCluster cluster = TestCluster.startCluster(3);
     cluster.commitValue();
@@ -225,6 +247,9 @@ final class DataLossTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  @DetectsMutation(
+      name = "raft-accepted-loss-damaged-restart",
+      rule = "The wait for a damaged replica continues while its node is down.")
   void keepsTheCommitsOfADamagedVoterThatIsUnreachableDuringTheWait(
       boolean restartsHolder, boolean stopsHolder) {
     TestCluster cluster = TestCluster.startCluster(3);
@@ -254,6 +279,9 @@ final class DataLossTest {
   /** Node 0 is silent, as during its reload. After a move, no untrusted lost replica campaigns. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "raft-accepted-loss-repeated",
+      rule = "Only a repeated acceptance ends the wait for a silent damaged replica.")
   void waitsForASilentDamagedVoterUntilTheLossIsAcceptedAgain(boolean hasMoved) {
     TestCluster cluster = TestCluster.startCluster(3);
     cluster.commitValue();
@@ -277,6 +305,10 @@ final class DataLossTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "raft-accepted-loss-voter-report",
+      rule =
+          "After one accepted loss, a voter refuses a candidate whose log is older than a reported damaged log.")
   void keepsTheCommitsOfADamagedVoterIfTheCandidateLacksItsReport(boolean reloadsCandidate) {
     TestCluster cluster = TestCluster.startCluster(3);
     long index = cluster.commitValue();
@@ -336,6 +368,10 @@ final class DataLossTest {
 
   /** Node 2 has not restarted, so it needs no trust, and is the only possible winner. */
   @Test
+  @DetectsMutation(
+      name = "raft-accepted-loss-damaged-log",
+      rule =
+          "A damaged replica with a newer log delays an election that needs an accepted data loss.")
   void endsTheWaitOfAnAdmittedCandidateOnceItAcceptsTheLossTwice() {
     TestCluster cluster = TestCluster.startCluster(3);
     commitWithoutLastNode(cluster);
@@ -360,6 +396,9 @@ final class DataLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-accepted-loss-admitted-candidate",
+      rule = "A reported damaged log blocks admitted candidates too.")
   void refusesAnAdmittedCandidateThatLacksTheReport() {
     TestCluster cluster = TestCluster.startCluster(3);
     commitWithoutLastNode(cluster);
@@ -382,6 +421,9 @@ final class DataLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-accepted-loss-admitted-voter",
+      rule = "An admitted voter honours its report of a damaged log against a trusted candidate.")
   void admittedVoterRefusesATrustedCandidateThatLacksTheReport() {
     TestCluster cluster = TestCluster.startCluster(3);
     commitWithoutLastNode(cluster);
@@ -439,6 +481,9 @@ final class DataLossTest {
 
   /** Otherwise both would count as intact in an all-voter election. */
   @Test
+  @DetectsMutation(
+      name = "raft-accepted-loss-keeps-flag",
+      rule = "A trusted replica stays lost on its disk until it has voted or acknowledged.")
   void keepsTrustedVotersLostIfTheyRestartDuringTheWait() {
     TestCluster cluster = TestCluster.startCluster(3);
     cluster.commitValue();
@@ -455,6 +500,10 @@ final class DataLossTest {
   /** All voters have restarted, so only an all-voter election can succeed. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "raft-accepted-loss-all-voter",
+      rule =
+          "An all-voter election that needs an accepted data loss waits for a damaged replica's newer log.")
   void electsNoLaggingVoterBesideADamagedAndATrustedVoter(boolean voterLacksReport) {
     TestCluster cluster = TestCluster.startCluster(3);
     commitWithoutLastNode(cluster);
@@ -481,6 +530,9 @@ final class DataLossTest {
   /** After a term skip, the sender's admission index may belong to a log that node 0 lacks. */
   @ParameterizedTest
   @CsvSource({"1, 1", "1000000, 0"})
+  @DetectsMutation(
+      name = "raft-abandoned-log-supersedes",
+      rule = "An abandoned log supersedes no process of the new log.")
   void supersedesNoProcessByAnAbandonedLog(long termIncrement, int expectedNoticeCount) {
     TestCluster cluster = TestCluster.startCluster(3);
     cluster.runTicks(50);
@@ -553,6 +605,9 @@ final class DataLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-damaged-vote",
+      rule = "A damaged replica that votes for an older log counts as lost.")
   void electsNoOlderLogWithTheVoteOfADamagedReplica() {
     TestCluster cluster = TestCluster.startCluster(3);
     cluster.isolateNode(2);
@@ -566,6 +621,10 @@ final class DataLossTest {
 
   /** The disk predates the group's growth, and the later entries of that term are lost. */
   @Test
+  @DetectsMutation(
+      name = "raft-committed-position-recheck",
+      rule =
+          "A candidate does not lead without an entry that was reported committed during its election.")
   void formerSoleVoterWithoutCommittedEntryDoesNotLead() {
     TestCluster cluster = TestCluster.startCluster(1);
     TestNode node = cluster.getNode(0);

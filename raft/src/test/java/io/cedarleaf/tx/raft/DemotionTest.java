@@ -5,6 +5,7 @@ import static io.cedarleaf.tx.raft.TestCluster.involvesNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +24,9 @@ final class DemotionTest {
   private final TestNode nodeC = cluster.getNode(2);
 
   @Test
+  @DetectsMutation(
+      name = "raft-full-disk-demotion",
+      rule = "A voter that stays behind on a full disk is demoted.")
   void demotesAVoterWithAFullDiskOnlyOnceItLacksCommittedEntries() {
     RaftReplica leader = cluster.getNode(0).replica;
     leader.reportDiskExhausted(2, /* isExhausted= */ true);
@@ -44,6 +48,9 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-blocked-disk-demotion",
+      rule = "A voter whose disk stays blocked is demoted.")
   void demotesAVoterWithABlockedDiskUntilItStoresEntries() {
     nodeC.diskStalled = true;
     nodeA.replica.reportDiskBlocked(nodeC.id, /* isBlocked= */ true);
@@ -56,6 +63,9 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-blocked-disk-quorum",
+      rule = "A voter with a blocked disk is not demoted if the others need another blocked disk.")
   void retiresNoVoterBesideAnotherBlockedDisk() {
     Membership expected = nodeA.replica.getMembership();
     nodeC.diskStalled = true;
@@ -79,6 +89,10 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-blocked-disk-empty-entry",
+      rule =
+          "Beside a reported disk wait, a demotion begins only after an empty entry has committed.")
   void commitsWithAVoterThatReturnsBesideABlockedDisk() {
     cluster.blockedMessages = message -> involvesNode(message, nodeC.id);
     nodeB.diskStalled = true;
@@ -194,6 +208,9 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-demotion-probe",
+      rule = "A voter is not demoted while another voter reaches it.")
   void keepsAVoterThatAnotherVoterReaches() {
     cutLinkBetweenAAndC();
     cluster.runTicks(DEMOTION_TICKS);
@@ -207,6 +224,9 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-demotion-probe-time",
+      rule = "The answer to a probe counts for the time at which the probe was sent.")
   void demotesAVoterThatDiesBehindACutLinkDespiteLateProbes() {
     cutLinkBetweenAAndC();
     cluster.runTicks(100);
@@ -224,6 +244,9 @@ final class DemotionTest {
 
   /** The new process counts for nothing, and the leader cannot admit it. */
   @Test
+  @DetectsMutation(
+      name = "raft-demotion-probe-process",
+      rule = "Only the named process of a voter answers a probe.")
   void demotesAVoterThatRestartsBehindACutLink() {
     cutLinkBetweenAAndC();
     nodeC.restartWith(nodeC.disk);
@@ -255,6 +278,12 @@ final class DemotionTest {
 
   /** Node A alone holds the first entry of the demotion, and only node C keeps a later commit. */
   @Test
+  @DetectsMutation(
+      name = "raft-all-voter-vacant-slot",
+      rule = "An all-voter election needs the vacant slots too.")
+  @DetectsMutation(
+      name = "raft-demotion-retires-first",
+      rule = "A demotion vacates the slot before it removes it.")
   void asksAVacantSlotInAnAllVoterElection() {
     FakeDisk oldDisk = nodeB.disk.createCopy();
     cluster.blockedMessages =
@@ -276,6 +305,9 @@ final class DemotionTest {
 
   /** Otherwise node B would still count two voters, and could elect with an old disk of node A. */
   @Test
+  @DetectsMutation(
+      name = "raft-return-vacant-slot",
+      rule = "A voter joins an even number of voters through a vacant slot.")
   void countsAReturningVoterOnlyAfterBothOthersHoldItsSlot() {
     demoteNodeC();
     cluster.isolateNode(nodeB.id);
@@ -287,6 +319,9 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-removal-retires-first",
+      rule = "A requested removal from an odd number of voters vacates the slot first.")
   void retiresAThirdVoterBeforeARequestedRemoval() {
     cluster.isolateNode(nodeA.id);
     Membership reduced = Membership.newBuilder().addAllVoterIds(List.of(0, 1)).build();
@@ -299,6 +334,9 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-retire-committable",
+      rule = "A process is retired only while the other voters can commit that.")
   void retiresNoProcessThatTheOthersCouldNotCommitWithout() {
     nodeC.stop();
     cluster.runTicks(100);
@@ -326,6 +364,9 @@ final class DemotionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-demotion-late-response",
+      rule = "A late response does not delay a demotion.")
   void keepsTheDemotionDeadlineDespiteALateDuplicate() {
     cluster.runTicks(20);
     RaftMessage duplicate =
@@ -343,6 +384,12 @@ final class DemotionTest {
 
   /** One entry is in flight at a time, and node 2 acknowledges one for each two proposals. */
   @Test
+  @DetectsMutation(
+      name = "raft-demotion-lagging-return",
+      rule = "A demoted voter returns to an even number of voters without catching up.")
+  @DetectsMutation(
+      name = "raft-demotion-progress",
+      rule = "A voter that advances toward its admission is not demoted.")
   void readmitsAVoterThatIsSlowerThanTheLoad() {
     var options = new RaftOptions(10, 50, 80, 100, 50, 1, 1, 4 << 20, 16 << 20, 2 << 20);
     var slowCluster = new TestCluster(3, 3, options, 1);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import org.junit.jupiter.api.Test;
 
 /** Failover and its absence, in simulated ticks. Node 0 leads at the start. */
@@ -72,6 +73,9 @@ final class ElectionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-failing-store-ignores-transfer",
+      rule = "A replica with a failing store ignores a leadership transfer.")
   void ignoresATransferToAReplicaWithAFailingStore() {
     nodeA.runTurn(
         raft -> {

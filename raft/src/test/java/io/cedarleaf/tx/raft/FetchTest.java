@@ -2,6 +2,7 @@ package io.cedarleaf.tx.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import org.junit.jupiter.api.Test;
 
 /** Fetched entries count toward a limit that all groups of a loop share. Node 0 leads. */
@@ -26,6 +27,9 @@ final class FetchTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-unusable-fetch",
+      rule = "A replica keeps no fetched entry that it cannot apply.")
   void keepsNoFetchedEntryForDamagedStore() {
     cluster.commitValue();
     follower.stop();
@@ -62,6 +66,9 @@ final class FetchTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-obsolete-fetch",
+      rule = "A delayed fetch of a compacted entry is cancelled.")
   void cancelsDelayedFetchOfCompactedEntry() {
     follower.stop();
     long index = cluster.commitValue();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableList;
 import io.cedarleaf.tx.raft.ModelWorld.Fault;
 import io.cedarleaf.tx.raft.ModelWorld.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -43,6 +44,9 @@ final class ModelCheckTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-lost-hard-state",
+      rule = "The hard state records that a replica is lost.")
   void losesNoCommitThroughDeletedMarks() {
     var faults = EnumSet.of(Fault.STOP, Fault.START, Fault.WIPE, Fault.DELETE_MARK);
     assertThat(countStates(new Scope(3, 3, faults, false, 6))).isGreaterThan(30);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,9 @@ final class OutdatedVotersTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-non-voter-wait",
+      rule = "An all-voter election waits for the answers of the non-voters.")
   void waitForARunningNonVoterWithANewerLog() {
     FakeDisk oldDiskA = nodeA.disk.createCopy();
     nodeC.start();
@@ -38,6 +42,9 @@ final class OutdatedVotersTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-non-voter-refusal",
+      rule = "A non-voter with a newer log stops an all-voter election.")
   void electNobodyWhileANonVoterRefuses() {
     long index = commitWithTrustedNodeC();
     cluster.blockedMessages =
@@ -62,6 +69,9 @@ final class OutdatedVotersTest {
 
   /** The checkpoint of node A covers an entry that node B must have acknowledged. */
   @Test
+  @DetectsMutation(
+      name = "raft-old-copy-of-two",
+      rule = "One of two voters is lost if it lacks a commit that the restarted other one knows.")
   void countADiskBehindTheOthersCheckpointAsLost() {
     cluster.commitValue();
     nodeA.writeCheckpoint(0);
@@ -79,6 +89,9 @@ final class OutdatedVotersTest {
 
   /** Node C has missed several terms, so the abandoned log could pass for the newer one. */
   @Test
+  @DetectsMutation(
+      name = "raft-data-loss-term",
+      rule = "A leader after an accepted data loss outranks the abandoned logs.")
   void keepTheCommitsThatFollowAnAcceptedDataLoss() {
     for (TestNode successor : List.of(nodeB, nodeA, nodeB, nodeA)) {
       cluster.getLeader().runTurn(raft -> raft.transferLeadership(successor.id));

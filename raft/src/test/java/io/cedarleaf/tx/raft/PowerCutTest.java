@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static io.cedarleaf.tx.raft.TestCluster.involvesNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import org.junit.jupiter.api.Test;
 
 /** What a group needs once every process has restarted. Node 0 leads at the start of each test. */
@@ -26,6 +27,9 @@ final class PowerCutTest {
 
   /** Five voters tolerate two old copies, so node 4 may be the only one with the commit. */
   @Test
+  @DetectsMutation(
+      name = "raft-all-voter-fifth",
+      rule = "An all-voter election of five voters needs all five.")
   void waitsForTheFifthOfFiveVoters() {
     cluster = TestCluster.startCluster(5);
     FakeDisk firstCopy = cluster.getNode(0).disk.createCopy();

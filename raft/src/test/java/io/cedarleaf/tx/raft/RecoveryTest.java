@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,9 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-recovering-state",
+      rule = "Every start of a replica begins in the recovering state.")
   void refusesServiceUntilTheOnlyCurrentDiskReturns() {
     FakeDisk oldDisk = nodeB.disk.createCopy();
     cluster.isolateNode(nodeC.id);
@@ -106,6 +110,9 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-recovering-vote",
+      rule = "The vote of a recovering replica counts only if all voters grant theirs.")
   void doesNotCountTheVoteOfARecoveringReplica() {
     cluster.isolateNode(nodeC.id);
     cluster.commitValue();
@@ -116,6 +123,9 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-one-membership-change",
+      rule = "A membership change waits until the previous one has committed.")
   void staysRecoveringUntilTheOthersCommitANewEntry() {
     cluster.isolateNode(nodeC.id);
     nodeB.restartWith(nodeB.disk.createEmpty());
@@ -128,6 +138,12 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-recovering-acknowledgment",
+      rule = "Only the named process of a voter counts toward a commit or a confirmation.")
+  @DetectsMutation(
+      name = "raft-recovering-confirmation",
+      rule = "A recovering replica does not count toward a leadership confirmation.")
   void doesNotCountARecoveringReplicaForCommitsOrConfirmations() {
     cluster.isolateNode(nodeC.id);
     nodeB.restartWith(nodeB.disk);
@@ -146,6 +162,9 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-earlier-start-acknowledgment",
+      rule = "The leader ignores acknowledgments from earlier starts of a follower.")
   void ignoresALateAcknowledgmentOfAProcessThatCannotBeRetired() {
     nodeC.stop();
     cluster.runTicks(RaftOptions.DEFAULT.minElectionTicks());
@@ -168,6 +187,9 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-lower-match-index",
+      rule = "The leader lowers a restarted follower's match index to what it really holds.")
   void resendsEntriesThatAnEarlierStartAcknowledged() {
     FakeDisk oldDisk = nodeB.disk.createCopy();
     long index = cluster.commitValue();
@@ -177,6 +199,9 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-own-admission",
+      rule = "A membership admits only the process that it names.")
   void ignoresTheAdmissionOfAnEarlierStart() {
     cluster.commitValue();
     cluster.runTicks(20);
@@ -188,6 +213,9 @@ final class RecoveryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-earlier-start-vote",
+      rule = "A candidate ignores votes that were granted to an earlier start.")
   void ignoresAVoteGrantedToAnEarlierStart() {
     // The first start asks for votes with a log that holds the commit; its requests are delayed.
     FakeDisk oldDisk = nodeA.disk.createCopy();

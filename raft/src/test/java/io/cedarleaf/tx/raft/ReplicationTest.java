@@ -9,6 +9,7 @@ import io.cedarleaf.tx.raft.sbe.AppendResponseEncoder;
 import io.cedarleaf.tx.raft.sbe.BodyType;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,9 @@ final class ReplicationTest {
   private final TestNode nodeC = cluster.getNode(2);
 
   @Test
+  @DetectsMutation(
+      name = "raft-majority-wait",
+      rule = "An entry is committed only once a majority holds it.")
   void commitsOnlyOnAMajority() {
     cluster.isolateNode(nodeA.id);
     long index = nodeA.propose();
@@ -33,16 +37,25 @@ final class ReplicationTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-follower-fsync",
+      rule = "A follower acknowledges only durable entries.")
   void waitsForTheFollowersDisk() {
     assertCommitWaitsForDiskOf(nodeB);
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-leader-fsync",
+      rule = "A leader counts itself only for durable entries.")
   void waitsForTheLeadersDisk() {
     assertCommitWaitsForDiskOf(nodeA);
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-truncated-write",
+      rule = "A completed write of replaced entries does not make their replacements durable.")
   void doesNotAcknowledgeAReplacementThroughAnEarlierWrite() {
     nodeB.diskStalled = true;
     long term = nodeA.replica.getTerm();
@@ -77,6 +90,9 @@ final class ReplicationTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-own-term-commit",
+      rule = "A leader commits by counting replicas only for entries of its own term.")
   void commitsAnEarlierTermsEntryOnlyWithOneOfItsOwn() {
     cluster.blockedMessages = RaftMessage::hasAppendResponse;
     long index = nodeA.propose();

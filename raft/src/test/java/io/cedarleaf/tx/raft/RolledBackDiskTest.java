@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,9 @@ final class RolledBackDiskTest {
 
   /** Node C has seen both nodes restart after their disks were copied. */
   @Test
+  @DetectsMutation(
+      name = "raft-old-copy-before-admission",
+      rule = "A voter whose log lacks the retirement before a known admission is lost.")
   void countsCopiesFromBeforeAKnownAdmissionAsLost() {
     FakeDisk copyA = copyDiskAndRestart(nodeA);
     FakeDisk copyB = copyDiskAndRestart(nodeB);
@@ -51,6 +55,9 @@ final class RolledBackDiskTest {
 
   /** The clone has taken over the address of node B, whose first process can still send. */
   @Test
+  @DetectsMutation(
+      name = "raft-twin-wait",
+      rule = "An all-voter election with a lost voter waits for a displaced process to campaign.")
   void electsNoOldCloneWhileTheFirstProcessCampaigns() {
     FakeDisk clone = nodeB.disk.createCopy();
     long index = commitWithoutNodeC();
@@ -68,6 +75,9 @@ final class RolledBackDiskTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-old-copy",
+      rule = "A replica whose data directory is an old copy is lost.")
   void countsReportedOldCopiesAsLost() {
     FakeDisk copyA = nodeA.disk.createCopy();
     FakeDisk copyB = nodeB.disk.createCopy();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.ReplicaProcess.Trust;
 import io.cedarleaf.tx.raft.proto.Membership;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,9 @@ final class TrustTest {
 
   /** Node 0 keeps the voters {0, 1}, and does not know that nodes 1 and 2 have committed. */
   @Test
+  @DetectsMutation(
+      name = "raft-trust-outdated-voter",
+      rule = "An all-voter election of two voters, one of them lost, also needs every non-voter.")
   void asksTheDemotedVoterOnceOneOfTwoVotersIsLost() {
     demoteNodes(2);
     stopNodes(0);
@@ -56,6 +60,9 @@ final class TrustTest {
    * Node 1 keeps the vacant slot of node 2, and could elect with it unless that has the commits.
    */
   @Test
+  @DetectsMutation(
+      name = "raft-trust-removed-voter",
+      rule = "A voter whose removal leaves two voters becomes a learner.")
   void replicatesToARemovedThirdVoterWhileADemotedOneIsTrusted() {
     cluster = TestCluster.startCluster(4);
     demoteNodes(3);
@@ -77,6 +84,9 @@ final class TrustTest {
 
   /** Node 0 alone holds the entry that removes the demoted node 2. */
   @Test
+  @DetectsMutation(
+      name = "raft-trust-uncommitted-removal",
+      rule = "Elections ask a removed non-voter until its removal is known to be committed.")
   void asksARemovedNonVoterUntilItsRemovalIsCommitted() {
     demoteNodes(2);
     cluster.isolateNode(0);
@@ -101,6 +111,10 @@ final class TrustTest {
 
   /** Node 2 misses the change from four voters to three, under which nodes 0 and 1 commit alone. */
   @Test
+  @DetectsMutation(
+      name = "raft-trust-four-voters",
+      rule =
+          "A trusted demoted replica completes half of four voters only if data loss is accepted.")
   void countsADemotedVoterBesideHalfOfFourOnlyIfDataLossIsAccepted() {
     cluster = TestCluster.startCluster(5);
     cluster.blockedMessages =
@@ -136,6 +150,9 @@ final class TrustTest {
 
   /** Otherwise nodes 1 and 2 could commit, and later nodes 0 and 3 could elect without them. */
   @Test
+  @DetectsMutation(
+      name = "raft-trust-all-demoted",
+      rule = "One of two voters is replaced only by all demoted replicas together.")
   void replacesOneOfTwoVotersOnlyWithAllOtherMembers() {
     cluster = TestCluster.startCluster(5);
     demoteNodes(4);
@@ -152,6 +169,9 @@ final class TrustTest {
 
   /** Node 0 could hold a vacant slot for the learner, and commit with it once that is trusted. */
   @Test
+  @DetectsMutation(
+      name = "raft-trust-learners",
+      rule = "One of two voters is replaced only if every learner takes part.")
   void replacesOneOfTwoVotersOnlyWithTheLearner() {
     cluster = new TestCluster(4, 3, RaftOptions.DEFAULT, 1);
     cluster.runTicks(20);
@@ -171,6 +191,10 @@ final class TrustTest {
 
   /** Node 0 would keep the voters {0, 1}, and could elect with an old copy of node 1. */
   @Test
+  @DetectsMutation(
+      name = "raft-trust-late-response",
+      rule =
+          "A leader takes a trust only from a response that covers every earlier acknowledgment.")
   void ignoresTheTrustOfALateResponse() {
     RaftMessage lateResponse = endTrustAndVacateSlot();
     TestNode leader = cluster.getNode(1);

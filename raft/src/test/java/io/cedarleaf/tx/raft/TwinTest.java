@@ -6,6 +6,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.sbe.HeaderEncoder;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,6 +33,9 @@ final class TwinTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-own-vote",
+      rule = "A candidate's own vote counts only if the membership names its process.")
   void doesNotCountItselfWithAClonedDisk() {
     cluster.commitValue();
     TestNode twin = cluster.startTwin(nodeB, nodeB.disk.createCopy());
@@ -43,6 +47,10 @@ final class TwinTest {
 
   /** With a single entry, node A and the twin would commit it, while nodes B and C elect. */
   @Test
+  @DetectsMutation(
+      name = "raft-retire-before-admit",
+      rule =
+          "A process is admitted only after the others have committed the retirement of its predecessor.")
   void admitsATwinOnlyAfterTheOthersHaveRetiredItsPredecessor() {
     TestNode twin = cluster.startTwin(nodeB, nodeB.disk.createCopy());
     cluster.partitionedNodes = Set.of(nodeA, twin);
@@ -53,6 +61,9 @@ final class TwinTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-membership-own-term",
+      rule = "A leader changes the membership only after a commit in its term.")
   void changesNoSlotBeforeACommitInItsOwnTerm() {
     cluster.blockedMessages =
         message -> message.hasAppendResponse() && message.getTargetId() == nodeC.id;
@@ -67,6 +78,9 @@ final class TwinTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-vote-nonce",
+      rule = "The durable vote is for one process, not for a node ID.")
   void votesForOneTwinInATermEvenAfterARestart() {
     nodeA.runTurn(raft -> raft.transferLeadership(nodeB.id));
     cluster.blockedMessages =
@@ -88,6 +102,15 @@ final class TwinTest {
 
   /** Nodes B and C are a majority of the old membership, and the other two of the new one. */
   @Test
+  @DetectsMutation(
+      name = "raft-all-voter-later-leader",
+      rule = "An all-voter membership binds later elections too.")
+  @DetectsMutation(
+      name = "raft-all-voter-lost-slot",
+      rule = "An all-voter election leaves only the slots of lost voters vacant.")
+  @DetectsMutation(
+      name = "raft-all-voter-quorum",
+      rule = "The first entry after an all-voter election needs all voters.")
   void needsAllVotersUntilTheEntryOfAnAllVoterElectionCommits() {
     cluster.partitionedNodes = Set.of(nodeB);
     cluster.blockedMessages =
@@ -112,6 +135,9 @@ final class TwinTest {
 
   /** Nodes B and C are a majority of a membership that node C, which is lost, has not received. */
   @Test
+  @DetectsMutation(
+      name = "raft-all-voter-named-lost-voter",
+      rule = "An all-voter election names a lost voter that has acknowledged entries.")
   void keepsTheSlotOfALostVoterThatAnEarlierMembershipNames() {
     cluster.blockedMessages = message -> TestCluster.carriesAdmission(message, nodeC);
     nodeC.restartWith(nodeC.disk.createLost());
@@ -134,6 +160,9 @@ final class TwinTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-all-voter-same-processes",
+      rule = "An all-voter election counts only the processes that granted its pre-vote.")
   void winsAnAllVoterElectionOnlyWithTheProcessesOfItsPreVote() {
     cluster.blockedMessages =
         message ->
@@ -152,6 +181,9 @@ final class TwinTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-superseded-process",
+      rule = "A replaced process is told so, and retires nobody.")
   void tellsAReplacedProcessThatItIsSuperseded() {
     TestNode twin = replaceProcess(nodeB, nodeB.disk.createCopy());
     // No replica remembers the first process after this.
@@ -167,6 +199,9 @@ final class TwinTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-concurrent-twins",
+      rule = "A leader does not alternate between two running processes of a voter.")
   void keepsOneOfTwoTwinsThatBothAnswer() {
     TestCluster twoNodes = TestCluster.startCluster(2);
     TestNode node = twoNodes.getNode(1);
@@ -180,6 +215,9 @@ final class TwinTest {
 
   /** Otherwise two processes of one node could depose each other before either is admitted. */
   @Test
+  @DetectsMutation(
+      name = "raft-leader-twin-request",
+      rule = "A vote request of another process of the leader's node deposes nobody.")
   void keepsTheLeaderDespiteAVoteRequestOfItsTwin() {
     cluster.blockedMessages = each -> each.getControl().hasStartNotice();
     cluster.startTwin(nodeA, nodeA.disk.createCopy());
@@ -188,6 +226,9 @@ final class TwinTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-late-response",
+      rule = "A late response of an earlier process retires nobody.")
   void retiresNobodyForALateResponse() {
     nodeB.restartWith(nodeB.disk);
     cluster.deliveredMessages.clear();

@@ -182,6 +182,7 @@ public final class CallMemory {
     boolean stalled = dueBytes > 0 && getTransferBytes() > 0 && refusalCount != lastRefusalCount;
     lastRefusalCount = refusalCount;
     dueBytes = processing ? 0 : getTransferBytes() / MIN_PROGRESS_DIVISOR;
+    // mutation budget-stalled-calls: replace `stalled` with `false`
     return stalled;
   }
 }

@@ -81,10 +81,12 @@ final class ClientServer implements AutoCloseable {
                 /* shutdownOnStop= */ true)
             .childChannelPipelineCustomizer(
                 pipeline -> {
+                  // mutation port-upgrade-filter: delete statement
                   UpgradeFilter.filterPipeline(pipeline);
                   consolidateFlushes(pipeline);
                   connections.addChannel(pipeline.channel());
                   openCalls.addChannel(pipeline.channel());
+                  // mutation port-asterisk-target: delete statement
                   AsteriskTargetGuard.guardPipeline(pipeline);
                 })
             // Applies only while the acceptor is ahead of the threads that close replaced
@@ -110,6 +112,7 @@ final class ClientServer implements AutoCloseable {
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(AdminRelay.MAX_REQUEST_BYTES)
             .build();
+    // mutation port-admin-streaming: replace `new StreamingService(adminGrpc)` with `adminGrpc`
     adminGrpc
         .routes()
         .forEach(
@@ -131,6 +134,7 @@ final class ClientServer implements AutoCloseable {
     builder.decorator(new ClusterIdGuard(clusterIdSupplier));
     builder.decorator(new SlownessHeader(admin::findSlowness));
     builder.decorator(new UploadTracker());
+    // mutation port-open-calls: delete statement
     builder.decorator(openCalls);
     server = builder.build();
   }

@@ -356,6 +356,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
             try {
               channel.force(true);
             } catch (IOException e) {
+              // mutation halt-idle-probe-sync: replace statement with `throw e;`
               reportFatalError("cannot sync " + directory, e);
             }
           } catch (IOException e) {

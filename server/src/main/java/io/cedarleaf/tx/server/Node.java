@@ -143,6 +143,7 @@ public final class Node implements Closeable {
     PeerSecurity peerSecurity = security == null ? PeerSecurity.NONE : security;
     DataDirectory directory = resources.register(new DataDirectory(config.dataDirectory()));
     Optional<Path> supersededMark = directory.findSupersededMark();
+    // mutation founding-superseded-directory: replace condition with `false`
     if (supersededMark.isPresent()) {
       throw new SupersededException(supersededMark.get().toString());
     }
@@ -158,6 +159,8 @@ public final class Node implements Closeable {
     this.monitor = monitor;
     peerServer.serveReports(monitor::collectReport);
     // A copy of a data directory must fail here, before it makes its source an old copy.
+    // mutation rollback-failed-move-target: replace `this::probeClientAddress` with `() -> {}`
+    // mutation rollback-failed-sibling: replace `this::probeClientAddress` with `() -> {}`
     bindEndpoint(config.client(), this::probeClientAddress);
     // Its classes take over a second to load, which overlaps the recovery and the elections.
     CompletableFuture<ClientServer> clientServer =
@@ -186,6 +189,7 @@ public final class Node implements Closeable {
             new RollbackDetector(
                 config.dataDirectory(), new DiskDirectory(directory.getMarkPath()), metadata));
     rollbackDetector.markReplicasIfRolledBack();
+    // mutation rollback-failed-move-target: replace condition with `false`
     if (rollbackDetector.isMoveTarget()) {
       // A target that cannot listen for clients must leave the source of the move current.
       waitForStart(clientServer);

@@ -198,6 +198,7 @@ final class OpenCallLimit implements DecoratingHttpServiceFunction {
     public void channelReadComplete(ChannelHandlerContext readContext) {
       readContext.fireChannelReadComplete();
       ChannelOutboundBuffer output = context.channel().unsafe().outboundBuffer();
+      // mutation port-queued-frames: replace `null` with `null || !closed`
       if (output == null) {
         return;
       }
@@ -209,6 +210,7 @@ final class OpenCallLimit implements DecoratingHttpServiceFunction {
       replyBytes += Math.clamp(getQueuedBytes() - queuedBytesBeforeInput, 0, inputBytes);
       replyBytes = Math.min(replyBytes, getQueuedBytes());
       inputBytes = 0;
+      // mutation port-queued-replies: replace `replyBytes` with `0`
       frameBytes = (long) count * FRAME_BYTES + (authorized ? replyBytes : getQueuedBytes());
       framePool = authorized ? authorizedPool : anonymousPool;
       framePool.addCharge(this, frameBytes);

@@ -90,6 +90,7 @@ final class ResponseBacklog {
     ByteBuf message = messages.peekLast();
     if (message == null || message.writableBytes() < fieldBytes) {
       int capacity = Math.max(unary ? 0 : MIN_BATCH_BYTES, HEADER_BYTES + fieldBytes);
+      // mutation budget-unread-responses: replace condition with `true`
       if (!refusable) {
         memory.forceCharge(Use.RESPONSES, capacity);
       } else if (!memory.tryCharge(Use.RESPONSES, capacity)) {

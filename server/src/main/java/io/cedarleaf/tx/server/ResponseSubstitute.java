@@ -11,6 +11,7 @@ import io.cedarleaf.tx.transaction.runtime.Messages;
 /** The small response that is sent in place of one for which the memory budget has no room. */
 public final class ResponseSubstitute {
   /** The charge of its request has covered a response of this size. */
+  // mutation budget-large-outcomes: replace `1 << 10` with `Integer.MAX_VALUE`
   private static final int MAX_PREPAID_BYTES = 1 << 10;
 
   private ResponseSubstitute() {}

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -69,6 +70,9 @@ class ClientServerTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "port-static-file-cache",
+      rule = "A fetch of a static file leaves no descriptor open.")
   void opensNoDescriptorForARepeatedFetchOfAStaticFile() throws IOException {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     try (var connection = new RawConnection(server.getPort())) {
@@ -121,6 +125,12 @@ class ClientServerTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"/v1/read", "/livez", "/cedartx.v1.CedartxAdmin/GetNodeStatus"})
+  @DetectsMutation(
+      name = "port-admin-streaming",
+      rule = "A call to the admin service is counted before its body has arrived.")
+  @DetectsMutation(
+      name = "port-open-calls",
+      rule = "The open calls of all connections have a limit.")
   void closesAConnectionWithTooManyOpenStreams(String path) throws IOException {
     try (var connection = new RawConnection(server.getPort())) {
       connection.startHttp2();
@@ -138,6 +148,9 @@ class ClientServerTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "port-queued-frames",
+      rule = "Replies that no service writes count toward the limit.")
   void closesAConnectionThatReadsNoAcknowledgmentOfItsPings() throws IOException {
     byte[] ping = formatFrame(RawConnection.PING_FRAME, 0, 0, new byte[8]);
     byte[] pings = new String(ping, ISO_8859_1).repeat(1_000).getBytes(ISO_8859_1);
@@ -148,6 +161,9 @@ class ClientServerTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "port-asterisk-target",
+      rule = "OPTIONS * is not answered without the checks of a route.")
   void doesNotAnswerTheAsteriskTarget() throws IOException {
     try (var connection = new RawConnection(server.getPort())) {
       connection.sendBytes(formatRequests("OPTIONS *", 1));
@@ -157,6 +173,9 @@ class ClientServerTest {
 
   @ParameterizedTest
   @CsvSource({"Expect: 100-continue, 2, 100", "Accept: */*, 0, 101"})
+  @DetectsMutation(
+      name = "port-upgrade-filter",
+      rule = "A request with an expectation is not upgraded.")
   void upgradesToHttp2UnlessTheRequestHasAnExpectation(
       String header, int bodyBytes, int expectedStatus) throws IOException {
     String head =
@@ -179,6 +198,7 @@ class ClientServerTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Content-Length: 2\n\n{}", "Transfer-Encoding: chunked\n\n2\n{}\n0\n\n"})
+  @DetectsMutation(name = "port-upgrade-body", rule = "A request with a body is not upgraded.")
   void answersARequestWithABodyWithoutAnUpgrade(String framedBody) throws IOException {
     String head =
         """
@@ -195,6 +215,7 @@ class ClientServerTest {
   }
 
   @Test
+  @DetectsMutation(name = "port-shared-query", rule = "Concurrent scrapes share one collection.")
   void queuesNoWorkForEachAbandonedScrape() throws IOException {
     for (int index = 0; index < 20; index++) {
       try (var connection = new RawConnection(server.getPort())) {

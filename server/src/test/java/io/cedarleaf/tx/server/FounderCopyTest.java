@@ -10,6 +10,7 @@ import io.cedarleaf.tx.server.cluster.NodeConfig;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +62,9 @@ class FounderCopyTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-version",
+      rule = "A founder whose map is older than its growth record never serves alone.")
   void waitsAlthoughEveryAddressAnswersWithoutAMap() throws Exception {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       answersByAddress.put(getAddress(nodeId), PeerDescription.getDefaultInstance());
@@ -85,6 +89,9 @@ class FounderCopyTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-callers",
+      rule = "A sole voter asks the members that connect to it during its start.")
   void rolledBackMachineAdoptsTheMapOfANodeThatConnects() throws Exception {
     editGrowthFile(_ -> "end\n");
     callerAddresses = Set.of(getAddress(3));

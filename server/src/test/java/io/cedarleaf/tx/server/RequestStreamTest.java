@@ -30,6 +30,7 @@ import io.cedarleaf.tx.server.RequestDispatcher.ResponseReceiver;
 import io.cedarleaf.tx.server.monitoring.RequestMetrics;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.gateway.ClientResponse;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
@@ -161,6 +162,9 @@ class RequestStreamTest {
     "GET_CLUSTER_MAP, map",
     "MAINTENANCE, page"
   })
+  @DetectsMutation(
+      name = "budget-large-outcomes",
+      rule = "A large outcome, map or page that the budget has no room for is replaced.")
   void boundsTheLargeResponsesToABatchOfSmallRequests(Request.BodyCase type, String kind)
       throws Exception {
     String text = "k".repeat(64_000);
@@ -240,6 +244,9 @@ class RequestStreamTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "budget-unread-responses",
+      rule = "A read result that the memory budget has no room for is refused.")
   void boundsUnreadResponsesOfAllCallsAndAbortsTheirCalls() throws Exception {
     var batchCount = new AtomicInteger();
     startServer(

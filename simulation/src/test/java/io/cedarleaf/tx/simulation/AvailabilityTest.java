@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -134,6 +135,10 @@ class AvailabilityTest extends ScriptedTest {
 
   @ParameterizedTest(name = "wipedCount={0} keepsMarks={1}")
   @CsvSource({"2,false", "2,true", "3,false", "3,true"})
+  @DetectsMutation(
+      name = "founding-empty-replica",
+      rule = "An empty replica is lost, unless the cluster is being founded.")
+  @DetectsMutation(name = "founding-mark-removal", rule = "A replica may start empty only once.")
   void emptyReplicasElectNobody(int wipedCount, boolean keepsMarks) {
     startCluster(3, 1);
     cluster.getNode(NODE_C).kill();

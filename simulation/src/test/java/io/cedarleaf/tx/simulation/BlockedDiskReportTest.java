@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Set;
@@ -10,6 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class BlockedDiskReportTest extends ScriptedTest {
   @Test
+  @DetectsMutation(
+      name = "operator-blocked-disk-report",
+      rule = "A loop reports a disk that makes no progress, whatever its peers measure.")
   void reportsBlockedDisksAlthoughNoneIsSlowerThanItsPeers() {
     startCluster(3, 1);
     commitAdd(0);
@@ -47,6 +51,9 @@ class BlockedDiskReportTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-blocked-load-metric",
+      rule = "A leader does not list a follower whose loads alone are blocked.")
   void distinguishesABlockedLoadFromBlockedSyncs() throws ReflectiveOperationException {
     startCluster(3, 1);
     cluster.runFor(SECOND.multipliedBy(20));

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,9 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-planner-failed-disk",
+      rule = "The replicas on a disk that stays blocked are replaced.")
   void replacesRemainingVoterWhoseDiskStaysBlocked() {
     SimulatedOperator operator = startWithSpareNodes(/* spareCount= */ 2, /* maxMoveCount= */ 16);
     cluster.getNode(1).setDiskStalled(true);
@@ -45,6 +49,9 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-planner-waiting-move",
+      rule = "A move that only waits counts toward no limit.")
   void startsAnotherMoveWhileOneWaitsAfterItsTransfer() {
     SimulatedOperator operator = startWithSpareNodes(/* spareCount= */ 1, /* maxMoveCount= */ 1);
     MessageRule reports =
@@ -63,6 +70,9 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-planner-full-disk",
+      rule = "A node with a full disk gets no new replica.")
   void givesNoReplicaToNodeWithFullDisk() {
     SimulatedOperator operator = startWithSpareNodes(/* spareCount= */ 1, /* maxMoveCount= */ 16);
     FullDiskTest.setAvailablePercent(cluster.getNode(3), 8);
@@ -100,6 +110,9 @@ class BlockedMoveTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-balancer-snapshot-receiver",
+      rule = "The balancer moves no leadership while the receiver of a snapshot catches up.")
   void keepsLeadershipUntilTheSnapshotReceiverHasCaughtUp() {
     SimulatedNode target = startRebuildOfLargeShard();
     cluster.runFor(SECOND);

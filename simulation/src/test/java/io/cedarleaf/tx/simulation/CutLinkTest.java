@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,6 +67,9 @@ final class CutLinkTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "relay-detour",
+      rule = "The records of a cut link go through the node that answers its probes.")
   void findsTheOnlyRelayAndReplacesIt() {
     startCluster(9, 9);
     for (int relayId : List.of(7, 4)) {
@@ -82,6 +86,9 @@ final class CutLinkTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "relay-node-down",
+      rule = "A relay reports a refused connection to the nodes that send through it.")
   void failsOverWithoutElectionTimeoutWhenOnlyTheRelaySeesTheRefusal() {
     startCluster(3, 3);
     cluster.getNetwork().cutLink(0, 1);
@@ -110,6 +117,9 @@ final class CutLinkTest extends ScriptedTest {
 
   /** Nodes 0 and 3 share no group, and lead shards that belong to different loops. */
   @Test
+  @DetectsMutation(
+      name = "relay-each-loop",
+      rule = "A relayed probe makes each loop of the node probe the link.")
   void detoursRepliesOfEveryLoop() {
     ClusterConfig config = ClusterConfig.create(6, 7);
     startCluster(

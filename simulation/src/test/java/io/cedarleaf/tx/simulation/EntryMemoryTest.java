@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.RaftOptions;
 import io.cedarleaf.tx.server.loop.LoopOptions;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -59,6 +60,12 @@ class EntryMemoryTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-replay-fetches",
+      rule = "The fetches that a loop applies share one limit.")
+  @DetectsMutation(
+      name = "memory-replay-results",
+      rule = "Fetched entries count toward that limit until they are applied.")
   void replayHoldsFewEntries() {
     commitValues();
     cluster.getNodes().forEach(SimulatedNode::cutPower);
@@ -70,6 +77,9 @@ class EntryMemoryTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-catch-up-fetches",
+      rule = "The fetches that a loop sends to peers share one limit.")
   void leadersOfReturningNodeHoldFewEntries() {
     cluster.getNode(2).kill();
     commitValues();
@@ -82,6 +92,9 @@ class EntryMemoryTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-log-backlog",
+      rule = "A follower drops entries while its log has a large backlog.")
   void followerWithSlowDiskHoldsFewEntries() {
     cluster.getNode(2).kill();
     commitValues();
@@ -95,6 +108,9 @@ class EntryMemoryTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-entry-eviction",
+      rule = "The durable entries that the replicas of a loop cache share one limit.")
   void groupsWithoutQuorumHoldFewEntries() {
     MessageRule rule = appendUncommittedValues(shard -> shard < SHARD_COUNT);
 
@@ -135,6 +151,9 @@ class EntryMemoryTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-replay-intents",
+      rule = "Above the limit of intents, only one replica of a loop replays.")
   void replayHoldsFewIntents() {
     // Simulated stores flush early, so they are reset. Without reports, the logs keep all entries.
     MessageRule rule = cluster.disableLeaderBalancing();
@@ -154,6 +173,9 @@ class EntryMemoryTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-catch-up-intents",
+      rule = "A follower's intents count while its leader has committed further entries.")
   void returningNodeHoldsFewIntents() {
     cluster.getNode(2).kill();
     commitValuesAsIntents();
@@ -165,6 +187,9 @@ class EntryMemoryTest extends ScriptedTest {
 
   /** The followers whose intents fill the limit never get the resolutions from their leaders. */
   @Test
+  @DetectsMutation(
+      name = "memory-silent-leader",
+      rule = "A follower's intents stop counting once its leader is silent.")
   void intentsOfSilentLeadersDelayNoOtherGroup() {
     cluster.getNode(2).kill();
     commitValuesAsIntents();

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,9 @@ class ErasureScheduleTest extends ScriptedTest {
   private static final byte[] LAST_KEY = Longs.toByteArray(Long.MAX_VALUE);
 
   @Test
+  @DetectsMutation(
+      name = "erasure-after-restart",
+      rule = "The first erasure pass follows soon after a start.")
   void forcesAFlushInEachRunThatIsShorterThanTheErasureInterval() {
     startCluster(3, 1);
     SimulatedNode node = cluster.getNode(0);

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ class FullDiskBacklogTest extends ScriptedTest {
   private static final long AVAILABLE_BYTES = 16 << 20;
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-small-backlog",
+      rule = "An exhausted follower stores a small backlog, and so stays a voter.")
   void followerWithSmallBacklogStaysAVoter() {
     startCluster(3, 1);
     MessageRule appends =
@@ -101,6 +105,9 @@ class FullDiskBacklogTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-backlog-sum",
+      rule = "The allowance of an exhausted follower limits the sum of its entries.")
   void boundsTheSumOfBacklogEntriesThatEachFit() {
     long storedBytes = measureCatchUpBytes(1);
 

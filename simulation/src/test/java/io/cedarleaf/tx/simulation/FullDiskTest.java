@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,9 @@ class FullDiskTest extends ScriptedTest {
 
   @ParameterizedTest(name = "nodeId={0}")
   @ValueSource(ints = {0, 2})
+  @DetectsMutation(
+      name = "disk-full-follower",
+      rule = "A shard refuses new data while a follower's disk is nearly full.")
   void acceptsOnlyReadsAndDeletesUntilSpaceReturns(int nodeId) {
     setAvailablePercent(nodeId, LOW_PERCENT);
 
@@ -48,6 +52,9 @@ class FullDiskTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-participant",
+      rule = "A participant refuses new data while its disk is nearly full.")
   void participantRefusesNewDataAndLeavesTransactionOpen() {
     setAvailablePercent(3, LOW_PERCENT);
     Request commit = createCommit(0, createPut(0, "new"), createPut(1, "new"));
@@ -73,6 +80,12 @@ class FullDiskTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-backlog-limit",
+      rule = "An exhausted follower stores at most a quarter of its available space.")
+  @DetectsMutation(
+      name = "disk-full-catch-up",
+      rule = "A node without disk space stores no large entry.")
   void exhaustedFollowerCatchesUpOnlyOnceSpaceReturns() {
     setAvailablePercent(2, EXHAUSTED_PERCENT);
     cluster.getNode(2).kill();

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.RaftMessage;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A voter fails after an all-voter election, before the winner's first entry is replicated. */
 class InterruptedElectionTest extends ScriptedTest {
   @Test
+  @DetectsMutation(
+      name = "raft-all-voter-revokes-admission",
+      rule = "A candidate with an all-voter membership ends a voter's admission.")
   void trustEndsTheWaitAlthoughOneVoterHasNeverRestarted() {
     startCluster(3, 1);
     cluster.moveLeader(0, 1);

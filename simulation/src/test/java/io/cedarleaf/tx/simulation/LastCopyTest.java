@@ -28,6 +28,7 @@ import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -59,6 +60,9 @@ class LastCopyTest extends ScriptedTest {
   private static final String ITEM = "last";
 
   @Test
+  @DetectsMutation(
+      name = "repair-salvage-before-move",
+      rule = "A move deletes no replica that may hold the last copy of a lost value.")
   void endsAMoveOnlyAfterTheRemovedReplicaHasBeenAskedForLostValues() throws IOException {
     replaceLastNodeWhileItIsDown();
 
@@ -104,6 +108,7 @@ class LastCopyTest extends ScriptedTest {
   /** Shard 0 writes the value from a commit record, or from an intent if it is a participant. */
   @ParameterizedTest(name = "homeShard={0}")
   @ValueSource(ints = {0, 1})
+  @DetectsMutation(name = "repair-salvage-log", rule = "The salvage searches the log of a peer.")
   void salvagesAValueThatADamagedReplicaHasOnlyInItsLog(int homeShard) throws IOException {
     startCluster(3, 2);
     writeValue(homeShard, ITEM);
@@ -114,6 +119,9 @@ class LastCopyTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-salvage-intent",
+      rule = "The salvage searches the intents of a peer.")
   void salvagesAValueThatADamagedReplicaHasOnlyAsAnIntent() throws IOException {
     loseValueExceptInAnIntent(/* hasResolution= */ true);
     assertValueReturns();
@@ -127,6 +135,9 @@ class LastCopyTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-salvage-unresolved",
+      rule = "A replica is not erased while its unresolved intent may hold a lost value.")
   void keepsAReplicaWithAnUnresolvedIntentUntilTheKeyIsOverwritten() throws IOException {
     loseValueExceptInAnIntent(/* hasResolution= */ false);
 
@@ -151,6 +162,12 @@ class LastCopyTest extends ScriptedTest {
 
   @ParameterizedTest(name = "isFlushed={0}")
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "repair-salvage-staged-entry",
+      rule = "A replica is not erased while a staged step in its log may hold a lost value.")
+  @DetectsMutation(
+      name = "repair-salvage-staged-row",
+      rule = "A replica is not erased while a staged step in its store may hold a lost value.")
   void keepsAReplicaWithAStagedStepUntilTheKeyIsOverwritten(boolean isFlushed) throws IOException {
     loseValueExceptInAStagedStep(isFlushed);
 
@@ -158,6 +175,10 @@ class LastCopyTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-trust-blocked-follower",
+      rule =
+          "A damaged replica accepts a loss although it has a leader, if that leader sends it no snapshot.")
   void acceptsLossOnFollowersWhoseStagedStepBlocksTheirRepair() throws IOException {
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
     writeValue(0, ITEM);
@@ -231,6 +252,9 @@ class LastCopyTest extends ScriptedTest {
 
   @ParameterizedTest(name = "kind={0}")
   @EnumSource(names = {"VALUE", "LOG"})
+  @DetectsMutation(
+      name = "repair-salvage-restored-page",
+      rule = "The salvage searches the restored pages in a log.")
   void salvagesAValueThatAReplicaHasOnlyInARestoredPage(RecordKind kind) throws IOException {
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
     var maintenance = new MaintenanceClient(cluster);
@@ -296,6 +320,9 @@ class LastCopyTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-salvage-writer",
+      rule = "The salvage takes only the write that was committed at the lost row's timestamp.")
   void takesNoValueOfAnAbortedTransactionWithTheSameChecksum() throws IOException {
     startCluster(3, 3);
     cluster.getNode(2).kill();
@@ -416,6 +443,9 @@ class LastCopyTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-salvage-read-error",
+      rule = "A failed read does not count as a missing copy.")
   void keepsAReplicaWhoseCopyCannotBeReadAtTheMoment() throws IOException {
     startCluster(3, 1);
     writeBothValues();

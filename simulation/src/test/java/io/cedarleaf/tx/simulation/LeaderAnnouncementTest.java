@@ -3,6 +3,7 @@ package io.cedarleaf.tx.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,9 @@ final class LeaderAnnouncementTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "relay-leader-notice",
+      rule = "The neighbours of a new leader pass its announcement on.")
   void tellsEveryNodeOfNewLeader() {
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.isRunning()) {

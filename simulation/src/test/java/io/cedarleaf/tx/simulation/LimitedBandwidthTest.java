@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.server.transport.FrameCopy;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
@@ -97,6 +98,9 @@ class LimitedBandwidthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "bound-snapshot-window",
+      rule = "A snapshot's window is bounded in bytes.")
   void snapshotHasOneLargeChunkUnacknowledged() {
     commitValueWithoutNode2();
     for (int index = 0; index < 2; index++) {

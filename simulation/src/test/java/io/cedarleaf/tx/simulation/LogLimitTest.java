@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -39,6 +40,9 @@ class LogLimitTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "log-limit-available-space",
+      rule = "The log's limit follows the available space.")
   void staysWithinTheAvailableSpaceWhileANodeIsDown() throws IOException {
     startWithLogLimit(3, Long.MAX_VALUE);
     getLogFiles().setCapacityBytes(3 * MAX_LOG_BYTES);
@@ -49,6 +53,9 @@ class LogLimitTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "log-limit-snapshot-hold",
+      rule = "Entries that follow a snapshot in transit do not fill the disk.")
   void staysWithinTheAvailableSpaceWhileASnapshotIsSlow() throws IOException {
     startWithLogLimit(3, MAX_LOG_BYTES);
     getLogFiles().setCapacityBytes(3 * MAX_LOG_BYTES);
@@ -77,6 +84,9 @@ class LogLimitTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "log-limit-damaged-replica",
+      rule = "A damaged replica does not keep all later segments.")
   void keepsTheLimitWhileAReplicaWithADamagedEntryWaitsForItsRepair() throws IOException {
     startWithLogLimit(3, MAX_LOG_BYTES);
     MessageRule rule =

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -35,6 +36,9 @@ class LogTailTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-only-log",
+      rule = "A node whose damaged log is the only copy of a group does not start.")
   void onlyReplicaRefusesAZeroedTail() throws IOException {
     startSingleNode();
     commitValueAndCutPower();
@@ -61,6 +65,9 @@ class LogTailTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-end-file",
+      rule = "A log that stops before the end of its acknowledged frames has a gap.")
   void twoZeroedTailsOfThreeBlockTheGroup() throws IOException {
     startCluster(3, 1);
     cluster.getNode(2).kill();
@@ -80,6 +87,9 @@ class LogTailTest extends ScriptedTest {
 
   @ParameterizedTest(name = "isWholeSegment={0}")
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "repair-log-deferred-loss",
+      rule = "A log keeps its unreadable blocks until the group changes.")
   void threeReplicasServeEverythingAfterTransientReadErrors(boolean isWholeSegment)
       throws IOException {
     startCluster(3, 1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,9 @@ class LostGroupTest {
       new SimulatedCluster(ClusterConfig.create(3, 1).withMoves(1, SETTINGS), 1);
 
   @Test
+  @DetectsMutation(
+      name = "repair-trust-keeps-position",
+      rule = "Only the acceptance of data loss drops the map's committed position.")
   void trustedDisksFromBeforeAMoveServeOnlyIfDataLossIsAccepted() {
     cluster.waitUntilReady();
     List<SimulatedNode> nodes = List.of(cluster.getNode(1), cluster.getNode(2));
@@ -43,6 +47,9 @@ class LostGroupTest {
 
   /** Node 1 hears from a leader, but receives none of the entries that it lacks. */
   @Test
+  @DetectsMutation(
+      name = "repair-accepted-loss-with-leader",
+      rule = "An accepted loss leaves the map's committed position in a replica that has a leader.")
   void keepsTheCommittedPositionOfAReplicaThatHasALeader() {
     cluster.waitUntilReady();
     SimulatedNode node = cluster.getNode(1);

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.raft.sbe.AppendResponseEncoder;
 import io.cedarleaf.tx.raft.sbe.HeaderDecoder;
 import io.cedarleaf.tx.server.transport.FrameRecord;
 import io.cedarleaf.tx.server.transport.RecordKind;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.StageBatch;
@@ -39,6 +40,9 @@ class MalformedRecordTest extends ScriptedTest {
 
   @ParameterizedTest
   @EnumSource(RecordKind.class)
+  @DetectsMutation(
+      name = "transport-malformed-record",
+      rule = "A record that cannot be decoded is dropped before it is handled.")
   void dropsARecordThatCannotBeDecoded(RecordKind kind) {
     startCluster(3, 3);
     ByteString body = ByteString.fromHex("ff".repeat(100));
@@ -77,6 +81,9 @@ class MalformedRecordTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-invalid-call",
+      rule = "A call that no shard handles is dropped.")
   void survivesADecodableMessageThatViolatesTheProtocol() {
     startCluster(3, 3);
     MessageRule scans =
@@ -123,6 +130,9 @@ class MalformedRecordTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-invalid-step",
+      rule = "A message with an invalid step is dropped.")
   void dropsAValidationWithAnUnknownOperation() {
     int offset = TransactionMessage.BODY_OFFSET + ValidateCallEncoder.BLOCK_LENGTH;
     assertDropped(
@@ -131,6 +141,9 @@ class MalformedRecordTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-invalid-resolution",
+      rule = "No resolution below the minimum timestamp of its intent enters the log.")
   void dropsAResolutionBelowTheMinimumTimestampOfItsIntent() {
     assertDropped(
         isOfType(MessageType.RESOLVE),
@@ -139,6 +152,9 @@ class MalformedRecordTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-invalid-acknowledgment",
+      rule = "A leader drops the acknowledgment of an entry that it lacks.")
   void dropsAnAcknowledgmentBeyondTheLog() {
     assertDropped(
         Envelope.matching(RaftMessage.class, RaftMessage::hasAppendResponse),

@@ -20,6 +20,7 @@ import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +121,9 @@ class MembershipTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-added-mark",
+      rule = "A replica that a move adds is marked as new before the map is stored.")
   void remembersAcrossAPowerCutThatAnAddedReplicaIsNew() {
     SimulatedNode node = stopNodeOnceAMoveAddsIt();
     node.start();
@@ -129,6 +133,9 @@ class MembershipTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-added-wiped",
+      rule = "An empty replica that a move has added is lost unless it is marked as new.")
   void countsAnAddedReplicaOnAWipedDiskAsLost() {
     SimulatedNode node = stopNodeOnceAMoveAddsIt();
     ClusterMap map = node.getStoredMap();
@@ -140,6 +147,9 @@ class MembershipTest {
 
   /** Node 0 deletes its replica, so an election that needs it as a learner would never end. */
   @Test
+  @DetectsMutation(
+      name = "membership-removes-learner",
+      rule = "A move ends only when the voter that it removed is no learner any more.")
   void recoversAWipedVoterAfterAMoveBetweenPairsOfNodes() {
     ClusterConfig config = ClusterConfig.create(3, SHARD_COUNT);
     ClusterMap.Builder map = config.createMap().toBuilder();
@@ -221,6 +231,9 @@ class MembershipTest {
 
   /** Node 0 has the first membership, and its two peers are new learners with empty logs. */
   @Test
+  @DetectsMutation(
+      name = "membership-committed-position",
+      rule = "A replica learns the map's committed position before any other input.")
   void formsNoSecondGroupFromReplicasThatAreAddedAgain() {
     startCluster(3, 3);
     cluster.getNode(0).kill();

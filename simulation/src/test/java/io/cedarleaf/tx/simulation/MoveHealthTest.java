@@ -20,6 +20,7 @@ import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,6 +65,9 @@ class MoveHealthTest extends ScriptedTest {
 
   @ParameterizedTest(name = "pausedNodeId={0}")
   @ValueSource(ints = {NO_NODE, 1, 2})
+  @DetectsMutation(
+      name = "membership-promotion-survives-pause",
+      rule = "A paused voter does not end the comparison before a promotion.")
   void doesNotSpreadWrongRowOfTheLeader(int pausedNodeId) {
     startReplacementFromWrongLeader();
     if (pausedNodeId != NO_NODE) {
@@ -76,6 +80,10 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-removal-check",
+      rule =
+          "A healthy voter is removed only after a pass, if another voter is an unverified copy.")
   void doesNotSpreadWrongRowWhileRemainingVoterReboots() {
     startReplacementFromWrongLeader();
     cluster.getNode(1).kill();
@@ -89,6 +97,12 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-removal-compares-learner",
+      rule = "The pass before a removal includes the promoted learners.")
+  @DetectsMutation(
+      name = "scrub-copy-learner-unverified",
+      rule = "A pass without the digest of a learner does not verify it.")
   void repairsLearnerThatMissedTheVerdictOnItsSourceBeforeTheRemoval() {
     MessageRule verdicts =
         cluster
@@ -106,6 +120,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-removal-lagging-voter",
+      rule = "The removal of a voter that lags also waits for the pass.")
   void keepsSurplusVoterThatLagsBrieflyUntilThePromotedLearnerIsCompared() {
     cluster.moveLeader(0, 0);
     startReplacement();
@@ -123,6 +140,12 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-promotion-check",
+      rule = "A learner is promoted only after the voters have agreed in a whole pass.")
+  @DetectsMutation(
+      name = "membership-promotion-recopies",
+      rule = "A learner is replaced if a voter differs from the majority.")
   void repairsCopyOfWrongLeaderBeforeItsPromotion() {
     startReplacementFromWrongLeader();
 
@@ -133,6 +156,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-removal-timeout",
+      rule = "A timeout permits only the removal of a voter that has sent no digest.")
   void keepsHealthyVoterWhileRemainingVoterSendsNoDigest() {
     corruptLeaderRow();
     MessageRule requests = dropComparisonMessages(/* targetId= */ 1);
@@ -159,6 +185,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-removal-verified-voters",
+      rule = "A comparison timeout does not remove either of the last two verified voters.")
   void keepsLastCorrectVoterWhileAllSurplusVotersSendNoDigest() {
     List<MessageRule> requests = replaceTwoVotersThatSendNoDigest();
 
@@ -285,6 +314,12 @@ class MoveHealthTest extends ScriptedTest {
   /** No process can tell which of nodes 0 and 1 has the wrong row, so the operator decides. */
   @ParameterizedTest(name = "restartsCopy={0}")
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "scrub-copy-durable",
+      rule = "A replica stays an unverified copy across a restart.")
+  @DetectsMutation(
+      name = "scrub-copy-not-counted",
+      rule = "An unverified copy adds nothing to the majority of a comparison.")
   void keepsLastCorrectRowWhileAnotherReplicaIsRebuilt(boolean restartsCopy) {
     MessageRule digests = dropDigests();
     rebuildLastNodeFromWrongLeader();
@@ -298,6 +333,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-quarantine-successor",
+      rule = "Leadership does not move to a voter that has missed the verdict against it.")
   void keepsLeadershipFromCopyThatMissedItsVerdict() {
     MessageRule messages =
         cluster
@@ -318,6 +356,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-copy-needs-all-voters",
+      rule = "A pass without a demoted voter verifies no copy.")
   void verifiesNoCopyWhileAnotherVoterIsDemoted() {
     MessageRule digests = dropDigests();
     rebuildLastNodeFromWrongLeader();
@@ -347,6 +388,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-copy-keeps-log",
+      rule = "The log is kept for an absent replica while a voter is an unverified copy.")
   void keepsLogForLastCorrectReplicaWhileCopyIsUnverified() {
     stopLastCorrectReplica();
     commitAdd(0);
@@ -508,6 +552,9 @@ class MoveHealthTest extends ScriptedTest {
 
   /** The first pass times out after 30 s, before the blocked voter is demoted. */
   @Test
+  @DetectsMutation(
+      name = "membership-removal-needs-healthy-disks",
+      rule = "A healthy voter is not removed beside one with a blocked disk.")
   void keepsHealthyVoterIfAnotherDiskBlocksShortlyBeforeThePromotion() {
     startCluster(cluster.getConfig());
     operator = new SimulatedOperator(cluster);
@@ -526,6 +573,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-removal-needs-current-report",
+      rule = "An old report makes no voter healthy.")
   void keepsHealthyVoterWhileReportOfAnotherIsOld() {
     MessageRule newVoterReports = promoteWithoutRemoval();
     MessageRule oldVoterReports = dropReports(/* sourceId= */ 1);
@@ -541,6 +591,9 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-removal-needs-no-quarantine",
+      rule = "A quarantined voter is not healthy.")
   void keepsHealthyVoterWhileAnotherIsQuarantined() throws IOException {
     MessageRule reports = promoteWithoutRemoval();
     MessageRule verdicts =

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.MoveSettings;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.time.Duration;
 import java.util.HashSet;
@@ -31,6 +32,9 @@ class MoveSpaceTest extends ScriptedTest {
   private int sourceId;
 
   @Test
+  @DetectsMutation(
+      name = "membership-space-estimate",
+      rule = "A shard moves only to a node with space for its estimated size.")
   void defersRebuildUntilOneNodeHasSpace() {
     startLoadedCluster(/* rebuildDelayMillis= */ 2_000);
     spareIds.forEach(nodeId -> setAvailableMib(nodeId, START_THRESHOLD_MIB + 4));
@@ -44,6 +48,9 @@ class MoveSpaceTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-space-trial",
+      rule = "An estimate of a shard's size defers no repair forever.")
   void startsDeferredRebuildAfterTheTrialDelay() {
     startLoadedCluster(/* rebuildDelayMillis= */ 2_000);
     spareIds.forEach(nodeId -> setAvailableMib(nodeId, START_THRESHOLD_MIB + 6));
@@ -57,6 +64,9 @@ class MoveSpaceTest extends ScriptedTest {
   /** A dead source is still a voter after 2 s, and demoted after 40 s. */
   @ParameterizedTest
   @CsvSource({"true, 2000", "true, 40000", "false, 40000"})
+  @DetectsMutation(
+      name = "membership-space-withdrawal",
+      rule = "A transfer is withdrawn before its target uses the disk reserve.")
   void withdrawsMoveWhoseTargetApproachesItsReserve(boolean isSourceDead, int rebuildDelayMillis) {
     startLoadedCluster(rebuildDelayMillis);
     List<Integer> previousIds = getPlacement().getNodeIdsList();

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.loop.ReplicaMarks;
 import io.cedarleaf.tx.server.membership.CommandOutcome;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -73,6 +74,9 @@ class MovingReplicaTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-moving-readiness",
+      rule = "A node is not ready while a moving replica may have lost data.")
   void wipedSourceIsNotReadyBeforeItsReplicaHasRecovered() {
     source.kill();
     source.wipeDisk();
@@ -98,6 +102,9 @@ class MovingReplicaTest {
   /** A copy can hold the mark of a replica without the map that adds it, which is stored later. */
   @ParameterizedTest(name = "hasAddedMark={0}")
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "rollback-added-mark",
+      rule = "An old copy holds no replica that a move has just added.")
   void targetFromARecognizedOldCopyIsLost(boolean hasAddedMark) throws IOException {
     target.kill();
     target.replaceDisk(targetDiskBeforeMove);
@@ -115,6 +122,9 @@ class MovingReplicaTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-unconfirmed-map",
+      rule = "A wiped node takes no replica for new before its map has been current.")
   void wipedTargetThatCopiesAMapFromBeforeTheMoveIsLost() {
     wipeTargetWithStaleMap();
     assertNeverReady(target);
@@ -140,6 +150,9 @@ class MovingReplicaTest {
 
   /** A leader that resumes from a pause, or a late message, can be older than the move. */
   @Test
+  @DetectsMutation(
+      name = "membership-confirmed-map",
+      rule = "Only a leader that was confirmed after a start makes the map current.")
   void wipedTargetIgnoresALeadersAnswerFromBeforeItsStart() {
     wipeTargetWithStaleMap();
     MessageRule blockedMap = blockMapMessages();

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.server.loop.LoopOptions;
 import io.cedarleaf.tx.server.loop.LoopOptions.Retention;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,9 @@ class NodeLoopTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "raft-demotion-skipped-ticks",
+      rule = "Skipped ticks count toward the demotion of an unresponsive voter.")
   void demotesOnTimeIfTheSlowLeaderCannotTransferLeadership() {
     startCluster(SMALL_LOG_BYTES);
     cluster.disableLeaderBalancing();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.RaftReplica;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,9 @@ class ReadinessTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "readiness-transfer-timeout",
+      rule = "A replica is not ready once a leadership transfer has timed out.")
   void nodeIsNotReadyAfterTransferTimesOut() {
     assertThat(cluster.requestLeader(0, 2)).isFalse();
     waitUntilLeaderIsUnknown(2);
@@ -45,6 +49,9 @@ class ReadinessTest extends ScriptedTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
+  @DetectsMutation(
+      name = "readiness-transfer-term",
+      rule = "A replica that loses its leader within a term is not ready.")
   void nodeIsNotReadyOnceIsolatedReplicaKnowsNoLeader(int nodeId) {
     MessageRule rule = isolateReplica(nodeId);
 

@@ -18,6 +18,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -68,6 +69,9 @@ class RepairTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-install-space",
+      rule = "An install waits until its snapshot fits on the disk.")
   void repairsAShardThatExceedsTheFreeSpaceOfADiskThatIs85PercentFull() throws IOException {
     cluster.runFor(FLUSH_TIME);
     MemoryDirectory files = getBlobFiles(0);
@@ -84,6 +88,12 @@ class RepairTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-trust-damaged",
+      rule = "A damaged replica is trusted only if the operator accepts data loss.")
+  @DetectsMutation(
+      name = "repair-verified-snapshot",
+      rule = "Rows are erased only for a snapshot that its sender has read without damage.")
   void keepsEveryDamagedCopyAndRefusesWithTheCauseIfNoneIsIntact() throws IOException {
     cluster.runFor(FLUSH_TIME);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
@@ -134,6 +144,9 @@ class RepairTest extends ScriptedTest {
 
   /** The salvage takes one round trip per large value, and so lasts longer than a snapshot. */
   @Test
+  @DetectsMutation(
+      name = "repair-salvage-before-snapshot",
+      rule = "A replica with lost values asks a peer for them before it replaces that peer's rows.")
   void salvagesAllLostValuesBeforeItReplacesTheirLastCopy() throws IOException {
     int[] notes = IntStream.range(NOTE_COUNT, NOTE_COUNT + 30).toArray();
     IntFunction<ByteString> largeValues =
@@ -164,6 +177,9 @@ class RepairTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-salvage-durable",
+      rule = "A salvaged value is durable before a snapshot replaces the replica that supplied it.")
   void keepsASalvagedValueIfItsHoldersCrashWhileItsSourceIsReplaced() throws IOException {
     cluster.runFor(FLUSH_TIME);
     damageValue(getBlobFiles(0), 0, 0);
@@ -244,6 +260,15 @@ class RepairTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-lost-mark-read",
+      rule = "A start reads the lost marks of earlier starts.")
+  @DetectsMutation(
+      name = "repair-lost-mark",
+      rule = "A replica that lost log entries is marked as lost on disk.")
+  @DetectsMutation(
+      name = "repair-trust-needs-acceptance",
+      rule = "A lost replica is trusted only if the operator accepts data loss.")
   void remembersLostReplicasAcrossRestartsUntilTheLossIsAccepted() throws IOException {
     cluster.runFor(FLUSH_TIME);
     cluster.getNodes().forEach(SimulatedNode::kill);
@@ -286,6 +311,9 @@ class RepairTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-outlives-store",
+      rule = "Damage to the store keeps the log and the votes.")
   void keepsTheLogsAndVotesOfTwoNodesWhoseStoresAreGone() {
     cluster.runFor(FLUSH_TIME);
     for (int nodeId = 0; nodeId < 2; nodeId++) {

@@ -19,6 +19,7 @@ import io.cedarleaf.tx.server.proto.ComparisonMessage;
 import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,12 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-majority",
+      rule = "A replica is repaired only if a majority of the voters agrees on all slices.")
+  @DetectsMutation(
+      name = "scrub-whole-pass",
+      rule = "A diverged replica is repaired only at the end of a pass.")
   void erasesNothingWithoutMajority() {
     MessageRule pause = dropRequests();
     replaceStoredNote(1, 0, "first");
@@ -93,6 +100,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-diverged-leader",
+      rule = "A replica that differs from a majority hands over its leadership.")
   void divergedLeaderHandsOverBeforeThePassEnds() {
     MessageRule pause = dropRequests();
     replaceStoredNote(0, NOTE_COUNT / 2, "wrong");
@@ -109,6 +119,13 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-trust-inconsistent",
+      rule = "An inconsistent replica is trusted only if the operator accepts data loss.")
+  @DetectsMutation(name = "scrub-quarantine-durable", rule = "A quarantine outlasts a restart.")
+  @DetectsMutation(
+      name = "scrub-quarantine-without-majority",
+      rule = "Without a majority of equal digests, no replica serves.")
   void refusesRequestsWithoutMajorityAlsoAfterRestarts() {
     createThreeVersions();
 
@@ -161,6 +178,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-trust-outvoted-follower",
+      rule = "An outvoted replica that knows no leader is not trusted.")
   void trustsNoOutvotedReplicaThatKnowsNoLeader() {
     MessageRule pause = outvoteReplica(2);
     cluster.getNetwork().partition(List.of(0, 1), List.of(2));
@@ -175,6 +195,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-trust-outvoted-leader",
+      rule = "An outvoted leader is trusted only after it has found no successor.")
   void trustsNoOutvotedLeaderBeforeItsHandover() {
     MessageRule pause = outvoteReplica(2);
     MessageRule reports = transferLeadershipToOutvotedNode(2);
@@ -188,6 +211,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-trust-keeps-majority",
+      rule = "A trusted replica never replaces a majority that has outvoted it.")
   void trustedOutvotedLeaderReplacesNoMajority() {
     MessageRule pause = outvoteReplica(2);
     MessageRule reports = transferLeadershipToOutvotedNode(2);
@@ -256,6 +282,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-quarantine-snapshot",
+      rule = "A quarantined replica sends no snapshot.")
   void quarantinedLeaderSendsNoSnapshot() {
     createThreeVersions();
     dropRequests();
@@ -305,6 +334,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-quarantine-before-reply",
+      rule = "A follower that differs from its leader is quarantined before it replies.")
   void servesNoWrongRowAfterALostVerdictAndALeaderFailure() {
     MessageRule pause = dropRequests();
     replaceStoredNote(2, 0, "wrong");
@@ -333,6 +365,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-suspects-cleared",
+      rule = "Suspected voters that agree as a majority serve without the failed leader.")
   void correctFollowersServeIfWrongLeaderFailsBeforeItsVerdict() {
     failLeaderBeforeVerdict(/* wrongNodeIds= */ List.of(0));
 
@@ -344,6 +379,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-suspects-need-majority",
+      rule = "A round that times out clears only a majority.")
   void differingFollowersStayQuarantinedIfLeaderFailsBeforeItsVerdict() {
     failLeaderBeforeVerdict(/* wrongNodeIds= */ List.of(1, 2));
 
@@ -375,6 +413,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-quarantine-first-mismatch",
+      rule = "A leader stops serving at its first mismatch.")
   void outvotedLeaderStopsServingAtTheFirstMismatch() {
     MessageRule pause = dropRequests();
     replaceStoredNote(0, 0, "wrong");
@@ -393,6 +434,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-quarantine-step-down",
+      rule = "A leader whose quarantine ends steps down.")
   void leaderServesInNewTermAfterItsQuarantine() {
     MessageRule pause = dropRequests();
     replaceStoredNote(0, 0, "wrong");
@@ -416,6 +460,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-quarantine-whole-pass",
+      rule = "A quarantine ends only after the replica has seen the verdicts of a whole pass.")
   void quarantineEndsOnlyAfterTheVerdictsOfAWholePass() {
     MessageRule pause = dropRequests();
     replaceStoredNote(2, 0, "wrong");
@@ -463,6 +510,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-repeated-mismatch",
+      rule = "A replica is repaired only after two consecutive mismatches.")
   void keepsReplicaAfterOneMismatch() {
     MessageRule pause = dropRequests();
     replaceStoredNote(2, NOTE_COUNT - 1, "wrong");
@@ -477,6 +527,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-replay",
+      rule = "A replica computes no digest below the entry that ended its recovery.")
   void sendsNoDigestDuringReplay() {
     MessageRule request = holdRequestToNode(2);
     cluster.getNode(2).kill();
@@ -488,6 +541,9 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-term",
+      rule = "A replica computes a digest only in the term of the request.")
   void sendsNoDigestInLaterTerm() {
     Predicate<Envelope> isAppend =
         Envelope.matching(

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -18,6 +19,9 @@ class SoleReplicaDamageTest extends ScriptedTest {
   private static final ByteString VALUE = ByteString.copyFromUtf8("value".repeat(1_000));
 
   @Test
+  @DetectsMutation(
+      name = "repair-only-replica-verification",
+      rule = "A start removes the mark of a damaged only replica whose rows are intact.")
   void staysDamagedOnlyUntilAStartCanReadAllRows() {
     startSingleNode();
     assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY))));
@@ -42,6 +46,9 @@ class SoleReplicaDamageTest extends ScriptedTest {
   /** One of the delays ends the flush between the last poll for damage and a truncation. */
   @ParameterizedTest(name = "delayMillis={0}")
   @MethodSource("generateFlushDelays")
+  @DetectsMutation(
+      name = "repair-missing-group-log",
+      rule = "The log of a missing group is not truncated.")
   void keepsTheLogOfAGroupThatAFlushHasLost(int delayMillis) {
     startSingleNode();
     assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY))));

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.client.Transaction;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ class StagingRepeatTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-boundary",
+      rule = "A staging request with boundary indexes does not extend another handler's steps.")
   void longerConcurrentHandlerStagesNothing() {
     Transaction first = cluster.waitFor(client.resume(id, 1));
     Transaction longer = cluster.waitFor(client.resume(id, 1));
@@ -54,6 +58,9 @@ class StagingRepeatTest extends ScriptedTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "transaction-commit-boundary",
+      rule = "A commit with boundary indexes does not extend another handler's steps.")
   void longerConcurrentHandlerCommitsNothing(boolean triesStaging) {
     Transaction first = cluster.waitFor(client.resume(id, 1));
     Transaction longer = cluster.waitFor(client.resume(id, 1));

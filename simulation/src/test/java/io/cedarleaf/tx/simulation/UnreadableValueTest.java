@@ -10,6 +10,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,12 @@ class UnreadableValueTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-unreadable-blob-file",
+      rule = "The collector keeps the file of an unreadable value.")
+  @DetectsMutation(
+      name = "repair-unreadable-blob-reference",
+      rule = "A value that is given up after a read error keeps its location.")
   void restoresTheValueOnAllNodesOnceOneCanReadIt() {
     getBlobFiles(cluster.getNode(1)).clearReadFaults();
     cluster.runFor(Duration.ofSeconds(25));

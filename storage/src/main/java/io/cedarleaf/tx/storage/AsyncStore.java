@@ -362,6 +362,7 @@ final class AsyncStore {
   private void runLoads(List<Load<?>> loads) throws IOException {
     var completions = new ArrayList<Runnable>(loads.size());
     var progress = new LoadProgress();
+    // mutation operator-blocked-disk-range-load: delete statement
     runningLoads.add(progress);
     try (View view = store.openPrefixView()) {
       for (Load<?> load : loads) {

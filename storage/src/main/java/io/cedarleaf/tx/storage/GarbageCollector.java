@@ -212,6 +212,7 @@ final class GarbageCollector {
 
     private void deleteOrRetainTombstones(List<ByteString> rows, WriteBatch writes) {
       List<ByteString> tombstones = rows.stream().filter(Sweep::isTombstone).toList();
+      // mutation condition-tombstone-retention: replace `tombstoneHorizon` with `horizon`
       if (GroupKeys.getGarbageTimestamp(listKey) <= tombstoneHorizon) {
         addDeletes(tombstones, writes);
       } else if (!tombstones.isEmpty()) {

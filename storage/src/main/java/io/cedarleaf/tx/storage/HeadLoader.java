@@ -60,6 +60,7 @@ final class HeadLoader {
   private void finishRead(EncodedKey key, PendingLoad load, Head storedHead) {
     Head indexedHead = index.findHead(key);
     if (indexedHead == null) {
+      // mutation index-write-during-load: replace condition with `false`
       if (load.keyWritten) {
         startRead(key, load);
         return;

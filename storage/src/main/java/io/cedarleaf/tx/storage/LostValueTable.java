@@ -117,6 +117,7 @@ public final class LostValueTable {
   /** Stores each value of a peer's chunk whose row is lost here, and has the same checksum. */
   public void restoreValues(ByteString chunk, Runnable callback) {
     List<RowChunk.Row> rows = GroupExport.parseChunk(groupKeys.group(), chunk);
+    // mutation repair-salvage-durable: replace `() -> writtenCount += rows.size()` with `() -> {}`
     changeRows(
         view -> {
           for (RowChunk.Row row : rows) {

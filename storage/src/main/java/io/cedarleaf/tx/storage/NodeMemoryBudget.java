@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class NodeMemoryBudget {
   public static final NodeMemoryBudget UNLIMITED = new NodeMemoryBudget(1L << 60);
 
+  // mutation budget-headroom: replace `16` with `0`
   private static final int HEADROOM_FACTOR = 16;
 
   private static final int MAX_HEADROOM_DIVISOR = 3;

@@ -78,6 +78,7 @@ final class PageReader {
     var recordKey = RecordKey.extractFromRow(row);
     boolean continuesLog =
         recordKey.getType(row) == RecordKey.LOG_ENTRY && recordKey.getTimestamp(row) <= snapshot;
+    // mutation cursor-fold: replace statement with `return row;`
     return continuesLog ? row : recordKey.createBound(snapshot);
   }
 

@@ -167,6 +167,8 @@ final class RecordReader {
     while (row != null && prefix.isPrefixOfRow(row)) {
       var recordKey = RecordKey.extractFromRow(row);
       boolean isAboveSnapshot = recordKey.getTimestamp(row) > snapshot;
+      // mutation storage-scan-page-work: replace `skippedCount > MAX_SKIPPED_KEY_COUNT` with
+      // `skippedCount < 0`
       if ((isAboveSnapshot || recordKey.getType(row) == RecordKey.TOMBSTONE)
           && ++skippedCount > MAX_SKIPPED_KEY_COUNT) {
         Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
@@ -313,6 +315,7 @@ final class RecordReader {
   private void addResultBytes(long sizeBytes) {
     remainingBytes -= sizeBytes;
     if (charge != null) {
+      // mutation budget-loads: replace `sizeBytes` with `0`
       charge.addBytes(sizeBytes);
     }
   }

@@ -73,6 +73,7 @@ final class SliceDigester {
     byte[] newestRow = cursor.seek(recordKey.getStart());
     byte[] row = newestRow;
     while (row != null && Arrays.compareUnsigned(row, startRow) < 0) {
+      // mutation scrub-digest-resume: replace condition with `false`
       if (coversOlderRows(recordKey.getType(row))) {
         return skipRecord(cursor, recordKey);
       }

@@ -16,6 +16,7 @@ public final class StrictFiles {
   private StrictFiles() {}
 
   public static boolean exists(Path file) {
+    // mutation storage-failed-stat: replace statement with `return Files.exists(file);`
     return readAttributes(file).isPresent();
   }
 

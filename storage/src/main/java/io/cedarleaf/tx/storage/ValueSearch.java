@@ -100,6 +100,7 @@ public final class ValueSearch {
 
   private static boolean isWrittenBy(byte[] row, Write write, TransactionId id, long timestamp) {
     var key = RecordKey.extractFromRow(row);
+    // mutation repair-salvage-writer: replace condition with `false`
     if (key.getTimestamp(row) != timestamp) {
       return false;
     }

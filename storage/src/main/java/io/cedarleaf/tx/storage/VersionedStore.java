@@ -188,6 +188,7 @@ final class VersionedStore implements ReplicaStore {
     Consumer<RangeProgress> completion =
         trackLoad(
             progress -> {
+              // mutation storage-expired-range-check: replace condition with `true`
               if (progress.nextRow() == null) {
                 callback.accept(progress.write());
               }
@@ -324,6 +325,7 @@ final class VersionedStore implements ReplicaStore {
         Limits.MAX_TIMEOUT_MILLIS,
         (view, charge) -> {
           charge.addBytes(heldBytes);
+          // mutation bound-remote-inspection: replace `charge::addBytes` with `_ -> {}`
           List<StagedStep> steps =
               new MetadataReader(keys, view).readStagedSteps(id, filter, charge::addBytes);
           return Response.newBuilder()
@@ -400,6 +402,7 @@ final class VersionedStore implements ReplicaStore {
         view -> new SliceDigester(keys, view, maxBytes).computeDigest(start),
         trackLoad(callback));
     // Ends the batch, whose snapshot would otherwise include the later writes of this loop task.
+    // mutation scrub-digest-batch: delete statement
     store.submitBarrier(_ -> {});
   }
 
@@ -421,6 +424,7 @@ final class VersionedStore implements ReplicaStore {
     if (chunk.isEmpty()) {
       return;
     }
+    // mutation index-install: delete statement
     invalidateHeads();
     Table[] tables = Table.values();
     byte[] filterKey = keys.createFilterKey();

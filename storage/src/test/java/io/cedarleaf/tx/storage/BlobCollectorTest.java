@@ -9,6 +9,7 @@ import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -172,6 +173,12 @@ class BlobCollectorTest extends BlobFixture {
   /** Unlike a put, a reference does not add its key to the deletion filter. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "storage-blob-filter-key",
+      rule = "The collector looks up the blob of each deleted key.")
+  @DetectsMutation(
+      name = "storage-blob-filter-range",
+      rule = "After a range deletion, the collector looks up the blobs of all older files.")
   void restoresNoDeletedRowThatReferredToASegment(boolean deletesRange) throws IOException {
     attachLog(logDirectory);
     for (int count = 0; count < 300; count++) {

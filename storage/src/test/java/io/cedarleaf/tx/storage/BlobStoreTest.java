@@ -13,6 +13,7 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +34,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BlobStoreTest extends BlobFixture {
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  @DetectsMutation(
+      name = "storage-blob-before-row",
+      rule = "Blobs are durable before a drain passes their rows to RocksDB.")
+  @DetectsMutation(
+      name = "storage-blob-deletion",
+      rule = "A blob file is deleted only after a flush that covers its relocation.")
+  @DetectsMutation(name = "storage-blob-fsync", rule = "A blob file is synced before it is sealed.")
+  @DetectsMutation(
+      name = "storage-segment-before-row",
+      rule = "A segment is linked as a blob file before a drain passes its rows to RocksDB.")
+  @DetectsMutation(
+      name = "storage-segment-link-fsync",
+      rule = "The link to a segment is durable before the rows that refer to it.")
+  @DetectsMutation(
+      name = "storage-segment-recovered-reuse",
+      rule = "The log does not reuse a recovered segment, which may be a blob file.")
+  @DetectsMutation(
+      name = "storage-segment-shared-reuse",
+      rule = "The log does not reuse a segment that is a blob file.")
   void keepsEveryDurableRowReadableAcrossCrashesAndCollections(int seed) throws IOException {
     random.setSeed(seed * 7919L);
     if (seed > 4) {
@@ -109,6 +129,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-blob-name-at-drain",
+      rule = "A full blob file gets its name only at a drain, so a crash leaves no copies.")
   void deletesTheCopiesOfAReplayThatCrashesBeforeItsFlush() throws IOException {
     for (int startIndex = 0; startIndex < 3; startIndex++) {
       for (long row = 1; row < 100; row++) {
@@ -155,6 +178,9 @@ class BlobStoreTest extends BlobFixture {
 
   @ParameterizedTest(name = "deletesRange={0}")
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "storage-blob-relocation",
+      rule = "A relocation does not restore a row that was deleted after its lookup.")
   void relocationDoesNotRestoreRowDeletedAfterItsLookup(boolean deletesRange) throws IOException {
     fillRows(60);
     while (liveRows.size() > 1) {
@@ -185,6 +211,7 @@ class BlobStoreTest extends BlobFixture {
 
   /** The flush stands for a thread that waited for the lock while the background sync failed. */
   @Test
+  @DetectsMutation(name = "repair-no-sync-retry", rule = "A failed sync is never repeated.")
   void neverRepeatsAFailedSync() {
     for (int count = 0; count < 10; count++) {
       replaceRandomRow(10);
@@ -206,6 +233,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-damaged-blob-stays",
+      rule = "The collector keeps a file with a live blob that it cannot read.")
   void reportsDamagedAndMissingFiles() throws IOException {
     fillRows(10);
     String name = listBlobFiles().getFirst();
@@ -259,6 +289,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-segment-durable-bytes",
+      rule = "A row refers only to bytes that the log has synced.")
   void refusesToReferToBytesThatAreNotDurable() throws IOException {
     attachLog(logDirectory);
     lastRow++;
@@ -266,6 +299,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-segment-pending-rows",
+      rule = "The collector examines a segment only once all its rows are written.")
   void keepsASegmentWithPendingRowsAfterARangeDeletion() throws IOException {
     attachLog(logDirectory);
     WriteBatch delayedBatch = createReference();
@@ -295,6 +331,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-segment-awaits-link",
+      rule = "The log keeps a shared segment until it has its second name.")
   void keepsAReleasedSegmentInTheLogUntilItIsLinked() throws IOException {
     attachLog(logDirectory);
     for (int count = 0; count < 100; count++) {
@@ -348,6 +387,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-segment-garbage-mark",
+      rule = "A deletion marks a blob as garbage only if the row keys match too.")
   void keepsABlobWhoseLocationTheDeletionOfAnotherRowNames() throws IOException {
     attachLog(logDirectory);
     WriteBatch reference = createReference();
@@ -365,6 +407,15 @@ class BlobStoreTest extends BlobFixture {
 
   @ParameterizedTest(name = "clockDirection={0}")
   @ValueSource(ints = {1, -1})
+  @DetectsMutation(
+      name = "erasure-blob-clock",
+      rule = "A clock that steps back does not postpone the expiry of blob files without bound.")
+  @DetectsMutation(
+      name = "erasure-blob-restart",
+      rule = "A restart continues the rewriting of expired blob files.")
+  @DetectsMutation(
+      name = "erasure-expired-blob-file",
+      rule = "An expired blob file is rewritten however live it is.")
   void erasesOneDeadBlobAfterThePeriodAcrossRestarts(int clockDirection) throws IOException {
     var period = Duration.ofSeconds(100);
     store.expireFiles(0, period);
@@ -388,6 +439,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "erasure-expired-segment-reuse",
+      rule = "An expired blob file is deleted instead of reused.")
   void erasesADeadBlobFromAnExpiredSegment() throws IOException {
     attachLog(logDirectory);
     var period = Duration.ofSeconds(100);
@@ -409,6 +463,9 @@ class BlobStoreTest extends BlobFixture {
   }
 
   @Test
+  @DetectsMutation(
+      name = "blob-manifest-reused-number",
+      rule = "A start without a manifest looks up each row in the index of its blob file.")
   void reportsALostFileWhoseNumberWasReusedWithoutAManifest() throws IOException {
     fillRows(4);
     fillRows(12);

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -39,6 +40,9 @@ class BufferedStoreTest {
   private final MemoryStore model = new MemoryStore();
 
   @Test
+  @DetectsMutation(
+      name = "storage-buffered-range",
+      rule = "A range deletion also covers the rows in the write buffer.")
   void matchesUnbufferedStoreAndKeepsSnapshotsAcrossDrains() {
     Queue<Runnable> drains = new ArrayDeque<>();
     var store = new BufferedStore(new MemoryStore(), drains::add, () -> {});

@@ -25,6 +25,7 @@ import io.cedarleaf.tx.storage.scrub.FileScrubber;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -141,6 +142,9 @@ class FileScrubberTest {
     ".*[.]wal, 0, []",
     ".*[.]wal, 0.9, []"
   })
+  @DetectsMutation(
+      name = "scrub-blob-checksum",
+      rule = "The scrubber compares each blob with its checksum.")
   void findsDamageAndHasTheFileReplaced(String namePattern, double fraction, String expectedGroups)
       throws IOException {
     Path file = damageLargestFile(namePattern, fraction);
@@ -162,6 +166,9 @@ class FileScrubberTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-missing-blob",
+      rule = "A digest reports a row whose blob file is missing.")
   void digestFindsMissingBlobFile() throws IOException {
     store.close();
     Files.delete(listFiles(".*[.]values").getFirst());

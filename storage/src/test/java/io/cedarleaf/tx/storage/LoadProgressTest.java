@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,9 @@ class LoadProgressTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-blocked-disk-range-load",
+      rule = "A running load without progress counts as a blocked disk.")
   void reportsNoProgressDuringABlockedRangeLoad() {
     long stalledTicks =
         environment.<Long>awaitResult(

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,9 @@ class MemoryStoreTest extends StoreContractTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "index-write-during-load",
+      rule = "A head is read again if its key was written during the read.")
   void loadedHeadIncludesExactlyTheWritesBeforeItsCallback() {
     EncodedKey key = encodeKey(KEY);
     var addCount = new AtomicLong();
@@ -57,6 +61,7 @@ class MemoryStoreTest extends StoreContractTest {
   }
 
   @Test
+  @DetectsMutation(name = "index-install", rule = "Installed rows make the index incomplete.")
   void installedKeyIsNotReportedAbsent() {
     store.putDelta(encodeKey(KEY), 5, 1, 2, /* amount= */ 1);
     ReplicaStore.Export export = store.openExport();

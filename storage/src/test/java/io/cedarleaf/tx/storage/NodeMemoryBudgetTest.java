@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,9 @@ class NodeMemoryBudgetTest {
 
   @ParameterizedTest
   @ValueSource(ints = {256 << 10, 4 << 20, Limits.MAX_MESSAGE_BYTES})
+  @DetectsMutation(
+      name = "budget-headroom",
+      rule = "A large holder leaves room in the memory budget for small ones.")
   void leavesRoomForSavesWhenLargeRequestsAreRefused(int requestBytes) {
     assertThat(chargeUntilRefused(Use.REQUESTS, budget.estimateCharge(requestBytes))).isPositive();
 

@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,9 @@ class RangeWorkTest {
 
   @ParameterizedTest
   @ValueSource(longs = {SNAPSHOT - 1, SNAPSHOT + 1})
+  @DetectsMutation(
+      name = "storage-scan-page-work",
+      rule = "A scan page skips a bounded number of keys.")
   void scanPageSkipsBoundedNumberOfKeys(long deletionTimestamp) {
     deleteKeys(deletionTimestamp);
     Key last = createKey(KEY_COUNT);
@@ -65,6 +69,9 @@ class RangeWorkTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-expired-range-check",
+      rule = "A range check that has expired does not report its range as unchanged.")
   void expiredRangeCheckDoesNotReportUnchangedRange() {
     deleteKeys(SNAPSHOT + 1);
     List<Optional<KeyRecord>> results = new ArrayList<>();

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.storage.kv.RepairableStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,12 @@ class RepairableStoreTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-damaged-files-stay",
+      rule = "Damaged RocksDB files stay until the groups in them are replaced.")
+  @DetectsMutation(
+      name = "repair-missing-group",
+      rule = "A group that was not copied out of a damaged RocksDB instance never reads as empty.")
   void keepsOtherGroupsAndOpenSnapshotsAndDeletesTheDamagedFileLast() throws IOException {
     Path file = damageGroup(1);
     openStore();

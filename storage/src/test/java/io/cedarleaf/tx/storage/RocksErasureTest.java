@@ -10,6 +10,7 @@ import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -54,6 +55,9 @@ class RocksErasureTest {
   /** A range deletion is how a replica is removed. */
   @ParameterizedTest(name = "deletesRange={0}")
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "erasure-table-age",
+      rule = "A table file is compacted once it has the maximum age.")
   void ageErasesDeletedKeyFromTheLastLevel(boolean deletesRange) throws Throwable {
     // Twice the file count at which level 0 is compacted.
     for (int count = 0; count < 24; count++) {
@@ -69,6 +73,7 @@ class RocksErasureTest {
   }
 
   @Test
+  @DetectsMutation(name = "erasure-manifest", rule = "Each flush starts a new manifest.")
   void forcedFlushesEraseDeletedKeyFromLevel0AndTheManifest() throws Throwable {
     writeToAllTables(table -> new WriteBatch().addDelete(table, key));
 

@@ -10,6 +10,7 @@ import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -49,6 +50,9 @@ class RocksStoreTest extends StoreContractTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-version-flush",
+      rule = "An upgrade stores the new format version at once.")
   void storesTheNewFormatVersionBeforeTheFirstFlush(@TempDir Path otherDirectory) throws Exception {
     byte[] versionKey = {-1, -1, -1, -1, 0, 0, 0, 0};
     try (var store = RocksStore.open(otherDirectory, RESOURCES)) {

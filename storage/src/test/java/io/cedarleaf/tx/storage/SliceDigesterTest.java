@@ -19,6 +19,7 @@ import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.Mutation;
 import io.cedarleaf.tx.storage.proto.SliceDigest;
 import io.cedarleaf.tx.storage.proto.SlicePosition;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,6 +41,9 @@ class SliceDigesterTest {
   private long timestamp;
 
   @Test
+  @DetectsMutation(
+      name = "scrub-digest-resume",
+      rule = "A slice skips the rest of a key that was overwritten since the previous slice.")
   void slicesDoNotDependOnGarbageCollection() {
     SlicePosition position = START;
     int passCount = 0;
@@ -77,6 +81,9 @@ class SliceDigesterTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-digest-batch",
+      rule = "A digest omits the writes that follow its call in the same loop task.")
   void omitsLaterWritesOfSameTask() {
     SliceDigest digest =
         environment.awaitResult(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.storage.UnreadableSectorScenarios.Scenario;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +29,18 @@ class UnreadableSectorTest {
 
   @ParameterizedTest
   @EnumSource
+  @DetectsMutation(
+      name = "repair-missing-group-blobs",
+      rule = "A retired blob file stays while one of its groups is missing.")
+  @DetectsMutation(
+      name = "repair-repeated-table-read",
+      rule = "A repair is repeated after a failed read of the new instance.")
+  @DetectsMutation(
+      name = "repair-transient-table-read",
+      rule = "A failed read of a table file counts as damage even if it does not recur.")
+  @DetectsMutation(
+      name = "storage-compaction-no-space",
+      rule = "A compaction that fails with ENOSPC fails the store.")
   void treatsTheErrorAsDamage(Scenario scenario, @TempDir Path directory) throws Exception {
     var builder =
         new ProcessBuilder(

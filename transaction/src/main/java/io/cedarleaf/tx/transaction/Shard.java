@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The state machine of one shard replica: replicated state, and a leader's state while it leads.
  */
 final class Shard implements GroupReplica {
+  // mutation memory-remote-call-proposal: replace `1 << 20` with `Integer.MAX_VALUE`
   private static final int MAX_SMALL_BACKLOG_BYTES = 1 << 20;
 
   private final LongFunction<ShardLeader> leaderFactory;
@@ -137,6 +138,7 @@ final class Shard implements GroupReplica {
     if (leader != null) {
       leader.stop();
       leader = null;
+      // mutation memory-remote-call-leadership: delete statement
       messenger.remoteCalls.releaseGroup(shard);
     }
   }
@@ -167,6 +169,8 @@ final class Shard implements GroupReplica {
   @Override
   public void handleCall(TransactionMessage message, Responder responder) {
     // A call for an earlier term may be a copy of one that this node refused before it restarted.
+    // mutation transaction-fence-term: replace `message.getTerm() >= leader.getTerm()` with `true`
+    // mutation transaction-new-leader-serving: delete `&& leader.isServing()`
     if (leader != null
         && leader.isServing()
         && agreesOnLoss(message, leader.getTerm())
@@ -200,6 +204,7 @@ final class Shard implements GroupReplica {
   }
 
   private void updateStagedCharge() {
+    // mutation budget-staged-steps: replace statement with `setStagedCharge(0);`
     setStagedCharge(state.openRecords.getMemoryBytes() + state.stagedIntents.getMemoryBytes());
   }
 

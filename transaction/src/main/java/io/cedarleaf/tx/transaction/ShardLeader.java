@@ -81,8 +81,10 @@ final class ShardLeader {
   void start() {
     intentQuota.addTable(validator.claims);
     leadership.ticks.reportUsedTimestamp(leadership.state.getNewestCommitTimestamp());
+    // mutation transaction-ceiling-used-tick: delete statement
     leadership.ticks.reportUsedTimestamp(leadership.state.getReadCeiling() - ReadCeiling.INTERVAL);
     leadership.ticks.reportReadCeiling(leadership.state.getReadCeiling());
+    // mutation transaction-new-leader-floor: replace `fetchFloor()` with `startServing(0)`
     fetchFloor();
   }
 
@@ -96,6 +98,7 @@ final class ShardLeader {
     leadership.ticks.fetchTick(
         leadership::isActive,
         tick -> {
+          // mutation transaction-ceiling-floor: replace condition with `true`
           if (tick > leadership.state.getReadCeiling()) {
             adoptLossAndServe(tick);
           } else {
@@ -153,6 +156,7 @@ final class ShardLeader {
   void stop() {
     leadership.stop();
     coordinator.stop();
+    // mutation memory-intent-quota-release: delete statement
     intentQuota.removeTable(validator.claims);
     inspectionCharges.releaseAll();
     addUnappliedBytes(-unappliedBytes);
@@ -264,12 +268,16 @@ final class ShardLeader {
   }
 
   void tick() {
+    // mutation memory-leader-scratch: delete statement
     releaseScratchMemory();
     if (serving) {
       records.checkDeadlines();
       if (leadership.router.messenger.remoteCalls.isContended()) {
+        // mutation memory-stalled-commits: delete statement
         coordinator.abortStalledCommits();
+        // mutation memory-stalled-stagings: delete statement
         stager.refuseStalledStagings();
+        // mutation memory-stalled-validations: delete statement
         participant.failStalledValidations();
       }
       coordinator.tick();
@@ -281,6 +289,7 @@ final class ShardLeader {
       validator.keys.tick();
       sweeper.tick();
       purger.tick();
+      // mutation deletion-abort-details: delete statement
       detailEraser.tick();
       leadership.proposals.flush();
     } else if (needsFloor) {

@@ -136,6 +136,7 @@ public final class TransactionService {
     } else {
       router.receiveReply(sourceNodeId, message);
     }
+    // mutation memory-message-body: delete statement
     message.releaseBody();
   }
 

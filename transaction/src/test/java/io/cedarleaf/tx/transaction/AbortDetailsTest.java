@@ -17,6 +17,7 @@ import io.cedarleaf.tx.api.proto.RestoreRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,9 @@ class AbortDetailsTest extends Scenario {
   private static final Step STALE_PUT = put(KEY, NEW, Versions.ABSENT);
 
   @Test
+  @DetectsMutation(
+      name = "deletion-abort-details",
+      rule = "The conflicts and the message of an abort are erased after an hour.")
   void keyNamesAreErasedAndTheOutcomeStays() {
     commit(HOME, put(KEY, OLD, Versions.ABSENT));
     cluster.advanceMillis(Duration.ofMinutes(2).toMillis());
@@ -47,6 +51,9 @@ class AbortDetailsTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "deletion-restored-abort-details",
+      rule = "The details of restored aborts are erased too.")
   void keyNamesFromABackupAreErased() {
     var page = BackupPage.newBuilder();
     var abort =

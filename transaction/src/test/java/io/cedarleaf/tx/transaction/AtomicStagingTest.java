@@ -20,6 +20,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +43,10 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-settle-still-proposed",
+      rule =
+          "A settle request waits until a proposed commit record is applied, whatever else resumes it.")
   void stagingThatTimesOutDoesNotSettleIntentOfProposedCommit() {
     network.hold(isCall(STAGE, OTHER));
     var request = Steps.createStageRequest(0, List.of(add(OTHER_KEY, 1))).setId(id);
@@ -57,6 +62,9 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-resume-flag",
+      rule = "The home stores that the index of a staged step was inferred.")
   void everyStepRecordsThatItsIndexWasInferred() {
     var request = Steps.createStageRequest(0, steps).setId(id).setIndexInferred(true);
     awaitReferences(submit(Request.newBuilder().setStage(request)));
@@ -76,6 +84,9 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-overlap",
+      rule = "Staging requests that share a step index run one at a time.")
   void concurrentRequestsWithDifferentStepsDoNotMix() {
     Filter intent = network.hold(isCall(STAGE, OTHER));
     PendingResponse first = startStage(0, steps);
@@ -98,6 +109,9 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-intents-first",
+      rule = "Steps are listed only when every shard has their intents.")
   void requestThatMissesOneShardStagesNothing() {
     Filter intent = network.hold(isCall(STAGE, OTHER));
     PendingResponse interrupted = startStage(0, steps);
@@ -126,6 +140,9 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-unlisted-intent",
+      rule = "A commit or inspection uses only the intent whose digest is listed.")
   void lateIntentOfFailedRequestDoesNotReplaceListedStep() {
     Filter intent = network.hold(isCall(STAGE, PARTICIPANT).and(_ -> home.getLeader().term == 1));
     var request = Steps.createStageRequest(0, steps).setId(id);
@@ -166,6 +183,9 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-waits",
+      rule = "Staging lists no step while a commit is running or a final record is proposed.")
   void commitThatOvertakesRequestLeavesNoIntent() {
     Filter intent = network.hold(isCall(STAGE, OTHER));
     PendingResponse staging = startStage(0, steps);
@@ -179,6 +199,9 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-record-pinned",
+      rule = "A status record stays in the table while its requests are being resumed.")
   void requestAfterFinishedWaiterStillBlocksOverlappingOnes() {
     listStepWithoutIntent(0, add(KEY, 1));
     listStepWithoutIntent(1, add(HOME_KEY, 1));
@@ -198,6 +221,9 @@ class AtomicStagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-inspect-reload",
+      rule = "An inspection that finds content missing reads the record again.")
   void inspectionThatOverlapsCommitReportsIt() {
     Step reference = stage(0, add(KEY, 1));
     Filter stepLoads = network.hold(isCall(GET_STAGED_STEPS, PARTICIPANT));

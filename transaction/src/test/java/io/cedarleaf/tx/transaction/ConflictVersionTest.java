@@ -8,6 +8,7 @@ import static io.cedarleaf.tx.api.Versions.ofTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A conflict's current_version includes every commit that was acknowledged before. */
 class ConflictVersionTest extends Scenario {
   @Test
+  @DetectsMutation(
+      name = "transaction-conflict-version",
+      rule = "A conflict waits for the intents that may have been acknowledged.")
   void conflictNamesVersionOfUnresolvedIntent() {
     long first = commit(PARTICIPANT, put(KEY, OLD, ANY));
     commit(PARTICIPANT, put(KEY, OLD, ANY));
@@ -40,6 +44,9 @@ class ConflictVersionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-conflict-answer-order",
+      rule = "Only an answer to a later request shows that an intent was not acknowledged.")
   void answerFromBeforeTheCommitDoesNotCount() {
     commit(PARTICIPANT, put(KEY, OLD, ANY));
     Filter replies = holdValidatedReplies(PARTICIPANT);

@@ -24,6 +24,7 @@ import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.ScanRequest;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Command;
@@ -51,6 +52,9 @@ class CursorTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "cursor-read-scope",
+      rule = "A read or scan refuses the cursor of another key, range or request kind.")
   void scanRefusesCursorOfAnotherPartitionOrPrefix() {
     ByteString cursor = readScanCursor();
 
@@ -70,6 +74,9 @@ class CursorTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "cursor-page-scope",
+      rule = "A backup page refuses the cursor of another shard, snapshot or table.")
   void pageRefusesCursorOfAnotherShardKindOrSnapshot() {
     pinNewSnapshot();
     ByteString cursor = readPage(false, ByteString.EMPTY).getCursor();
@@ -209,6 +216,9 @@ class CursorTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-cursor-snapshot",
+      rule = "A log's later page never starts over below its cursor's snapshot.")
   void staleLogPageSkipsNoEntryAboveInheritedIntent() {
     holdValidatedReplies(PARTICIPANT);
     startCommit(id, append(KEY, OLD));
@@ -223,6 +233,9 @@ class CursorTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-cursor-confirmation",
+      rule = "A log page that waits for no intent needs a confirmed leader.")
   void deposedLeaderServesNoStaleLogPageWithoutItsCommittedIntent() {
     Filter resolutions = holdResolutions(PARTICIPANT);
     startCommit(id, append(KEY, OLD), append(KEY, OLD)).awaitCommit();

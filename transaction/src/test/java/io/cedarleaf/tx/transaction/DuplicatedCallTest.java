@@ -9,6 +9,7 @@ import static io.cedarleaf.tx.transaction.sbe.MessageType.COMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -26,6 +27,9 @@ class DuplicatedCallTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {HOME, PARTICIPANT})
+  @DetectsMutation(
+      name = "transaction-fence-commit",
+      rule = "No copy of a refused commit call starts a commit.")
   void copyOfRefusedCommitDoesNotApply(int fullShard) {
     Filter copies = network.duplicate(isCall(COMMIT, HOME));
     cluster.getGroup(fullShard).getLeader().diskShortage = SHORTAGE;
@@ -40,6 +44,9 @@ class DuplicatedCallTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {HOME, PARTICIPANT})
+  @DetectsMutation(
+      name = "transaction-fence-staging",
+      rule = "No copy of a refused staging call stages a step.")
   void copyOfRefusedStagingStagesNothing(int fullShard) {
     Filter copies = network.duplicate(isCall(Call.BodyCase.REQUEST, HOME));
     cluster.getGroup(fullShard).getLeader().diskShortage = SHORTAGE;
@@ -67,6 +74,7 @@ class DuplicatedCallTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(name = "transaction-fence-redirect", rule = "No copy of a redirected call runs.")
   void copyOfRedirectedCommitDoesNotApply() {
     TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
     Filter copies = network.duplicate(isCall(COMMIT, HOME));
@@ -84,6 +92,9 @@ class DuplicatedCallTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-fence-eviction",
+      rule = "A call stays fenced after it has left the bounded set.")
   void copyOfRefusedCommitDoesNotApplyAfterManyOtherRefusals() {
     TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
     Filter copies = network.duplicate(isCall(COMMIT, HOME));
@@ -103,6 +114,9 @@ class DuplicatedCallTest extends Scenario {
 
   /** A process that has restarted has no record of the calls that its predecessor refused. */
   @Test
+  @DetectsMutation(
+      name = "transaction-fence-term",
+      rule = "A commit or staging call for an earlier term is redirected.")
   void callForEarlierTermDoesNotApply() {
     TestNode gateway = cluster.addGateway(TransactionOptions.DEFAULT);
     Filter calls = network.hold(isCall(COMMIT, HOME));
@@ -115,6 +129,9 @@ class DuplicatedCallTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-repeat",
+      rule = "A shard refuses no request whose steps are all staged.")
   void copyOfStagedRequestIsNotRefused() {
     Filter copies = network.duplicate(isCall(Call.BodyCase.REQUEST, HOME));
     Filter replies = network.hold(isReply(Reply.BodyCase.RESPONSE, HOME));

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,9 @@ class HeadLoadLimitTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {HOME, PARTICIPANT})
+  @DetectsMutation(
+      name = "memory-head-loads-commit",
+      rule = "A commit with many keys starts no loads while the loop has too many.")
   void refusesALargeCommitUntilTheLoadsFinish(int homeShard) {
     fillLoadQueue();
     long loadCount = cluster.getEventCount(Event.HEAD_LOADED);
@@ -37,6 +41,9 @@ class HeadLoadLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-head-loads-read",
+      rule = "A stale read of many keys starts no loads while the loop has too many.")
   void refusesALargeStaleReadBelowTheHorizon() {
     home.holdCommits();
     var _ = startCommit(id, add(KEY, 1));

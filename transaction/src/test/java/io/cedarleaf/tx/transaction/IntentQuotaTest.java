@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,9 @@ class IntentQuotaTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-intent-quota-release",
+      rule = "The intents of an ended leadership leave the quota.")
   void countsInheritedIntentsOnce() {
     List<PendingResponse> commits = fillQuota();
     TestReplica leader = participant.getLeader();
@@ -71,6 +75,9 @@ class IntentQuotaTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-intent-quota-stalled",
+      rule = "The stalled intents of one home leave room for other homes.")
   void admitsALargeTransactionBesideTheStalledIntentsOfAnotherHome() {
     fillQuota();
     cluster.advanceMillis(2_100);
@@ -86,6 +93,9 @@ class IntentQuotaTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-intent-quota-same-home",
+      rule = "The stalled intents of a home count toward its own quota.")
   void countsTheStalledIntentsOfTheSameHome() {
     fillQuota();
     cluster.advanceMillis(2_100);

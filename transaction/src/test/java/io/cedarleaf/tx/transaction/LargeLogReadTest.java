@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,6 +88,9 @@ class LargeLogReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "bound-deferred-parts",
+      rule = "A part of a read that finds no room is read again alone.")
   void partWithoutRoomIsReadAgainAfterTheOthers() {
     commit(HOME, append(KEY, LARGEST_VALUE), append(HOME_KEY, OLD));
     NodeMemoryBudget budget = participant.getLeader().node.getMemoryBudget();

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
@@ -76,6 +77,10 @@ class LongOutageReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stale-written-key",
+      rule =
+          "A stale read below the horizon returns no key that has been written since its snapshot.")
   void readsNoCollectedVersionOfAnOverwrittenKey() {
     Key neighbor = createKey(PARTICIPANT, "neighbor");
     commit(PARTICIPANT, put(neighbor, OLD, ANY));
@@ -89,6 +94,13 @@ class LongOutageReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stale-absent-key",
+      rule =
+          "A stale read below the horizon returns no absent key, whose delete may have been collected.")
+  @DetectsMutation(
+      name = "transaction-stale-retained-keys",
+      rule = "A read below the horizon needs each of its keys to be retained.")
   void readsNoCollectedVersionOfAnotherKey() {
     Response response = readWithDeletedKey();
 
@@ -111,6 +123,9 @@ class LongOutageReadTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "transaction-stale-retry",
+      rule = "A read whose stale snapshot expires starts over at a fresh one.")
   void retriesReadIfIntentResolvesAfterStaleOffer(boolean readsTwoShards) {
     commit(OTHER, put(OTHER_KEY, OLD, ANY));
     read(KEY);
@@ -134,6 +149,12 @@ class LongOutageReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stale-retry-limit",
+      rule = "A read ends if its stale snapshot expires again without having risen.")
+  @DetectsMutation(
+      name = "transaction-stale-retry-superseded",
+      rule = "A read that starts over ignores the replies to its earlier attempt.")
   void retriesReadOnceIfSameSnapshotExpiresAgain() {
     strandIntent(add(KEY, 1));
     commit(PARTICIPANT, add(KEY, 100));

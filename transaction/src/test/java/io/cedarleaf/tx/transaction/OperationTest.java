@@ -23,6 +23,7 @@ import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
@@ -94,6 +95,9 @@ class OperationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-absent-since",
+      rule = "The version of an absent key also excludes any write since its snapshot.")
   void absentSinceFailsAfterPutAndDelete() {
     Version absent = read(key).getVersion();
     commit(HOME, put(key, OLD, absent));

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.Reply;
@@ -66,6 +67,9 @@ class OrphanedIntentTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-orphan-staged-again",
+      rule = "A shard keeps an intent that was staged again after it asked.")
   void lateAnswerKeepsIntentThatWasStagedAgain() {
     interruptStaging();
     Filter answers = network.hold(isReply(Reply.BodyCase.ORPHANED_IDS, HOME));
@@ -80,6 +84,9 @@ class OrphanedIntentTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-orphan-round",
+      rule = "An answer about orphaned intents counts only in the round that asked.")
   void answerOfEarlierRoundKeepsIntentThatWasStagedAgain() {
     interruptStaging();
     Filter answers = network.hold(isReply(Reply.BodyCase.ORPHANED_IDS, HOME));
@@ -95,6 +102,9 @@ class OrphanedIntentTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-orphan-running-request",
+      rule = "A shard keeps the intents of a staging request in progress.")
   void intentOfRunningRequestStays() {
     Filter intent = network.hold(isCall(STAGE, OTHER));
     PendingResponse staging = startStage(0, steps);
@@ -107,6 +117,9 @@ class OrphanedIntentTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-orphan-confirmation",
+      rule = "A home reports orphaned intents only after it has confirmed its leadership.")
   void deposedHomeDropsNoIntent() {
     home.deposeLeader();
     Step reference = stage(0, add(KEY, 1));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RefusalCode;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
@@ -44,6 +45,9 @@ class ReadCeilingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-ceiling-applied",
+      rule = "A read ceiling counts only once it is applied.")
   void proposedCeilingDoesNotCount() {
     participant.holdCommits();
     raiseCeiling();
@@ -60,6 +64,9 @@ class ReadCeilingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-ceiling-checkpoint",
+      rule = "The read ceiling is part of checkpoints.")
   void checkpointKeepsCeiling() {
     raiseCeiling();
     participant.replicas.get(1).writeCheckpoint();
@@ -69,6 +76,9 @@ class ReadCeilingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-ceiling-floor",
+      rule = "A new leader serves only with a floor above the read ceiling.")
   void newLeaderWaitsForCeilingThatOracleDoesNotSkip() {
     replaceLeaders(30);
     raiseCeiling();
@@ -77,6 +87,9 @@ class ReadCeilingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-ceiling-lead",
+      rule = "The oracle skips at most one second ahead of its clock.")
   void repeatedFailoversKeepTicksWithinOneSecondOfClock() {
     replaceLeaders(30);
 
@@ -86,6 +99,9 @@ class ReadCeilingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-ceiling-used-tick",
+      rule = "A new leader reports the tick from which its read ceiling was derived.")
   void oracleThatLostItsCeilingPassesReadCeiling() {
     raiseCeiling();
     cluster.stepWallClock(Duration.ofHours(-1));

@@ -25,6 +25,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -46,6 +47,9 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "budget-partial-results",
+      rule = "The parts of a result are charged while they wait for each other.")
   void chargesPartialResultToGatewayUntilItsResponse() {
     ByteString value = ByteString.copyFrom(new byte[1 << 20]);
     commit(HOME, put(HOME_KEY, value, ANY), put(KEY, value, ANY));
@@ -61,6 +65,7 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(name = "budget-loads", rule = "A result is charged while the store reads it.")
   void refusesLargeResultAtLeaderThatIsShortOfMemory() {
     commit(PARTICIPANT, put(KEY, ByteString.copyFrom(new byte[1 << 20]), ANY));
     for (TestNode node : cluster.getNodes()) {
@@ -131,6 +136,9 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-future-snapshot",
+      rule = "A read above the newest tick is refused.")
   void futureSnapshotIsRefused() {
     long future = takeSnapshot() + Timestamps.toInterval(Duration.ofSeconds(1));
 
@@ -138,6 +146,12 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-confirmation-order",
+      rule = "The confirmation must follow the tick of the read.")
+  @DetectsMutation(
+      name = "transaction-read-confirmation",
+      rule = "A read needs a confirmation of leadership.")
   void deposedLeaderServesNoRead() {
     read(KEY);
     participant.deposeLeader();
@@ -160,6 +174,9 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-new-leader-serving",
+      rule = "A new shard leader refuses calls until it serves.")
   void newLeaderServesNothingBeforeItsFirstTick() {
     holdResolutions(PARTICIPANT);
     commit(HOME, add(KEY, 1));
@@ -172,11 +189,17 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-proposed-intent",
+      rule = "A validation reply names the floor at the time of the reply.")
   void proposedIntentCommitsAboveRead() {
     assertReadIsRepeatable(participant, KEY);
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-inherited-intent",
+      rule = "The reply for an inherited intent names the new leader's floor.")
   void inheritedIntentCommitsAboveReadThatPassedIt() {
     participant.holdCommits();
     PendingResponse write = startCommit(id, add(KEY, 1));
@@ -187,6 +210,9 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-first-report",
+      rule = "Only the first validation reply bounds the reads that an intent blocks.")
   void repeatedValidationReplyHidesNoCommit() {
     Filter validations = network.duplicate(isCall(VALIDATE, PARTICIPANT));
     holdResolutions(PARTICIPANT);
@@ -198,6 +224,9 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-proposed-flip",
+      rule = "A read waits for flips that are proposed but not applied.")
   void readWaitsForProposedFlip() {
     assertReadIsRepeatable(home, HOME_KEY);
   }
@@ -228,6 +257,10 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-later-intents",
+      rule =
+          "Once the collected intents of a hot key are gone, later reads wait for the newer ones.")
   void laterReadOfHotKeyWaitsForIntentsThatEarlierReadDidNotMeet() {
     commitContendedAdds(20);
     PendingResponse earlier = startRead(KEY);
@@ -255,6 +288,9 @@ class ReadTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-horizon",
+      rule = "A read whose snapshot is by then below the horizon is refused.")
   void readOvertakenByHorizonExpires() {
     long snapshot = commit(PARTICIPANT, put(KEY, OLD, ABSENT));
     commit(PARTICIPANT, put(KEY, NEW, ANY));

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -29,11 +30,17 @@ class RemoteCallLimitTest extends Scenario {
   private static final long MAX_HELD_BYTES = 50 << 20;
 
   @Test
+  @DetectsMutation(
+      name = "memory-remote-call-home",
+      rule = "A loop's homes hold a bounded size of calls from other nodes.")
   void homeHoldsBoundedCommitsAndFinishesAll() {
     assertBoundedUntilCommitted(_ -> PARTICIPANT);
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-remote-call-participant",
+      rule = "A loop's participants hold a bounded size of calls from other nodes.")
   void participantHoldsBoundedValidationsAndFinishesAll() {
     assertBoundedUntilCommitted(index -> index % 2 == 0 ? HOME : OTHER);
   }
@@ -50,6 +57,9 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-remote-call-leadership",
+      rule = "The end of a leadership releases its calls.")
   void endOfLeadershipReleasesItsCalls() {
     participant.holdCommits();
     startCommits(_ -> PARTICIPANT);
@@ -62,6 +72,9 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-remote-call-proposal",
+      rule = "An expired call counts until its proposal is applied.")
   void expiredCallsCountUntilTheirProposalsAreApplied() {
     participant.holdCommits();
     startCommits(_ -> PARTICIPANT);
@@ -76,6 +89,9 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-stalled-commits",
+      rule = "Commits that wait for an unresponsive shard yield their room to other calls.")
   void commitsForASilentShardMakeRoomForOthers() {
     network.hold(TestNetwork.isTo(participant.getLeader()));
     List<PendingResponse> stalledCommits = startCommits(_ -> HOME);
@@ -88,6 +104,10 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-stalled-stagings",
+      rule =
+          "Staging requests that wait for an unresponsive shard yield their room to other calls.")
   void stagingsForASilentShardMakeRoomForOthers() {
     network.hold(TestNetwork.isTo(participant.getLeader()));
     List<PendingResponse> stagings = new ArrayList<>();
@@ -122,6 +142,9 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-remote-call-copies",
+      rule = "The resends of a held call take no room.")
   void resendsOfAHeldCallTakeNoRoom() {
     holdValidatedReplies(PARTICIPANT);
     for (int index = 0; index < 10; index++) {
@@ -145,6 +168,9 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-stalled-home-steps",
+      rule = "At its limit, a home ends the commits that wait for another, unresponsive home.")
   void homeStepsBehindAnIntentOfASilentHomeMakeRoomForOthers() {
     leaveIntentOfSilentHome(HOME_KEY);
     startLongCommits(HOME, HOME_KEY, COMMIT_COUNT);
@@ -154,6 +180,10 @@ class RemoteCallLimitTest extends Scenario {
 
   /** Only the participant is full, as a home does not count a commit from its own node. */
   @Test
+  @DetectsMutation(
+      name = "memory-stalled-validations",
+      rule =
+          "At its limit, a participant fails the validations that wait for an unresponsive home.")
   void validationsBehindAnIntentOfASilentHomeMakeRoomForOthers() {
     leaveIntentOfSilentHome(KEY);
     ByteString largeValue = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
@@ -207,6 +237,9 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-abandoned-call",
+      rule = "A call that is dropped without a reply takes no room.")
   void abortedValidationsTakeNoRoom() {
     cluster.getGroup(OTHER).holdCommits();
     startCommit(OTHER, put(KEY, OLD, ANY));
@@ -221,6 +254,9 @@ class RemoteCallLimitTest extends Scenario {
 
   /** The home drops a query that has waited for DEFAULT_TIMEOUT_MILLIS. */
   @Test
+  @DetectsMutation(
+      name = "memory-settle-lifetime",
+      rule = "A large settle call is accepted again once its home has dropped it.")
   void largeSettleCallIsAnsweredAfterItsFirstCopyHasExpired() {
     home.holdCommits();
     for (int index = 0; index < 600; index++) {
@@ -235,6 +271,9 @@ class RemoteCallLimitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-intent-quota",
+      rule = "The leaders of a loop hold a bounded size of validated intents.")
   void participantBoundsTheIntentsOfSeveralUndecidedHomes() {
     home.holdCommits();
     cluster.getGroup(OTHER).holdCommits();

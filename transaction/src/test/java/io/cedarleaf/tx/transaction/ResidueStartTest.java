@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.proto.MetadataState;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
@@ -26,6 +27,9 @@ class ResidueStartTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-residue-start-upgrade",
+      rule = "The snapshots of an earlier release may have any residue.")
   void acceptsEveryResidueUpToTheCeilingOfAnEarlierRelease() {
     long oldCeiling = upgradeOracle();
     restartOracle();

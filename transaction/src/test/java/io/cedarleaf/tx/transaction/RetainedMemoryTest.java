@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.memory.BufferPool;
 import io.cedarleaf.tx.storage.ShardStore;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Environment;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
@@ -49,6 +50,9 @@ final class RetainedMemoryTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {HOME, PARTICIPANT})
+  @DetectsMutation(
+      name = "memory-leader-scratch",
+      rule = "A leader releases the scratch memory of a large request at its next tick.")
   void releasesLargeValues(int homeShard) {
     commit(homeShard, put(KEY, LARGE_VALUE, Versions.ANY));
 
@@ -57,6 +61,9 @@ final class RetainedMemoryTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-message-body",
+      rule = "A loop keeps no message after it has handled it.")
   void releasesAStagedValue() {
     Step reference = stage(0, put(KEY, LARGE_VALUE, Versions.ANY));
     startInspect().awaitResponse();

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import java.time.Duration;
@@ -80,6 +81,9 @@ class RetentionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-retention-at-apply",
+      rule = "The outcome horizon is checked when a record is created, at apply.")
   void flipAfterHorizonIsNotApplied() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     PendingResponse write = startCommit(id, add(HOME_KEY, 1), add(KEY, 1));
@@ -118,6 +122,9 @@ class RetentionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-retention-recent-commit",
+      rule = "The outcome of a commit is kept for the retention period after the commit.")
   void commitBelowHorizonIsKeptForTheRetentionPeriod() {
     Step staged = stage(0, add(KEY, 1));
     setRetention(60);
@@ -160,6 +167,9 @@ class RetentionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-retention-resolved",
+      rule = "Only fully resolved records are purged.")
   void unresolvedRecordIsNotPurged() {
     Filter resolutions = holdResolutions(PARTICIPANT);
     Filter settlements = network.hold(TestNetwork.isCall(SETTLE, HOME));

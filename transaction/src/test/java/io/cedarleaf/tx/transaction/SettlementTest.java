@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.Test;
 /** How validated intents learn their outcome. */
 class SettlementTest extends Scenario {
   @Test
+  @DetectsMutation(
+      name = "transaction-push-floor",
+      rule = "A push raises the home floor to the read timestamp.")
   void readPushesLiveAttempt() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     PendingResponse write = startCommit(id, add(KEY, 1));
@@ -38,6 +42,9 @@ class SettlementTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-push-timestamp",
+      rule = "A push releases only reads at or below its timestamp.")
   void pushDoesNotReleaseLaterRead() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     holdResolutions(PARTICIPANT);
@@ -50,6 +57,9 @@ class SettlementTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-settle-proposed-flip",
+      rule = "A settle answer waits for a proposed flip that names the intent.")
   void answerWaitsForProposedFlip() {
     home.holdCommits();
     PendingResponse write = startCommit(id, add(KEY, 1));
@@ -61,6 +71,9 @@ class SettlementTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-settle-term",
+      rule = "A home leader does not judge an attempt of a later term.")
   void deposedHomeDoesNotSettleAttemptOfLaterTerm() {
     home.deposeLeader();
     holdResolutions(PARTICIPANT);
@@ -70,6 +83,9 @@ class SettlementTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-answer-names-intent",
+      rule = "A settle answer applies only to the attempt and log index that it names.")
   void lateAnswerAboutEarlierAttemptKeepsIntent() {
     Filter replies = holdValidatedReplies(OTHER);
     startCommit(id, add(KEY, 1), add(OTHER_KEY, 1));
@@ -86,6 +102,9 @@ class SettlementTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-wait-for-resolution",
+      rule = "After the answer \"dead\", readers wait until the resolving entry is applied.")
   void deposedParticipantDoesNotReadPastIntentReportedDead() {
     TestReplica oldLeader = participant.getLeader();
     network.hold(
@@ -107,6 +126,9 @@ class SettlementTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-watermark-resend",
+      rule = "After a poll, the home resends the resolutions above the watermark.")
   void newHomeResumesResolutionFromCheckpoint() {
     Filter resolutions = holdResolutions(PARTICIPANT);
     network.hold(isCall(SETTLE, HOME));

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,9 @@ class SmallHeapTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "bound-staged-row",
+      rule = "One transaction does not fill the staged share.")
   void stagesTheLargestTransactionInParts() {
     Step step = add(createKey(HOME, "k".repeat(3_300)), 1);
 

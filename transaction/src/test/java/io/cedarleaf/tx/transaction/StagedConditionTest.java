@@ -28,6 +28,7 @@ import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.ReplicaStore;
 import io.cedarleaf.tx.storage.ShardStore.Head;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Stage;
@@ -86,6 +87,9 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "condition-checkpoint",
+      rule = "A checkpoint holds the tombstone horizon.")
   void survivesRestartFromCheckpoint() {
     Step reference = stage(0, note);
     cluster.advanceMillis(STALL_MILLIS);
@@ -99,6 +103,9 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "condition-tombstone-retention",
+      rule = "A tombstone stays until the tombstone horizon has passed it.")
   void installedSnapshotRetainsTombstoneUntilTransactionEnds() {
     Step reference = stage(0, note);
     putAndDeleteKey();
@@ -126,6 +133,9 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "condition-registration",
+      rule = "Staged conditions limit the tombstone horizon.")
   void registrationOutlastsEndedAttempt() {
     Step reference = stage(0, note);
     Step counter = add(OTHER_KEY, 1);
@@ -180,6 +190,9 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-shard-refusal",
+      rule = "A request that one shard refuses lists no step.")
   void requestWithExpiredConditionStagesNoneOfItsSteps() {
     Step registered = stage(0, note);
     cluster.advanceMillis(STALL_MILLIS);
@@ -192,6 +205,10 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "condition-expired-registration",
+      rule =
+          "A condition registers only if it is at or above the horizon when its entry is applied.")
   void conditionThatHorizonOvertakesDoesNotRegister() {
     // Another transaction keeps the snapshot checkable, but it can end at any time.
     var otherStage = StageRequest.newBuilder().setId(createId(HOME)).setStep(rangeCheck);
@@ -232,6 +249,9 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "condition-previous-log",
+      rule = "A horizon command of log format 1 ignores staged conditions.")
   void logOfPreviousFormatDoesNotReviveExpiredCondition() {
     expireConditionInPreviousFormat();
     participant.replaceLeader();
@@ -240,6 +260,9 @@ class StagedConditionTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "condition-previous-checkpoint",
+      rule = "Without a stored tombstone horizon, it equals the horizon.")
   void checkpointOfPreviousFormatDoesNotReviveExpiredCondition() {
     expireConditionInPreviousFormat();
     TestReplica successor = participant.replicas.get(1);

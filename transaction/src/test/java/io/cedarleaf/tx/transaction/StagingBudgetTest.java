@@ -18,6 +18,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ class StagingBudgetTest extends Scenario {
   private static final Step LARGE_PUT = put(KEY, ByteString.copyFrom(new byte[1 << 20]), ANY);
 
   @Test
+  @DetectsMutation(
+      name = "budget-staged-steps",
+      rule = "Every replica charges its staged steps to the memory budget.")
   void chargesEveryReplicaUntilTheTransactionEnds() {
     Step step = stage(0, add(createKey(PARTICIPANT, "k".repeat(4_000)), 1));
     cluster.advanceMillis(100);
@@ -59,6 +63,9 @@ class StagingBudgetTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "budget-staged-values",
+      rule = "A commit is charged for the staged values that it loads.")
   void refusesCommitOfLargeStagedValuesAndLeavesItOpen() {
     Step step = stage(0, LARGE_PUT);
     NodeMemoryBudget budget = getLeaderBudget(HOME);
@@ -73,6 +80,9 @@ class StagingBudgetTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "budget-inspections",
+      rule = "An inspection is charged for the staged values that it collects.")
   void chargesAnInspectionForTheStagedValuesUntilItEnds() {
     stage(0, LARGE_PUT);
     NodeMemoryBudget budget = getLeaderBudget(HOME);
@@ -94,6 +104,9 @@ class StagingBudgetTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "bound-remote-inspection",
+      rule = "A participant charges what it loads for an inspection.")
   void refusesAnInspectionForWhichAParticipantHasNoRoom() {
     stage(0, LARGE_PUT);
     NodeMemoryBudget budget = getLeaderBudget(PARTICIPANT);
@@ -139,6 +152,9 @@ class StagingBudgetTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {HOME, PARTICIPANT})
+  @DetectsMutation(
+      name = "transaction-staging-reservation",
+      rule = "A staging request reserves its memory before it writes an intent.")
   void concurrentRequestsDoNotExceedTheStagedShare(int shard) {
     NodeMemoryBudget budget = getLeaderBudget(shard);
     long shareBytes = budget.getLimitBytes() / 3;

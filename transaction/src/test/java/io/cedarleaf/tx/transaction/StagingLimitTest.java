@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.OpenRecord;
 import io.cedarleaf.tx.transaction.proto.Stage;
@@ -30,6 +31,9 @@ class StagingLimitTest extends Scenario {
           .build();
 
   @Test
+  @DetectsMutation(
+      name = "memory-staged-intents",
+      rule = "A shard refuses staged intents beyond its limit in bytes.")
   void shardWithTooManyIntentsRefusesTheWholeRequestUntilTheyExpire() {
     Step earlier = stage(0, add(KEY, 1));
     applyCommand(

@@ -26,6 +26,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.DiskShortage;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -129,6 +130,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-index",
+      rule = "Another step under a used step index is refused.")
   void indexTakesOnlyOneStep() {
     home.holdCommits();
     startStage(0, step, 0);
@@ -141,6 +145,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-stage-digest",
+      rule = "A commit names each staged step by its index and digest.")
   void commitMustListEveryStagedStep() {
     stage(0, step);
     stage(1, add(KEY, 2));
@@ -163,6 +170,12 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-deduplicate-first",
+      rule = "Deduplication precedes the check of the staged steps.")
+  @DetectsMutation(
+      name = "transaction-fingerprint-forms",
+      rule = "A step has the same fingerprint inline and as a digest.")
   void retryMayListStepInlineOrAsDigest() {
     Step reference = stage(0, step);
     long timestamp = startCommit(id, reference).awaitCommit();
@@ -173,6 +186,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-step-missing",
+      rule = "A missing staged intent ends the commit with STEP_MISSING.")
   void commitWithoutStagedIntentIsRefused() {
     listStepWithoutIntent(0, step);
 
@@ -182,6 +198,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-attempt-numbers",
+      rule = "One counter per term numbers all attempts, so none is reused.")
   void commitAfterRefusalDoesNotAdoptIntentOfRefusedOne() {
     listStepWithoutIntent(0, step);
     startCommit(id, createReference(step), add(OTHER_KEY, 1)).awaitRefusal(STEP_MISSING);
@@ -191,6 +210,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-step-missing-confirmation",
+      rule = "The home reports a missing staged intent only after confirming its leadership.")
   void deposedHomeDoesNotReportStepOfCommittedTransactionMissing() {
     Step reference = stage(0, step);
     home.deposeLeader();
@@ -202,6 +224,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-refusal-confirmation",
+      rule = "A leader refuses a request only after confirming its leadership.")
   void deposedHomeDoesNotRefuseStepOfCommittedTransaction() {
     Step reference = stage(0, step);
     home.deposeLeader();
@@ -249,6 +274,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-sweep-final",
+      rule = "A shard keeps the staged intents of an OPEN record.")
   void expiredIntentStaysWhileRecordIsOpen() {
     startStage(0, step, 1).awaitResponse();
     home.holdCommits();
@@ -278,6 +306,9 @@ class StagingTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-oracle-clock",
+      rule = "A new oracle leader continues the clock, not the ceiling.")
   void oracleFailoversDoNotShortenLifetime() {
     startStage(0, step, 10).awaitResponse();
     for (int count = 0; count < 49; count++) {

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.runtime.TransactionOptions;
 import java.time.Duration;
@@ -27,6 +28,10 @@ class StalledCommitTest extends Scenario {
       network.hold(TestNetwork.isTo(cluster.getGroup(OTHER).getLeader()));
 
   @Test
+  @DetectsMutation(
+      name = "memory-stalled-staged-commit",
+      rule =
+          "A refused commit makes its node abort the large commits that wait for a silent shard.")
   void abortsAStalledStagedCommitOnceAnotherIsRefused() {
     PendingResponse save = startStalledCommit(createId(HOME), add(HOME_KEY, 1));
     PendingResponse stalled = startStalledCommit(id, stage(0, put(KEY, VALUE, ANY)));
@@ -43,6 +48,9 @@ class StalledCommitTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-stalled-participant-refusal",
+      rule = "A home counts the commits for which a participant has no memory.")
   void abortsStalledLocalCommitsOnceAParticipantRefusesAnIntent() {
     for (int index = 0; index < 2; index++) {
       Step[] steps = new Step[5];

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.sbe.MessageType;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,9 @@ class StatusTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-one-final-record",
+      rule = "The home leader proposes a final record only if there is none.")
   void abortAfterProposedFlipReturnsCommitted() {
     home.holdCommits();
     PendingResponse write = startCommit(id, add(HOME_KEY, 1));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,9 @@ class StrandedRangeTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-range-index",
+      rule = "A range's search visits only its own keys.")
   void unrelatedRangeVisitsNoStrandedKey() {
     commit(OTHER, checkRange(KEY.getPartition(), "key", takeSnapshot()));
     startScan("key").awaitRead();

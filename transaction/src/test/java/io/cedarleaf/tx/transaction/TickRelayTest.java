@@ -6,6 +6,7 @@ import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.RELAY_TICK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Envelope;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
@@ -22,6 +23,9 @@ class TickRelayTest extends Scenario {
   private final TestNode secondRelay = gateways.get(0);
 
   @Test
+  @DetectsMutation(
+      name = "transaction-tick-relay-order",
+      rule = "A relay answers only with a tick that it requested after the call arrived.")
   void relayAnswersOnlyWithTickRequestedAfterCallArrived() {
     Filter oldTick = network.hold(isTickReplyTo(firstRelay));
     PendingResponse earlierRead = startSnapshotRead(firstRelay);
@@ -35,6 +39,9 @@ class TickRelayTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-tick-later-round",
+      rule = "A tick serves the callers of its own and earlier requests only.")
   void tickOfEarlierRoundDoesNotFinishLaterRound() {
     Filter oldTick = network.hold(isTickReplyTo(requester));
     startSnapshotRead(requester);
@@ -63,6 +70,9 @@ class TickRelayTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-tick-relay-used-timestamp",
+      rule = "A relay passes its requesters' highest timestamp on to the oracle.")
   void relayTellsOracleOfRequestersTimestamp() {
     long snapshot = startSnapshotRead(requester).awaitRead().getSnapshot();
     network.hold(isTo(firstRelay));

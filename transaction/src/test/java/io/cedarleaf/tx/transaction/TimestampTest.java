@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -31,6 +32,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The oracle, and the floors that order commits after what a shard has already served. */
 class TimestampTest extends Scenario {
   @Test
+  @DetectsMutation(
+      name = "transaction-oracle-start",
+      rule = "A new oracle leader starts above the replicated ceiling.")
   void newOracleStartsAboveCeilingWhenWallClockStepsBack() {
     long snapshot = takeSnapshot();
     cluster.stepWallClock(Duration.ofHours(-1));
@@ -54,6 +58,9 @@ class TimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-oracle-ceiling",
+      rule = "The oracle issues no tick above the replicated ceiling.")
   void oracleIssuesNoTickAboveReplicatedCeiling() {
     oracle.holdCommits();
     cluster.advanceMillis(5_000);
@@ -92,6 +99,9 @@ class TimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-tick-majority",
+      rule = "A tick is accepted only once a majority has answered with no higher term.")
   void tickOfDeposedOracleIsNotAccepted() {
     Filter partition = network.hold(isTo(oracle.deposeLeader()));
     commit(HOME, add(HOME_KEY, 1));
@@ -113,6 +123,9 @@ class TimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-tick-recovering",
+      rule = "Only the processes that the oracle's membership names confirm a tick.")
   void recoveringReplicaDoesNotConfirmTick() {
     Filter partition = network.hold(isTo(oracle.deposeLeader()));
     commit(HOME, add(HOME_KEY, 1));
@@ -129,6 +142,9 @@ class TimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-offset-overflow",
+      rule = "A commit whose offset overflows fetches another tick.")
   void readSeesCommitsThatExhaustedOffsetsOfOneTick() {
     // One gateway starts only 32 requests at once.
     List<TestNode> gateways =
@@ -146,16 +162,25 @@ class TimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-commit-floor",
+      rule = "The floor covers every commit timestamp applied on the shard.")
   void delayedWriteCommitsAboveEarlierWrite() {
     assertDelayedWriteCommitsAbove(() -> commit(OTHER, put(KEY, OLD, ABSENT)));
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-check-floor",
+      rule = "The floor covers the commit timestamps of check steps.")
   void delayedWriteCommitsAboveEarlierCheck() {
     assertDelayedWriteCommitsAbove(() -> commit(OTHER, check(KEY, ABSENT)));
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-new-leader-floor",
+      rule = "A new shard leader fetches a tick as its floor.")
   void delayedWriteCommitsAboveReadOfPreviousLeader() {
     assertDelayedWriteCommitsAbove(
         () -> {
@@ -166,6 +191,9 @@ class TimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-read-floor",
+      rule = "A read raises the floor to its timestamp.")
   void flipCommitsAboveReadOfHomeKey() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     PendingResponse write = startCommit(id, add(HOME_KEY, 1), add(KEY, 1));

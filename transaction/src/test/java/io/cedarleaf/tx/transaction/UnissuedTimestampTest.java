@@ -16,6 +16,7 @@ import static io.cedarleaf.tx.transaction.sbe.MessageType.GET_TICK;
 
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import java.time.Duration;
@@ -35,6 +36,9 @@ class UnissuedTimestampTest extends Scenario {
           checkRange(KEY.getPartition(), "", Long.MAX_VALUE));
 
   @Test
+  @DetectsMutation(
+      name = "condition-unissued-failure",
+      rule = "A failure waits for the tick if the request names a timestamp that may be unissued.")
   void commitIsRefusedEvenIfValidationFinishesBeforeTick() {
     for (Step step : futureSteps) {
       startCommitWithLateTick(step).awaitRefusal(INVALID_ARGUMENT);
@@ -53,6 +57,9 @@ class UnissuedTimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "condition-unissued-stage",
+      rule = "A step with a timestamp above the newest tick is not staged.")
   void stagingIsRefused() {
     Step counter = stage(0, add(OTHER_KEY, 1));
     for (Step step : futureSteps) {
@@ -71,6 +78,9 @@ class UnissuedTimestampTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-staging-doubt",
+      rule = "A refusal to stage is not definite after an unanswered send.")
   void stagingRefusalAfterUnansweredSendIsNotDefinite() {
     Filter firstSend = network.hold(isCall(REQUEST, HOME));
     PendingResponse staging = startStage(0, futureSteps.getFirst(), 0);

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.NodeMemoryBudget;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,9 @@ class ValidationChargeTest extends Scenario {
   private final NodeMemoryBudget budget = participant.getLeader().node.getMemoryBudget();
 
   @Test
+  @DetectsMutation(
+      name = "memory-validation-load",
+      rule = "A participant charges the staged values that it loads for another node.")
   void refusesALoadAboveTheBudgetAndLeavesTheTransactionOpen() {
     Step reference = stage(0, put(KEY, VALUE, ANY));
     budget.forceCharge(Use.REQUESTS, budget.getLimitBytes());
@@ -33,6 +37,9 @@ class ValidationChargeTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-validation-wait",
+      rule = "A waiting validation charges its staged values.")
   void refusesAWaitAboveTheBudgetWithStepsThatNeedNoLoad() {
     Step[] references =
         IntStream.range(0, 8)

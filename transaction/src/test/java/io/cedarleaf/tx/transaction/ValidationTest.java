@@ -20,6 +20,7 @@ import static io.cedarleaf.tx.transaction.sbe.MessageType.VALIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,9 @@ import org.junit.jupiter.api.Test;
 /** Concurrent writers. */
 class ValidationTest extends Scenario {
   @Test
+  @DetectsMutation(
+      name = "transaction-writer-proposed-intent",
+      rule = "A validation waits for intents that are proposed but not applied.")
   void writerWaitsForProposedIntent() {
     participant.holdCommits();
     PendingResponse first = startCommit(HOME, put(KEY, OLD, ABSENT));
@@ -38,6 +42,9 @@ class ValidationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-writer-proposed-flip",
+      rule = "A validation waits for flips that are proposed but not applied.")
   void writerWaitsForProposedFlip() {
     home.holdCommits();
     PendingResponse first = startCommit(HOME, put(HOME_KEY, OLD, ABSENT));
@@ -49,6 +56,9 @@ class ValidationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-check-after-wait",
+      rule = "A validation checks its conditions again after any wait.")
   void writerIsCheckedAgainAfterWaiting() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     PendingResponse first = startCommit(HOME, put(KEY, OLD, ABSENT));
@@ -70,11 +80,13 @@ class ValidationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(name = "transaction-check-intent", rule = "A check leaves an intent.")
   void checksPreventWriteSkew() {
     assertNoWriteSkew(check(KEY, ABSENT), check(OTHER_KEY, ABSENT));
   }
 
   @Test
+  @DetectsMutation(name = "transaction-range-intent", rule = "A check_range leaves an intent.")
   void rangeChecksPreventWriteSkew() {
     long snapshot = takeSnapshot();
     assertNoWriteSkew(
@@ -83,6 +95,9 @@ class ValidationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-compatibility",
+      rule = "Intents on one key are compatible only as add/add, append/append and check/check.")
   void addAndAppendDoNotCommute() {
     Filter replies = holdValidatedReplies(PARTICIPANT);
     PendingResponse first = startCommit(HOME, add(KEY, 1));
@@ -121,6 +136,9 @@ class ValidationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-failure-confirmation",
+      rule = "A failed condition is reported only after the leader has confirmed its leadership.")
   void deposedParticipantReportsNoConflict() {
     participant.deposeLeader();
     long version = commit(PARTICIPANT, put(KEY, OLD, ABSENT));
@@ -129,6 +147,9 @@ class ValidationTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-condition-horizon",
+      rule = "A \"no write since\" condition below the horizon fails with SNAPSHOT_EXPIRED.")
   void conditionBelowHorizonExpires() {
     long snapshot = takeSnapshot();
     commit(PARTICIPANT, put(KEY, OLD, ABSENT));

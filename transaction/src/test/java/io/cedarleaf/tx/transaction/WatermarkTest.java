@@ -7,6 +7,7 @@ import static io.cedarleaf.tx.transaction.proto.Call.BodyCase.GET_WATERMARK;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.runtime.Event;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,9 @@ class WatermarkTest extends Scenario {
   private static final int CLEANUP_MILLIS = 3_000;
 
   @Test
+  @DetectsMutation(
+      name = "transaction-watermark-oldest-intent",
+      rule = "A watermark is below the home's oldest validated intent.")
   void watermarkStaysBelowOldestIntent() {
     Filter resolutions = holdResolutions(PARTICIPANT);
     Filter settlement = network.hold(isCall(SETTLE, HOME));
@@ -31,6 +35,9 @@ class WatermarkTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-watermark-applied-index",
+      rule = "A watermark is at most the participant's applied index.")
   void deposedParticipantDoesNotReportUnseenIntentResolved() {
     TestReplica oldLeader = participant.deposeLeader();
     holdResolutions(PARTICIPANT);
@@ -46,6 +53,9 @@ class WatermarkTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-watermark-proposed-resolution",
+      rule = "A resolution that is only proposed does not advance the watermark.")
   void proposedResolutionDoesNotAdvanceWatermark() {
     Filter resolutions = holdResolutions(PARTICIPANT);
     commit(HOME, add(KEY, 1));
@@ -58,6 +68,9 @@ class WatermarkTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-watermark-per-participant",
+      rule = "A watermark drops only the intents of the participant that reported it.")
   void watermarkCoversOnlyItsOwnParticipant() {
     holdResolutions(PARTICIPANT);
     Filter settlement = network.hold(isCall(SETTLE, HOME));
@@ -71,6 +84,9 @@ class WatermarkTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-watermark-per-home",
+      rule = "A participant has one watermark for each home.")
   void unreachableHomeDoesNotStopCleanupOfOthers() {
     Filter resolutions = holdResolutions(PARTICIPANT);
 
@@ -84,6 +100,9 @@ class WatermarkTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-watermark-poll",
+      rule = "A home with listed intents polls an idle participant for its watermark.")
   void idleParticipantIsPolledOnce() {
     commit(HOME, add(KEY, 1));
     cluster.advanceMillis(10_000);

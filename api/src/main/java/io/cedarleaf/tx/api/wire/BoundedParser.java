@@ -29,6 +29,7 @@ final class BoundedParser {
   static Request parseRequest(ByteRange bytes, int maxMessageCount) throws IOException {
     var input =
         CodedInputStream.newInstance(bytes.getArray(), bytes.getOffset(), bytes.getLength());
+    // mutation port-bounded-parser: delete statement
     new BoundedParser(input, maxMessageCount).countFields(Request.getDescriptor());
     return Request.parser().parseFrom(bytes.getArray(), bytes.getOffset(), bytes.getLength());
   }

@@ -16,6 +16,7 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -41,6 +42,9 @@ class BoundedParserTest {
     "4a00, 8, 0a00",
     "4a00, 3 2, 7b7c"
   })
+  @DetectsMutation(
+      name = "port-bounded-parser",
+      rule = "The generated parser runs only on a request with a bounded number of objects.")
   void refusesARequestOfTinyFieldsWithoutAllocatingForThem(
       String prefix, String path, String element) {
     byte[] content = HexFormat.of().parseHex(element.repeat(2 * REPEATED_BYTES / element.length()));

@@ -148,6 +148,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private void updatePermit() throws InterruptedIOException {
+      // mutation export-large-log-permit: replace `partBytes > MAX_SMALL_LOG_BYTES` with `false`
       boolean needsPermit = partBytes > MAX_SMALL_LOG_BYTES;
       if (needsPermit && !holdsPermit) {
         try {

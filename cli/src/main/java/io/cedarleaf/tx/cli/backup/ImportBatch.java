@@ -250,6 +250,7 @@ final class ImportBatch {
       case OVERWRITE -> {
         // A version condition on a busy key would conflict in every attempt. A log of several
         // transactions keeps it, because a delayed first part must not replace the completed log.
+        // mutation import-blind-overwrite: replace `Versions.ANY` with `version`
         var blindWrite = new Write(line, Versions.ANY, 0);
         yield blindWrite.findEndIndex() == content.getEntriesCount()
             ? blindWrite

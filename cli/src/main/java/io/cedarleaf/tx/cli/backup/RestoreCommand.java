@@ -56,6 +56,8 @@ public final class RestoreCommand implements Callable<Integer> {
             RestoreRequest.newBuilder().setBeginSnapshot(Long.parseLong(manifest.snapshot()));
         checkEmpty(connection, connection.broadcast(createRequest(begin)));
         loadFiles(connection, manifest);
+        // mutation restore-delayed-retention: insert
+        // `connection.broadcast(MaintenanceRequest.newBuilder().setSetRetentionSeconds(manifest.retentionSeconds()));`
       }
       var finish =
           RestoreFinish.newBuilder()

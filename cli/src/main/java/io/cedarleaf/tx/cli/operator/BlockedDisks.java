@@ -16,6 +16,7 @@ final class BlockedDisks {
     int availableCount = 0;
     for (int voterId : leader.getVoterIdsList()) {
       ReplicaStatus voter = replicas.getOrDefault(voterId, ReplicaStatus.getDefaultInstance());
+      // mutation operator-blocked-load-status: delete `&& !voter.getOnlyLoadsBlocked()`
       if (voter.getDiskBlocked() && !voter.getOnlyLoadsBlocked()) {
         blockedCount++;
       } else if (!voter.getRecovering() && !leader.getSilentIdsList().contains(voterId)) {

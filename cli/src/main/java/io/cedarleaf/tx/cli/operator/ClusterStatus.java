@@ -118,6 +118,7 @@ public record ClusterStatus(
       boolean oracleUnreachable,
       boolean diskBlocked) {
     boolean acceptsRequests() {
+      // mutation operator-blocked-disk-serving: delete `&& !diskBlocked`
       return leaderId != null && !restoring && !oracleUnreachable && !diskBlocked;
     }
   }
@@ -221,16 +222,23 @@ public record ClusterStatus(
         Stream.concat(status.getVoterIdsList().stream(), status.getDemotedIdsList().stream())
             .toList();
     // The map has the order of preference, but may be older than the leader's membership.
+    // mutation operator-stop-leader-voters: replace `reportedIds.isEmpty()` with
+    // `!placement.hasMove()`
     List<Integer> nodeIds =
         reportedIds.isEmpty()
                 || Set.copyOf(reportedIds).equals(Set.copyOf(placement.getNodeIdsList()))
             ? placement.getNodeIdsList()
             : reportedIds;
     int leaderId = leader.map(Map.Entry::getKey).orElse(-1);
+    // mutation operator-stop-silent-replica: replace `status.getSilentIdsList().contains(id)` with
+    // `false`
     Predicate<Integer> partitioned =
         id ->
             status.getSilentIdsList().contains(id)
                 || requireNonNull(replicas.get(id)).getSilentIdsList().contains(leaderId);
+    // mutation operator-stop-full-disk: replace `replica.getDiskSpace() !=
+    // DiskSpace.DISK_SPACE_EXHAUSTED` with `true`
+    // mutation operator-stop-quarantine: replace `!replica.getQuarantined()` with `true`
     Predicate<ReplicaStatus> healthy =
         replica ->
             !replica.getRecovering()
@@ -241,6 +249,8 @@ public record ClusterStatus(
                 && replica.getTerm() == status.getTerm()
                 && replica.getDiskSpace() != DiskSpace.DISK_SPACE_EXHAUSTED
                 && status.getCommitIndex() - replica.getAppliedIndex() <= MAX_HEALTHY_LAG;
+    // mutation operator-blocked-disk-stop: delete `.filter(id ->
+    // !requireNonNull(replicas.get(id)).getDiskBlocked())`
     List<Integer> healthyIds =
         Maps.filterValues(replicas, healthy::test).keySet().stream()
             .filter(id -> !requireNonNull(replicas.get(id)).getDiskBlocked())

@@ -169,6 +169,7 @@ public final class LocalCluster {
     // Concurrent starts would otherwise overwrite each other's process ID files.
     try (var lockFile = FileChannel.open(directory.resolve("cluster.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
+      // mutation operator-concurrent-start: delete statement
       checkStoredSettings();
       downNodeIds = listNodeIds().filter(id -> !getNode(id).isRunning()).boxed().toList();
       for (int nodeId : downNodeIds) {
@@ -326,6 +327,7 @@ public final class LocalCluster {
         || listNodeIds().anyMatch(this::hasData)) {
       return;
     }
+    // mutation operator-founding-once: replace condition with `true`
     if (!StrictFiles.exists(directory.resolve(SETTINGS_FILE))) {
       DataDirectory.requestFounding(founderDirectory);
     } else {

@@ -74,6 +74,7 @@ final class NodeStartCommand implements Callable<Integer> {
       return SUPERSEDED_EXIT_CODE;
     } catch (Error e) {
       // Otherwise only the main thread ends, and the node's other threads keep the process alive.
+      // mutation halt-startup-error: replace `haltProcess(e)` with `throw e`
       haltProcess(e);
     }
     command.commandLine().getErr().println(DecommissionedException.MESSAGE);
@@ -97,6 +98,7 @@ final class NodeStartCommand implements Callable<Integer> {
       haltProcess(e);
     }
     // The JVM would report a stop by signal as a failure.
+    // mutation halt-sigterm-exit-handlers: replace statement with `Runtime.getRuntime().halt(0);`
     ProcessExit.exitImmediately(0);
   }
 

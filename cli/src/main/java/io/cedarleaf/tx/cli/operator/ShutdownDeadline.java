@@ -32,6 +32,7 @@ final class ShutdownDeadline implements AutoCloseable {
       Thread.sleep(TIMEOUT);
       // The log file may be on the blocked disk.
       Thread.ofPlatform().daemon().start(ShutdownDeadline::logTimeout).join(LOG_TIMEOUT);
+      // mutation halt-sigterm-deadline: delete statement
       ProcessExit.exitImmediately(exitCode);
     } catch (InterruptedException cancellation) {
       // The node has closed within TIMEOUT.

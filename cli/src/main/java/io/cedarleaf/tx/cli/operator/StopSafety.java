@@ -15,6 +15,7 @@ final class StopSafety {
 
   /** Returns why the cluster could stop serving without nodeId, or nothing if it would not. */
   static Optional<String> findUnsafeReason(ClusterStatus status, int nodeId) {
+    // mutation operator-stop-relay: replace `needsRelay(group, nodeId)` with `false`
     return findGroups(status, group -> needsReplica(group, nodeId))
         .map(
             groups ->

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -55,6 +56,9 @@ class ExportLineTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "export-large-log-permit",
+      rule = "An export holds one large log at a time.")
   void holdsOnlyOneLargeLogAtATime() throws Exception {
     var permit = new Semaphore(1);
     var output = new ByteArrayOutputStream();

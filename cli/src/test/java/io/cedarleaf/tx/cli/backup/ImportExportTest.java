@@ -19,6 +19,7 @@ import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.client.ClientOptions;
 import io.cedarleaf.tx.client.IdExpiredException;
 import io.cedarleaf.tx.server.http.JsonRecords;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -219,6 +220,9 @@ class ImportExportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "import-blind-overwrite",
+      rule = "An import overwrites a key without a version condition.")
   void overwritesACounterThatChangesBeforeEachRequest() throws Exception {
     Key key = Steps.key("busy", "");
     try (var writer = CedartxClient.connect(cluster.createClientOptions())) {

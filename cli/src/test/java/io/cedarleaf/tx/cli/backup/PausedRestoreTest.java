@@ -5,6 +5,7 @@ import static io.cedarleaf.tx.cli.backup.BackupFixture.runOn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
@@ -17,6 +18,9 @@ class PausedRestoreTest {
   @TempDir Path directory;
 
   @Test
+  @DetectsMutation(
+      name = "restore-delayed-retention",
+      rule = "A restore sets the retention period only while it runs.")
   void keepsRetentionThatWasChangedAfterAnotherRestoreFinished() throws Exception {
     Path backup = directory.resolve("backup");
     LocalCluster source = createCluster(directory.resolve("source"), 1, 1);

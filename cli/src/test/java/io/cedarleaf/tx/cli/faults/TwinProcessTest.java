@@ -22,6 +22,7 @@ import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
 import io.cedarleaf.tx.cli.operator.Ports;
 import io.cedarleaf.tx.client.Credentials;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,9 @@ class TwinProcessTest {
   @ParameterizedTest(name = "clonesDisk={0}")
   @ValueSource(booleans = {false, true})
   @Timeout(180)
+  @DetectsMutation(
+      name = "founding-superseded-directory",
+      rule = "A superseded data directory refuses to start.")
   void commitsOnlyOneOfTwoEditsAndEndsTheSupersededProcess(boolean clonesDisk) throws Exception {
     startCluster();
     Key note = findKeyOfShard(NODE_ID);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.NodeStatus;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ class BlockedDiskStatusTest {
   private static final int LEADER_ID = 0;
 
   @Test
+  @DetectsMutation(
+      name = "operator-blocked-disk-serving",
+      rule = "A group that needs a blocked disk does not count as serving.")
   void reportsAnOutageIfTheLeaderOrAMajorityIsBlocked() {
     for (Set<Integer> blockedIds : List.of(Set.of(LEADER_ID), Set.of(1, 2), Set.of(0, 1, 2))) {
       ClusterStatus status = createStatus(blockedIds, Set.of());
@@ -33,6 +37,9 @@ class BlockedDiskStatusTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-blocked-disk-stop",
+      rule = "A replica with a blocked disk does not count as healthy.")
   void permitsStoppingOnlyTheBlockedFollower() {
     ClusterStatus status = createStatus(Set.of(2), Set.of());
 
@@ -44,6 +51,9 @@ class BlockedDiskStatusTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-blocked-load-status",
+      rule = "A follower whose loads alone are blocked counts toward a majority.")
   void reportsAnOutageForBlockedLoadsOnlyOnTheLeader() {
     ClusterStatus status = createStatus(Set.of(2), Set.of(1), /* onlyLoadsBlocked= */ true);
 

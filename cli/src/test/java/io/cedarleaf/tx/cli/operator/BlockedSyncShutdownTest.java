@@ -8,6 +8,7 @@ import io.cedarleaf.tx.cli.Main;
 import io.cedarleaf.tx.server.Node;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
 import io.cedarleaf.tx.storage.BackgroundTasks;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -51,6 +52,7 @@ class BlockedSyncShutdownTest {
   }
 
   @Test
+  @DetectsMutation(name = "halt-sigterm-deadline", rule = "SIGTERM ends a node whose syncs block.")
   void exitsIfALogTaskBlocks(@TempDir Path volume) throws Exception {
     Process process = startShutdown(volume, /* blocksLogTask= */ true);
 
@@ -59,6 +61,9 @@ class BlockedSyncShutdownTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "halt-sigterm-exit-handlers",
+      rule = "A stop by SIGTERM runs no exit handler of a native library.")
   void exitsWithZeroOnSigtermAlthoughAnExitHandlerBlocks(@TempDir Path volume) throws Exception {
     assertSigtermExit(startPreloadedNode(volume));
   }
@@ -74,6 +79,9 @@ class BlockedSyncShutdownTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "halt-idle-probe-sync",
+      rule = "A failed sync of the idle probe halts the node.")
   void haltsIfTheSyncOfTheIdleProbeFails(@TempDir Path volume) throws Exception {
     Process process = startPreloadedNode(volume);
     Path loopDirectory = volume.resolve("data/loop-0");

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
 import io.cedarleaf.tx.client.BlockingClient;
 import io.cedarleaf.tx.client.BlockingTransaction;
 import io.cedarleaf.tx.client.WrongClusterException;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -116,6 +117,9 @@ class ClientDefaultsTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-cluster-id-header",
+      rule = "A node refuses a call that names another cluster.")
   void refusesAnOperatorRequestToAnotherCluster() throws Exception {
     String clusterId = client.getClusterMap().getClusterId();
     assertThatThrownBy(() -> client.getNodeStatus(foreignCluster.getEndpoint(0)))

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,9 @@ class ClusterStartTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-founding-once",
+      rule = "A local cluster is founded only in a directory without settings.")
   void doesNotRecreateClusterThatFormedAfterTheTimeout() throws Exception {
     cluster.waitUntil(ClusterStatus::hasRecovered, LocalCluster.START_TIMEOUT);
     cluster.getNode(0).killAndWipe();
@@ -44,6 +48,9 @@ class ClusterStartTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-concurrent-start",
+      rule = "A start does not replace the settings of a concurrent one.")
   void keepsNodeThatConcurrentStartHasAdded() throws Exception {
     LocalCluster smaller = cluster;
     cluster =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.server.Node;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -28,6 +29,14 @@ class FailedDirectoryMoveTest {
   /** A witness that is ahead of a directory makes that directory an old copy. */
   @ParameterizedTest
   @ValueSource(strings = {"other-volume/data", "sibling"})
+  @DetectsMutation(
+      name = "rollback-failed-move-target",
+      rule =
+          "The target of a move checks its client address before it advances the witness file of its source.")
+  @DetectsMutation(
+      name = "rollback-failed-sibling",
+      rule =
+          "A copy that shares the witness file of its source checks its client address before it advances that file.")
   void keepsTheWitnessOfTheSourceIfTheClientPortIsInUse(String targetName, @TempDir Path volume)
       throws Exception {
     Path source = volume.resolve("data");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.cedarleaf.tx.cli.CommandException;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,9 @@ class FoundingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-foreign-join",
+      rule = "A node refuses a join address of another cluster.")
   void refusesAJoinAddressOfAnotherCluster() throws Exception {
     TestCluster cluster = startCluster("cluster", 1);
     TestCluster stray = startCluster("stray", 1);
@@ -210,6 +214,9 @@ class FoundingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "halt-startup-error",
+      rule = "An Error during the start ends the process.")
   void exitsIfANativeLibraryCannotBeLoaded() throws Exception {
     TestCluster cluster = startCluster("cluster", 1);
     cluster.processes.kill();

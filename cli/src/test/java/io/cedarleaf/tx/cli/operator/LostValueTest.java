@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,6 +32,9 @@ class LostValueTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-lost-value-backup",
+      rule = "A backup omits a lost value only on request.")
   void costsOnlyTheDamagedKeys() throws Exception {
     loseNotes();
     checkLoss();

@@ -25,6 +25,7 @@ import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.server.security.NodeSecurity;
 import io.cedarleaf.tx.server.transport.PeerSecurity;
 import io.cedarleaf.tx.server.transport.PeerServer;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.grpc.ManagedChannel;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -353,6 +354,9 @@ class SecureClusterTest {
 
   /** TLS packs many acknowledgments into one queued write. */
   @Test
+  @DetectsMutation(
+      name = "port-queued-replies",
+      rule = "The replies to an authorized connection's frames are charged by their size.")
   void closesAConnectionThatReadsNoAcknowledgmentOfItsPings() throws Exception {
     var block = new ByteArrayOutputStream();
     String token = "Bearer " + readToken("read");

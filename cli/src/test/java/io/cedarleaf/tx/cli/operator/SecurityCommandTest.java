@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
 import io.cedarleaf.tx.server.security.NodeSecurity;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +78,9 @@ class SecurityCommandTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "port-matching-key",
+      rule = "A private key must belong to its certificate.")
   void nodeRefusesAKeyOfAnotherCertificate() throws IOException {
     runSecurity("add-node b=127.0.0.2");
     String keyPattern = "(?s)-----BEGIN PRIVATE KEY-----.*-----END PRIVATE KEY-----";

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.api.proto.DiskSpace;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.cli.operator.ClusterStatus.NodeState;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ class StopSafetyTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-stop-relay",
+      rule = "A stop is unsafe if the remaining majority needs a relay.")
   void refusesReplicaThatConnectsTheOtherTwo() {
     nodes.get(2).addCutLinkNodeIds(1);
 
@@ -82,6 +86,9 @@ class StopSafetyTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-stop-leader-voters",
+      rule = "A stop is judged by the voters that the leader reports.")
   void judgesByTheLeadersVotersIfTheMapIsStale() {
     IntStream.range(0, 3).forEach(nodeId -> nodes.get(nodeId).clearReplicas());
     addReplicas(SHARD, List.of(1, 2, 3));
@@ -91,6 +98,9 @@ class StopSafetyTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-stop-full-disk",
+      rule = "A replica with a full disk is not healthy.")
   void doesNotCountReplicaWithFullDisk() {
     getReplica(2).setDiskSpace(DiskSpace.DISK_SPACE_EXHAUSTED);
 
@@ -98,6 +108,9 @@ class StopSafetyTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-stop-quarantine",
+      rule = "A quarantined replica is not healthy.")
   void doesNotCountQuarantinedReplica() {
     getReplica(2).setQuarantined(true);
 
@@ -106,6 +119,9 @@ class StopSafetyTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-stop-silent-replica",
+      rule = "A replica that its leader does not hear is not healthy.")
   void doesNotCountReplicaThatIsSilentToTheLeader() {
     getReplica(0).addSilentIds(2);
 

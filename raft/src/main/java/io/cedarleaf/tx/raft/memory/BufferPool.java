@@ -57,6 +57,7 @@ public final class BufferPool {
     int sizeClass = SizeClasses.getSizeClass(memory.length);
     freeLists.get(sizeClass).addLast(buffer);
     freeBytes += getMemoryBytes(sizeClass);
+    // mutation memory-pool-bound: replace condition with `freeBytes < 0`
     while (freeBytes > MAX_FREE_BYTES) {
       halveLargestList();
     }

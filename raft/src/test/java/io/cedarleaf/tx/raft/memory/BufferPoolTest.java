@@ -3,6 +3,7 @@ package io.cedarleaf.tx.raft.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,6 +33,9 @@ final class BufferPoolTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-pool-bound",
+      rule = "The free buffers of a pool have a bound in bytes.")
   void retainsAtMostItsBoundOverAllSizes() {
     List<UnsafeBuffer> buffers =
         Stream.iterate(1, length -> length < 16 << 20, length -> length * 3)

@@ -104,6 +104,7 @@ public final class Bootstrap {
 
   /** Sends the requests that are due, and handles the answers that have arrived. */
   Optional<ClusterMap> runRound() {
+    // mutation founding-request: delete `&& isFoundingRequested.getAsBoolean()`
     if (nodeId == 0 && !founding && isFoundingRequested.getAsBoolean()) {
       startFounding();
     }

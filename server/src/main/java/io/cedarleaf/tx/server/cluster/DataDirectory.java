@@ -164,6 +164,7 @@ public final class DataDirectory implements Closeable {
           "%s has format version %d; this build reads versions 1 to %d"
               .formatted(metadataFile, metadata.getFormatVersion(), FORMAT_VERSION));
     }
+    // mutation scrub-metadata-copy: delete statement
     replaceMetadataFiles(content);
     writeIdentity(metadata);
     return Optional.of(metadata);
@@ -233,6 +234,7 @@ public final class DataDirectory implements Closeable {
         return input.readAllBytes();
       } catch (IOException error) {
         logger.warn("Cannot read {}: {}", file, error.toString());
+        // mutation repair-unreadable-metadata: replace `return new byte[0]` with `throw error`
         return new byte[0];
       }
     } catch (NoSuchFileException e) {

@@ -46,6 +46,7 @@ final class GrowthRecord {
   GrowthRecord(Path dataDirectory, String clusterId, int nodeId, List<String> recordedFiles) {
     Path prefix = resolveExternalDirectory(dataDirectory).resolve("cedartx-" + clusterId);
     founderFile = Path.of(prefix + ".peers");
+    // mutation founding-growth-record-node-id: replace `nodeId == 0` with `nodeId >= 0`
     currentFile = nodeId == 0 ? founderFile : Path.of(prefix + "-" + nodeId + ".peers");
     this.recordedFiles = recordedFiles;
   }
@@ -64,6 +65,7 @@ final class GrowthRecord {
   /** Returns the current file, and this node's file at each recorded location that may exist. */
   List<Path> listFiles() {
     Set<Path> files = new LinkedHashSet<>(List.of(currentFile));
+    // mutation founding-growth-record-earlier-files: delete statement
     listRecordedFiles().forEach(file -> files.add(file.resolveSibling(currentFile.getFileName())));
     return List.copyOf(files);
   }
@@ -71,8 +73,10 @@ final class GrowthRecord {
   /** Includes founderFile if this node may have used it, as joiners did before release 0.7.0. */
   Set<Path> listAddressFiles() {
     Set<Path> files = new LinkedHashSet<>(listFiles());
+    // mutation founding-growth-record-shared-file: delete statement
     files.addAll(listRecordedFiles());
     if (recordedFiles.isEmpty() && !mayExist(currentFile)) {
+      // mutation founding-growth-record-unrecorded-file: delete statement
       files.add(founderFile);
     }
     return files;

@@ -81,6 +81,7 @@ public final class Joiner {
     if (!description.hasClusterMap()) {
       return map;
     }
+    // mutation founding-join-single-cluster: delete statement
     checkSingleCluster(address, map.getClusterId());
     if (findNodeId(map, config).isPresent()) {
       map = fetchNewestMap(map);

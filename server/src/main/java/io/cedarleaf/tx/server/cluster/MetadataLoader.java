@@ -79,6 +79,8 @@ public final class MetadataLoader {
   /** Returns whether this process is the first of its node to use a map. */
   public boolean isFirstStart(NodeMetadata metadata) {
     NodeDescriptor node = metadata.getClusterMap().getNodes(metadata.getNodeId());
+    // mutation founding-nonce: replace `node.getFoundingNonce() == foundingNonce` with
+    // `node.getFoundingNonce() != 0`
     return identity.isEmpty() && node.getFoundingNonce() == foundingNonce;
   }
 

@@ -39,6 +39,7 @@ record NodeIdentity(String clusterId, int nodeId, int loopCount, long mapVersion
 
   /** With an older map, the node would delete the replicas that it has received since. */
   boolean acceptsMap(ClusterMap map) {
+    // mutation founding-recovered-map: delete `&& map.getVersion() >= mapVersion`
     return map.getClusterId().equals(clusterId) && map.getVersion() >= mapVersion;
   }
 }

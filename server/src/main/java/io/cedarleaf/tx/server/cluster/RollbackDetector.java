@@ -140,6 +140,7 @@ public final class RollbackDetector implements Closeable {
     this.marks = marks;
     this.metadata = metadata;
     this.timeout = timeout;
+    // mutation rollback-loop-counter: replace `metadata.getLoopCount()` with `0`
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
       counterFiles.add(dataDirectory.resolve(DataDirectory.LOOP_PREFIX + loopIndex, COUNTER_FILE));
     }
@@ -162,8 +163,11 @@ public final class RollbackDetector implements Closeable {
   public void markReplicasIfRolledBack() throws IOException, InterruptedException {
     Optional<Counter> witness = readWitness(witnessFile);
     Set<Path> outdatedFiles = new TreeSet<>();
+    // mutation rollback-empty-replacement: replace `isEmptyReplacement()` with `false`
     if (witness.isPresent() && counter.value() == 0) {
+      // mutation rollback-replaced-directory: delete statement
       counter = witness.get();
+      // mutation rollback-missing-counter: replace condition with `false`
       if (counterFiles.stream().noneMatch(StrictFiles::exists)) {
         outdatedFiles.addAll(counterFiles);
       }
@@ -171,8 +175,12 @@ public final class RollbackDetector implements Closeable {
       // Its first increment would create a witness ahead of a predecessor without a counter.
       outdatedFiles.addAll(counterFiles);
     }
+    // mutation rollback-counter: replace statement with `long value = readEarlierWitness();`
+    // mutation rollback-earlier-witness: replace statement with `long value =
+    // getOwnValue(witness);`
     long value = Math.max(getOwnValue(witness), readEarlierWitness());
     for (Path file : counterFiles.reversed()) {
+      // mutation rollback-missing-loop-counter: delete `predatesCounter(file) ? 0 :`
       long storedValue =
           readCounter(file)
               .filter(this::isOwn)
@@ -192,6 +200,7 @@ public final class RollbackDetector implements Closeable {
       ReplicaMarks.markOutdatedReplicas(marks, metadata.getClusterMap(), metadata.getNodeId());
     }
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
+      // mutation rollback-old-log: delete statement
       markReplicasIfLogIsOld(loopIndex);
     }
   }
@@ -212,6 +221,8 @@ public final class RollbackDetector implements Closeable {
           logDirectory,
           expectedEnd.get(),
           counterFile);
+      // mutation rollback-old-log-scope: replace `group % metadata.getLoopCount() == loopIndex`
+      // with `true`
       ReplicaMarks.markOutdatedReplicas(
           marks,
           metadata.getClusterMap(),
@@ -262,6 +273,7 @@ public final class RollbackDetector implements Closeable {
       executor.execute(incrementTask);
     }
     MoreExecutors.shutdownAndAwaitTermination(executor, timeout);
+    // mutation rollback-stop-timeout: replace `shutdown` with `close`
     witnessExecutor.shutdown();
   }
 
@@ -270,6 +282,7 @@ public final class RollbackDetector implements Closeable {
     try {
       // Until a replica of an old copy has recovered, the current directory stays current.
       if (ReplicaMarks.hasCurrentReplica(marks, map, metadata.getNodeId())) {
+        // mutation rollback-lowered-witness: delete `hasSkippedIncrement ? readHighestValue() :`
         long value = hasSkippedIncrement ? readHighestValue() : counter.value();
         hasSkippedIncrement = false;
         counter = new Counter(counter.directoryId(), value + 1);
@@ -284,6 +297,7 @@ public final class RollbackDetector implements Closeable {
           }
         }
         hasSyncedDirectories = true;
+        // mutation rollback-move-source: delete statement
         advanceEarlierWitness();
         writeWitness();
         if (!hasStoredWitnessPath) {
@@ -326,6 +340,7 @@ public final class RollbackDetector implements Closeable {
               writeCounter(witnessFile, newCounter);
               return null;
             });
+    // mutation rollback-stalled-witness: replace `timeout.toMillis()` with `Long.MAX_VALUE`
     witnessWrite.get(timeout.toMillis(), MILLISECONDS);
   }
 
@@ -386,6 +401,7 @@ public final class RollbackDetector implements Closeable {
     try {
       return Counter.decode(callWithTimeout(() -> Files.readAllBytes(file)));
     } catch (ExecutionException | TimeoutException e) {
+      // mutation rollback-unreadable-witness: replace `NoSuchFileException` with `IOException`
       if (e.getCause() instanceof NoSuchFileException) {
         return Optional.empty();
       }

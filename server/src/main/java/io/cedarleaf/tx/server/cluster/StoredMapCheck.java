@@ -87,12 +87,16 @@ final class StoredMapCheck {
     Set<String> answeredAddresses = new TreeSet<>();
     for (int attemptCount = 0; isSoleVoter(map, identity.nodeId()); attemptCount++) {
       Set<String> addresses = new TreeSet<>(unknownAddresses);
+      // mutation founding-growth-record: delete statement
       addresses.addAll(growth.readAddresses());
       addresses.addAll(listPeerAddresses(map, identity.nodeId()));
+      // mutation founding-growth-record-version: replace statement with `boolean isOldCopy =
+      // false;`
       boolean isOldCopy = storedMap.getVersion() < growth.readMapVersion();
       if (!isOldCopy) {
         addresses.removeAll(answeredAddresses);
       }
+      // mutation founding-growth-record-lost: delete `!growth.isLost() &&`
       if (addresses.isEmpty() && !growth.isLost() && !isOldCopy) {
         break;
       }
@@ -107,6 +111,7 @@ final class StoredMapCheck {
     }
     if (isSoleVoter(map, identity.nodeId())) {
       // A rollback of the whole machine includes growth, so only the peers know of the joins.
+      // mutation founding-callers: replace `callerAddresses.get()` with `Set.of()`
       for (ClusterMap answer : fetchMaps(callerAddresses.get()).values()) {
         map = answer.getVersion() > map.getVersion() ? answer : map;
       }
@@ -178,6 +183,7 @@ final class StoredMapCheck {
   }
 
   private ClusterMap checkClusterId(String address, ClusterMap map) {
+    // mutation founding-foreign-join: replace `map.getVersion() > 0` with `map.getVersion() < 0`
     if (map.getVersion() > 0 && !map.getClusterId().equals(identity.clusterId())) {
       throw new ConfigurationException(
           ("--data-directory %s belongs to cluster %s, but the peer %s belongs to cluster %s; correct"

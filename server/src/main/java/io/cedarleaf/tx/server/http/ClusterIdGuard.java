@@ -31,6 +31,8 @@ public record ClusterIdGuard(Supplier<String> clusterIdSupplier)
     if (expectedId != null && clusterId.isEmpty()) {
       return HttpResponses.refuseCall(request, RefusalCode.UNAVAILABLE, NO_CLUSTER_MESSAGE);
     }
+    // mutation client-cluster-id-header: replace `!expectedId.equals(clusterId)` with
+    // `expectedId.isEmpty()`
     if (expectedId != null && !expectedId.equals(clusterId)) {
       return HttpResponses.refuseCall(
           request,

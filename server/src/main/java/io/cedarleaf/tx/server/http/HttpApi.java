@@ -51,6 +51,7 @@ public final class HttpApi implements HttpService {
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
   /** Armeria copies the JSON. */
+  // mutation budget-small-json: replace `2` with `0`
   private static final int JSON_COPY_FACTOR = 2;
 
   /** The objects of one parsed record of a result. */
@@ -105,6 +106,7 @@ public final class HttpApi implements HttpService {
   @Override
   public ExchangeType exchangeType(RoutingContext routingContext) {
     String path = routingContext.path();
+    // mutation budget-streamed-response: replace `BIDI_STREAMING` with `REQUEST_STREAMING`
     return routingContext.method() == HttpMethod.GET
             || path.equals(Route.READ.path)
             || path.equals(Route.SCAN.path)
@@ -248,6 +250,7 @@ public final class HttpApi implements HttpService {
       return response;
     }
     int sizeBytes = response.getSerializedSize();
+    // mutation budget-slow-readers: replace `budget.estimateCharge(sizeBytes)` with `sizeBytes`
     long chargeBytes =
         isStreamed(response)
             ? budget.estimateCharge(sizeBytes)

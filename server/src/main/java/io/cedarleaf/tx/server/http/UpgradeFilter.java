@@ -35,6 +35,8 @@ public final class UpgradeFilter extends ChannelInboundHandlerAdapter {
   }
 
   private static boolean announcesBody(HttpHeaders headers) {
+    // mutation port-upgrade-body: replace `!headers.get(HttpHeaderNames.CONTENT_LENGTH,
+    // "0").equals("0")` with `headers.isEmpty()`
     return headers.contains(HttpHeaderNames.EXPECT)
         || headers.contains(HttpHeaderNames.TRANSFER_ENCODING)
         || !headers.get(HttpHeaderNames.CONTENT_LENGTH, "0").equals("0");

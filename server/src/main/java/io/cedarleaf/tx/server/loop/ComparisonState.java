@@ -139,6 +139,7 @@ final class ComparisonState {
    * majority: the majority that has outvoted this replica may return.
    */
   void trustRows() {
+    // mutation scrub-trust-keeps-majority: replace statement with `isTrusted = true;`
     isTrusted = quarantine.getReason() == Reason.INCONSISTENT;
     answeredRound = null;
     quarantine.setReason(Reason.NONE);
@@ -160,6 +161,7 @@ final class ComparisonState {
         quarantine.getReason() == Reason.INCONSISTENT
             || suspectIds.contains(nodeId)
             || divergedIds.contains(nodeId);
+    // mutation scrub-quarantine-successor: replace `!isInDoubt` with `true`
     return !isInDoubt || (quarantine.isActive() && acceptingNanos < quarantine.getDurationNanos());
   }
 
@@ -185,8 +187,10 @@ final class ComparisonState {
     Reason reason = quarantine.getReason();
     boolean hasDiverged = verdict.getDivergedIdsList().contains(context.getNodeId());
     if (verdict.getLacksMajority()) {
+      // mutation scrub-quarantine-without-majority: replace `INCONSISTENT` with `NONE`
       return Reason.INCONSISTENT;
     }
+    // mutation scrub-quarantine-whole-pass: delete `&& coversPass`
     if (!verdict.hasNext() && coversPass && !hasDiverged) {
       return Reason.NONE;
     }
@@ -198,6 +202,7 @@ final class ComparisonState {
     if (hasDiverged || hasEarlierDoubt) {
       return Reason.OUTVOTED;
     }
+    // mutation scrub-quarantine-first-mismatch: replace `SUSPECTED` with `NONE`
     return verdict.getSuspectIdsList().contains(context.getNodeId())
         ? Reason.SUSPECTED
         : Reason.NONE;

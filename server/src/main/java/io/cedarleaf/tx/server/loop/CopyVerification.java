@@ -24,6 +24,7 @@ final class CopyVerification {
   CopyVerification(int group, ReplicaMarks marks) {
     this.group = group;
     this.marks = marks;
+    // mutation scrub-copy-durable: replace statement with `pending = false;`
     pending = marks.hasMark(group, Kind.COPIED);
   }
 

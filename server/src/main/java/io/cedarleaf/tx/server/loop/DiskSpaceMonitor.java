@@ -20,6 +20,7 @@ final class DiskSpaceMonitor {
   private static final int FREQUENT_RESERVE_COUNT = 8;
 
   /** Heartbeats, votes and the entries of an idle group are smaller. */
+  // mutation disk-full-catch-up: replace `4 << 10` with `1 << 30`
   private static final int MAX_EXHAUSTED_RECORD_BYTES = 4 << 10;
 
   /** Larger entries may take this fraction of an exhausted disk. The store writes them again. */
@@ -77,9 +78,11 @@ final class DiskSpaceMonitor {
     }
     long allowanceBytes =
         directory.getAvailableBytes() / CATCH_UP_DIVISOR / context.getIdentity().loopCount();
+    // mutation disk-full-backlog-limit: replace condition with `false`
     if (catchUpBytes + sizeBytes > allowanceBytes) {
       return false;
     }
+    // mutation disk-full-backlog-sum: replace `sizeBytes` with `0`
     catchUpBytes += sizeBytes;
     return true;
   }
@@ -127,6 +130,7 @@ final class DiskSpaceMonitor {
     int worstId = context.getNodeId();
     for (int nodeId : voterIds) {
       DiskSpace reported = spaceByNodeId.apply(nodeId);
+      // mutation disk-full-follower: replace condition with `false`
       if (reported.getNumber() > worst.getNumber()) {
         worst = reported;
         worstId = nodeId;

@@ -31,7 +31,11 @@ final class EntryMemory {
   EntryMemory(RaftOptions options) {
     maxEvictableBytes = EVICTABLE_FACTOR * options.maxUncommittedBytes();
     maxLogBacklogBytes = LOG_BACKLOG_FACTOR * options.maxInflightBytes();
+    // mutation memory-replay-fetches: replace `FETCH_FACTOR * options.maxInflightBytes()` with
+    // `Long.MAX_VALUE`
     applyFetches = new FetchQueue(FETCH_FACTOR * options.maxInflightBytes());
+    // mutation memory-catch-up-fetches: replace `FETCH_FACTOR * options.maxInflightBytes()` with
+    // `Long.MAX_VALUE`
     sendFetches = new FetchQueue(FETCH_FACTOR * options.maxInflightBytes());
   }
 
@@ -46,6 +50,7 @@ final class EntryMemory {
 
   /** Call it after the flushes of a turn, which have accounted for the fetches that ended in it. */
   void startFetches() {
+    // mutation memory-replay-results: replace `totalApplyFetchBytes` with `0`
     applyFetches.startFetches(totalApplyFetchBytes);
     sendFetches.startFetches(/* heldBytes= */ 0);
   }
@@ -59,6 +64,7 @@ final class EntryMemory {
    * they are durable. Its sender repeats it.
    */
   boolean acceptsRecord(int sizeBytes, long logBacklogBytes) {
+    // mutation memory-log-backlog: replace `maxLogBacklogBytes` with `Long.MAX_VALUE`
     return sizeBytes <= MAX_SMALL_RECORD_BYTES || logBacklogBytes < maxLogBacklogBytes;
   }
 
@@ -79,6 +85,7 @@ final class EntryMemory {
     boolean enforceLimit() {
       long otherBytes = totalEvictableBytes - evictableBytes;
       long maxBytes = Math.max(maxEvictableBytes - otherBytes, maxEvictableBytes / accountCount);
+      // mutation memory-entry-eviction: replace `raft.getEvictableBytes() > maxBytes` with `false`
       boolean exceedsLimit = raft.getEvictableBytes() > maxBytes;
       if (exceedsLimit) {
         raft.evictEntries(maxBytes);

@@ -42,6 +42,7 @@ final class FrameRouter {
       // A reply to an earlier start with more loops may name a loop that no longer exists. Any loop
       // then discards it, as it knows no such call.
       int target = reader.getTarget();
+      // mutation transport-malformed-record: delete `&& isDecodable(reader)`
       if (reader.isRouted() && reader.getDestinationNodeId() != identity.nodeId()) {
         if (started) {
           outbox.forwardRecord(reader);

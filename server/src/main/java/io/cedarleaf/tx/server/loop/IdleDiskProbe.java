@@ -30,6 +30,7 @@ final class IdleDiskProbe {
             recordSync();
           });
     }
+    // mutation operator-blocked-disk-idle: replace statement with `return 0;`
     return Math.max(0, ticksSinceSync - INTERVAL_TICKS);
   }
 }

@@ -43,6 +43,7 @@ final class InstallSpace {
         directory.getAvailableBytes()
             - directory.getCapacityBytes() / RESERVE_DIVISOR
             - reservedBytesByGroup.values().stream().mapToLong(Long::longValue).sum();
+    // mutation repair-install-space: replace `sizeBytes <= usableBytes` with `true`
     if (sizeBytes == 0 || (!reclaiming && (sizeBytes <= usableBytes || isWaitUseless()))) {
       reservedBytesByGroup.put(group, sizeBytes);
       return true;

@@ -22,6 +22,7 @@ final class IntentLimit {
   private final List<ReplicaDriver> replicas = new ArrayList<>();
 
   IntentLimit(RaftOptions options) {
+    // mutation memory-replay-intents: replace statement with `maxIntentBytes = Long.MAX_VALUE;`
     maxIntentBytes = INTENT_FACTOR * options.maxUncommittedBytes();
     maxSmallEntryBytes = options.maxMessageBytes() / SMALL_ENTRY_DIVISOR;
   }

@@ -81,6 +81,7 @@ final class LeaderAnnouncer implements LoopComponent {
       return;
     }
     localFrames.sendToEachLoop(createMessage(leader, Direction.NONE));
+    // mutation relay-leader-notice: replace condition with `false`
     if (notice.getNextDirection() != Direction.NONE) {
       sendToNeighbors(leader, notice.getNextDirection(), Direction.NONE);
     }

@@ -29,6 +29,10 @@ final class LeaderChangeTracker {
     if (hasLeader()) {
       leaderTerm = raft.getTerm();
     } else if (leaderTerm != NO_TERM) {
+      // mutation readiness-transfer-term: replace `raft.getTerm() > leaderTerm` with
+      // `raft.getTerm() >= leaderTerm`
+      // mutation readiness-transfer-timeout: replace
+      // `context.getOptions().raft().minElectionTicks()` with `Integer.MAX_VALUE`
       int timeoutTicks =
           raft.getTerm() > leaderTerm ? context.getOptions().raft().minElectionTicks() : 0;
       transferDeadlineNanos = context.getNowNanos() + timeoutTicks * TickTimer.TICK_NANOS;

@@ -196,6 +196,7 @@ final class LinkMonitor implements LoopComponent {
       if (link.detour == null) {
         detourCount++;
       }
+      // mutation relay-detour: delete statement
       link.detour = outage.relay;
     }
     if (nowNanos - link.nextProbeNanos < 0) {
@@ -257,6 +258,9 @@ final class LinkMonitor implements LoopComponent {
         probe.getLoopIndex(),
         LinkMessage.newBuilder().setAnswer(probe).build(),
         IMMEDIATE);
+    // mutation relay-each-loop: replace `if (probe.getRelayNodeId() != originId)` with `if
+    // (probe.getRelayNodeId() != originId) { startOutage(outbox.getLink(originId)); } else if
+    // (false)`
     if (probe.getRelayNodeId() != originId) {
       // Any loop may owe originId a reply, and sees no silence while the requests arrive.
       localFrames.sendToEachLoop(LinkMessage.newBuilder().setRelayedNodeId(originId).build());

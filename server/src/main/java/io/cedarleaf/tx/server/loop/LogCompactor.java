@@ -42,6 +42,7 @@ final class LogCompactor implements LoopComponent {
     // An earlier process may have ended before its interval did, so the first one is short.
     long intervalNanos = options.erasure().logInterval().toNanos();
     long firstDelayNanos = Math.min(intervalNanos, 2 * options.flushInterval().toNanos());
+    // mutation erasure-after-restart: delete `+ firstDelayNanos - intervalNanos`
     this.lastErasureNanos = lastFlushNanos + firstDelayNanos - intervalNanos;
   }
 
@@ -125,6 +126,8 @@ final class LogCompactor implements LoopComponent {
     long nowNanos = context.getNowNanos();
     for (ReplicaDriver replica : replicas) {
       LogRetention retention = replica.getRetention();
+      // mutation scrub-copy-keeps-log: replace `getMaxAge(replica).toNanos()` with
+      // `options.maxAge().toNanos()`
       long expiredIndex = retention.getIndexFlushedBy(nowNanos - getMaxAge(replica).toNanos());
       long index = Math.min(retention.getFlushedIndex(), getLowestReportedIndex(replica));
       if (expiredIndex > index) {
@@ -141,6 +144,7 @@ final class LogCompactor implements LoopComponent {
       }
     }
     // A replica that is damaged, erased or without a majority never releases its entries.
+    // mutation log-limit-damaged-replica: replace condition with `false`
     if (log.getSizeBytes() > maxBytes && log.rewriteOldestEntries()) {
       context.countEvent(LoopEvent.LOG_REWRITTEN);
     }
@@ -167,10 +171,13 @@ final class LogCompactor implements LoopComponent {
   private void truncateGroup(ReplicaDriver replica, long flushedIndex, LoopEvent event) {
     // An applied entry may not have reached the log yet.
     long index = Math.min(flushedIndex, replica.getCompletedIndex());
+    // mutation log-limit-snapshot-hold: replace condition with `true`
     if (!ignoresHolds) {
       index = Math.min(index, replica.getRetention().getHeldIndex(context.getNowNanos()));
     }
     // The replica of a missing group runs until the next poll for damage.
+    // mutation repair-missing-group-log: delete
+    // `!disk.getStore().isGroupMissing(replica.getGroup()) &&`
     if (replica.isRunning()
         && !disk.getStore().isGroupMissing(replica.getGroup())
         && replica.getSalvager().mayReleaseEntries()

@@ -39,6 +39,7 @@ final class LogLimits {
 
   /** The logs together take at most half as much as the space that remains beside them. */
   long computeMaxBytes(long availableBytes) {
+    // mutation log-limit-available-space: replace statement with `return maxBytes;`
     return Math.min(maxBytes, availableBytes / 2 / loopCount);
   }
 

@@ -221,6 +221,7 @@ final class LoopDisk implements AutoCloseable {
 
   /** Returns whether a wait had exceeded PROGRESS_TIMEOUT_NANOS at the last pollDelayNanos. */
   boolean isBlocked() {
+    // mutation operator-blocked-disk-report: replace statement with `return false;`
     return writesBlocked || loadsBlocked;
   }
 

@@ -40,6 +40,7 @@ record LoopMembershipEnvironment(
 
   @Override
   public void storeMap(ClusterMap map) {
+    // mutation membership-added-mark: replace statement with `environment.storeMap(map);`
     marks.markAddedReplicas(map, () -> environment.storeMap(map));
   }
 }

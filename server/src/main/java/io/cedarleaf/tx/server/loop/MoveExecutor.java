@@ -100,6 +100,8 @@ final class MoveExecutor implements LoopComponent {
         && missingIds.isEmpty()) {
       replica.getComparison().promotionCheck.restartTimeout(context.getNowNanos());
     }
+    // mutation membership-removes-learner: replace `membership.getLearnerIdsCount() > 0` with
+    // `false`
     if (membership.getEpoch() < move.getEpoch()) {
       proposeVoters(replica, move, voterIds);
     } else if (!missingIds.isEmpty()) {
@@ -118,12 +120,15 @@ final class MoveExecutor implements LoopComponent {
   /** The result makes the other nodes delete their replicas, whether they are running or not. */
   private boolean mayDeleteFormerReplicas(ReplicaDriver replica, Move move) {
     List<Integer> nodeIds = Sharding.getReplicaNodes(context.getMap(), replica.getGroup());
+    // mutation repair-salvage-before-move: replace `replica.getSalvager()::mayReplaceRows` with `_
+    // -> true`
     return subtractIds(nodeIds, move.getTargetNodeIdsList()).stream()
         .allMatch(replica.getSalvager()::mayReplaceRows);
   }
 
   private void promoteLearner(ReplicaDriver replica, Move move, List<Integer> learnerIds) {
     for (int learnerId : learnerIds) {
+      // mutation membership-promotion-check: delete `&& finishPromotionCheck(replica, move)`
       if (replica.getRaft().isCaughtUp(learnerId) && finishPromotionCheck(replica, move)) {
         List<Integer> voterIds = new ArrayList<>(replica.getVoterIds());
         voterIds.add(learnerId);
@@ -141,9 +146,14 @@ final class MoveExecutor implements LoopComponent {
   /** No pass has compared a promoted learner yet, and a surplus voter can break a tie. */
   private List<Integer> listRemovableIds(
       ReplicaDriver replica, Move move, List<Integer> surplusIds) {
+    // mutation membership-removal-check: replace condition with `true`
+    // mutation membership-removal-lagging-voter: replace `surplusIds.isEmpty()` with
+    // `surplusIds.stream().noneMatch(replica.getRaft()::isCaughtUp)`
     if (surplusIds.isEmpty() || !ReplicaComparator.hasUnverifiedVoter(replica)) {
       return surplusIds;
     }
+    // mutation membership-removal-verified-voters: delete `.filter(id -> check.isFinished() ||
+    // !isNeededForComparison(replica, id))`
     return startCheck(replica, move)
         .map(
             check ->
@@ -172,6 +182,8 @@ final class MoveExecutor implements LoopComponent {
    * for the rebuild delay, or if only two voters are left, which could not outvote a wrong one.
    */
   private Optional<PromotionCheck> startCheck(ReplicaDriver replica, Move move) {
+    // mutation membership-promotion-survives-pause: replace
+    // `context.getMap().getMoveSettings().getRebuildDelayMillis()` with `1_200`
     long rebuildDelayNanos =
         MILLISECONDS.toNanos(context.getMap().getMoveSettings().getRebuildDelayMillis());
     Predicate<Integer> isDead =
@@ -188,6 +200,7 @@ final class MoveExecutor implements LoopComponent {
           new PromotionCheck(replica.getTerm(), move.getEpoch(), context.getNowNanos());
     }
     if (replica.getVoterIds().containsAll(move.getTargetNodeIdsList())) {
+      // mutation membership-removal-compares-learner: delete statement
       comparison.promotionCheck.includeLearners(context.getNowNanos());
     }
     return Optional.of(comparison.promotionCheck);
@@ -201,6 +214,10 @@ final class MoveExecutor implements LoopComponent {
     boolean isReportCurrent =
         nodeId == context.getNodeId()
             || replica.getPeerReports().hasCurrentReport(nodeId, context.getNowNanos());
+    // mutation membership-removal-needs-current-report: replace `isReportCurrent` with `true`
+    // mutation membership-removal-needs-healthy-disks: delete `&& completedIndex >=
+    // replica.getRaft().getMembershipIndex()`
+    // mutation membership-removal-needs-no-quarantine: delete `!report.getQuarantined() &&`
     return isReportCurrent
         && !report.getQuarantined()
         && replica.getRaft().isCaughtUp(nodeId)

@@ -57,6 +57,7 @@ final class PeerReports {
    */
   boolean isWaitingForDisk(int nodeId) {
     Received received = reportsByNodeId.get(nodeId);
+    // mutation operator-blocked-load-metric: delete `!received.report().getOnlyLoadsBlocked() &&`
     return received != null
         && received.report().getDiskBlocked()
         && !received.report().getOnlyLoadsBlocked()

@@ -68,6 +68,7 @@ final class PromotionCheck {
   /** Without a whole pass, only a voter that has failed to send digests may be removed. */
   boolean permitsRemoval(int nodeId) {
     Long missingSinceNanos = missingSinceNanosByNodeId.get(nodeId);
+    // mutation membership-removal-timeout: replace `finished` with `finished || timedOut`
     return finished
         || (missingSinceNanos != null
             && lastTimeoutNanos - missingSinceNanos >= PROGRESS_TIMEOUT_NANOS);

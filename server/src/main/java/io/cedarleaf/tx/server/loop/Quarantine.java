@@ -61,6 +61,7 @@ final class Quarantine {
     if (!isPresent) {
       marks.removeMark(group, kind);
     } else if (!marks.hasMark(group, kind)) {
+      // mutation scrub-quarantine-durable: delete statement
       marks.addMark(group, kind, () -> {});
     }
   }

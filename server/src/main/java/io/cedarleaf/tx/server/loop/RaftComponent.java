@@ -19,6 +19,7 @@ record RaftComponent(
   public void tick(long tickNumber) {
     long skippedTickCount = timer.getSkippedTickCount();
     for (ReplicaDriver replica : replicasByGroup.values()) {
+      // mutation raft-demotion-skipped-ticks: replace `skippedTickCount` with `0`
       replica.getRaft().reportSkippedTicks(skippedTickCount);
       replica.getRaft().tick(tickNumber);
       transactions.setBlockedByDataLoss(replica.getGroup(), replica.isBlockedByDataLoss());

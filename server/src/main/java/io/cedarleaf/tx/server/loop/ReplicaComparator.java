@@ -122,6 +122,7 @@ final class ReplicaComparator implements LoopComponent {
       PromotionCheck check = ledRound.replica().getComparison().promotionCheck;
       check.reportTimeout(
           findMissingIds(ledRound), ledRound.deadlineNanos() - ROUND_TIMEOUT_NANOS, nowNanos);
+      // mutation scrub-suspects-cleared: delete statement
       clearSuspectedMajority(ledRound);
       ledRound = null;
     }
@@ -178,6 +179,7 @@ final class ReplicaComparator implements LoopComponent {
     Set<Integer> agreeingIds =
         Maps.filterValues(expired.digestsByNodeId(), leaderDigest::equals).keySet();
     Set<Integer> otherIds = Sets.difference(new TreeSet<>(expired.voterIds()), agreeingIds);
+    // mutation scrub-suspects-need-majority: replace condition with `true`
     if (expired.countIndependentReplicas(agreeingIds) > otherIds.size()) {
       var verdict =
           ComparisonVerdict.newBuilder()
@@ -280,12 +282,14 @@ final class ReplicaComparator implements LoopComponent {
             new TreeSet<>(),
             context.getNowNanos() + ROUND_TIMEOUT_NANOS);
     ComparisonMessage request = ComparisonMessage.newBuilder().setRound(round).build();
+    // mutation scrub-copy-learner-unverified: insert `sendToLearners(replica, request);`
     voterIds.forEach(nodeId -> sendMessage(replica, nodeId, request));
   }
 
   private void sendDigest(ReplicaDriver replica, int leaderId, ComparisonRound round) {
     ComparisonState state = replica.getComparison();
     // The snapshot of a later leader can hold writes that it had yet to replay.
+    // mutation scrub-replay: delete `|| round.getIndex() < state.replayEndIndex`
     if (!isCurrent(replica, round) || round.getIndex() < state.replayEndIndex) {
       return;
     }
@@ -330,6 +334,7 @@ final class ReplicaComparator implements LoopComponent {
     }
     state.unsentReply = null;
     if (!reply.getDigest().equals(state.leaderDigest.getDigest()) && replica.isRunning()) {
+      // mutation scrub-quarantine-before-reply: delete statement
       state.reportMismatch(reply.getRound());
       replica.markRaftChanged();
     }
@@ -345,6 +350,7 @@ final class ReplicaComparator implements LoopComponent {
     if (reply.getTrusted()) {
       current.trustedIds().add(sourceId);
     }
+    // mutation scrub-copy-not-counted: replace condition with `false`
     if (reply.getUnverifiedCopy()) {
       current.unverifiedCopyIds().add(sourceId);
     }
@@ -372,6 +378,7 @@ final class ReplicaComparator implements LoopComponent {
         current.check().reportVerdict(message.getVerdict());
       }
       current.voterIds().forEach(nodeId -> sendMessage(replica, nodeId, message));
+      // mutation membership-promotion-recopies: delete statement
       sendToLearners(replica, message);
     }
   }
@@ -405,6 +412,7 @@ final class ReplicaComparator implements LoopComponent {
           round.getIndex(),
           round.getStart().getTable());
       // A transient fault in one computation must not cost a replica.
+      // mutation scrub-repeated-mismatch: replace condition with `false`
       if (!suspectIds.equals(Set.copyOf(state.suspectIds))) {
         return verdict
             .setNext(round.getStart())
@@ -419,8 +427,10 @@ final class ReplicaComparator implements LoopComponent {
     if (!keepsMajority
         && current.countIndependentReplicas(Sets.intersection(referenceIds, divergedIds))
             >= current.countIndependentReplicas(Sets.difference(referenceIds, divergedIds))) {
+      // mutation scrub-majority: delete statement
       return verdict.clear().setLacksMajority(true);
     }
+    // mutation scrub-copy-needs-all-voters: delete `&& !current.omitsDemotedVoter()`
     return verdict
         .addAllDivergedIds(divergedIds)
         .setUnanimous(suspectIds.isEmpty() && !current.omitsDemotedVoter());
@@ -442,6 +452,7 @@ final class ReplicaComparator implements LoopComponent {
     state.applyVerdict(round, verdict);
     replica.markRaftChanged();
     // An earlier repair could copy the leader's own wrong rows, which would then have a majority.
+    // mutation scrub-whole-pass: delete `!verdict.hasNext() &&`
     if (!verdict.hasNext() && verdict.getDivergedIdsList().contains(context.getNodeId())) {
       replica.getHealth().reportDamage("its data differs from that of a majority");
     }
@@ -468,6 +479,7 @@ final class ReplicaComparator implements LoopComponent {
   }
 
   private static boolean isCurrent(ReplicaDriver replica, ComparisonRound round) {
+    // mutation scrub-term: delete `&& replica.getTerm() == round.getTerm()`
     return replica.isRunning() && replica.getTerm() == round.getTerm();
   }
 

@@ -277,6 +277,7 @@ final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
 
   /** Like {@link #acceptsRecord}, with {@link DiskSpaceMonitor#tryAcceptRaftRecord}. */
   boolean tryAcceptRaftRecord(int sizeBytes) {
+    // mutation disk-full-small-backlog: replace statement with `return acceptsRecord(sizeBytes);`
     return fitsInMemory(sizeBytes) && disk.getSpaceMonitor().tryAcceptRaftRecord(sizeBytes);
   }
 
@@ -306,6 +307,7 @@ final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
       quarantinedTerm = raft.getTerm();
     } else if (raft.isLeader() && quarantinedTerm == raft.getTerm()) {
       // The state machine leads at most once in a term.
+      // mutation scrub-quarantine-step-down: delete statement
       raft.stepDown();
     }
     if (leadingTerm != NOT_LEADING

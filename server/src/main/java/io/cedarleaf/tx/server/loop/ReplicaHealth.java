@@ -58,6 +58,10 @@ final class ReplicaHealth {
   boolean isInconsistent() {
     return switch (replica.getComparison().quarantine.getReason()) {
       case NONE -> false;
+      // mutation scrub-trust-outvoted-follower: replace statement with `case SUSPECTED, OUTVOTED ->
+      // raft.getLeaderId() == RaftReplica.NO_NODE;`
+      // mutation scrub-trust-outvoted-leader: replace statement with `case SUSPECTED, OUTVOTED ->
+      // raft.isLeader();`
       case SUSPECTED, OUTVOTED ->
           replica.getQuarantinedLeadershipNanos() >= SUCCESSOR_TIMEOUT_NANOS;
       case INCONSISTENT -> true;

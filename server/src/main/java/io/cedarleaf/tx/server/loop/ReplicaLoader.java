@@ -107,6 +107,7 @@ final class ReplicaLoader {
               if (chunk.isEmpty()) {
                 verifications.remove(group);
                 verification.export().close();
+                // mutation repair-only-replica-verification: delete statement
                 disk.getMarks().removeMark(group, Kind.DAMAGED);
                 finishLoad(group, store, verification.checkpoint(), Optional.empty());
               } else {
@@ -125,12 +126,14 @@ final class ReplicaLoader {
       return;
     }
     // A node that the map lists as a voter has held the log before.
+    // mutation membership-added-wiped: delete `disk.getMarks().hasMark(group, Kind.ADDED) &&`
     boolean isAdded = disk.getMarks().hasMark(group, Kind.ADDED) && !isVoterInMap(group);
     Runnable start =
         () -> {
           loadingGroups.remove(group);
           listener.accept(new LoadedReplica(group, store, checkpoint, damage, isAdded));
         };
+    // mutation founding-empty-replica: replace `!disk.getLog().hasTerm(group)` with `false`
     boolean isLogMissing = !disk.getLog().hasTerm(group);
     boolean hasLostData =
         disk.getLog().hasLostData(group, checkpoint.orElse(SnapshotMetadata.getDefaultInstance()));
@@ -146,6 +149,7 @@ final class ReplicaLoader {
     }
     // The log keeps the evidence of a read error, so that a later start can find it ended.
     if (isLost && !(hasLostData && disk.getLog().hasUnreadableBlocks())) {
+      // mutation repair-lost-mark: replace statement with `start.run();`
       disk.getMarks().addMark(group, Kind.LOST, start);
     } else {
       start.run();
@@ -158,6 +162,7 @@ final class ReplicaLoader {
     disk.getLog()
         .sync(
             () -> {
+              // mutation founding-mark-removal: delete statement
               disk.getMarks().removeMark(group, Kind.NEW);
               disk.getMarks().removeMark(group, Kind.ADDED);
               disk.getMarks().sync(callback);

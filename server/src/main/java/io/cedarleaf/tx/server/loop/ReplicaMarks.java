@@ -72,6 +72,9 @@ public final class ReplicaMarks {
     backgroundTasks = new BackgroundTasks(context);
     writer = new WorkerGroup(backgroundTasks, 1);
     fileNames = new HashSet<>(directory.listFiles());
+    // mutation membership-unconfirmed-map: replace `fileNames.contains(UNCONFIRMED_MAP_FILE)` with
+    // `false`
+    // mutation repair-lost-mark-read: insert `fileNames.removeIf(name -> name.endsWith(".lost"));`
     startedWithUnconfirmedMap = fileNames.contains(UNCONFIRMED_MAP_FILE);
   }
 
@@ -121,6 +124,7 @@ public final class ReplicaMarks {
     List<String> names = directory.listFiles();
     for (int group = 0; group < ShardMap.of(map).getGroupCount(); group++) {
       // This mark precedes the map that lists its replica, which may have voted since.
+      // mutation rollback-added-mark: replace condition with `false`
       if (names.contains(formatName(group, Kind.ADDED))) {
         directory.deleteFile(formatName(group, Kind.ADDED));
       }
@@ -131,6 +135,8 @@ public final class ReplicaMarks {
   /** Returns whether map gives nodeId a replica that is not outdated. Lists directory. */
   public static boolean hasCurrentReplica(LogDirectory directory, ClusterMap map, int nodeId)
       throws IOException {
+    // mutation rollback-partly-recovered: replace statement with `return
+    // directory.listFiles().stream().noneMatch(name -> name.endsWith(".outdated"));`
     return !Set.copyOf(directory.listFiles()).containsAll(formatNames(map, nodeId, Kind.OUTDATED));
   }
 

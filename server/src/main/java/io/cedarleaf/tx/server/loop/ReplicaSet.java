@@ -108,6 +108,7 @@ final class ReplicaSet implements LoopComponent {
 
   /** Returns false while any replica may lack data that an earlier process has acknowledged. */
   boolean isReady() {
+    // mutation membership-moving-readiness: replace `isListed` with `isRetainedByMove`
     return Stream.of(loader.getGroups(), deleter.getGroups(), replicasByGroup.keySet())
         .flatMap(Set::stream)
         .filter(this::isListed)
@@ -133,10 +134,12 @@ final class ReplicaSet implements LoopComponent {
    */
   void trustDisk(boolean acceptDataLoss) {
     for (ReplicaDriver replica : List.copyOf(replicasByGroup.values())) {
+      // mutation repair-trust-inconsistent: delete `acceptDataLoss &&`
       if (acceptDataLoss && replica.getHealth().isInconsistent()) {
         replica.getComparison().trustRows();
         replica.markRaftChanged();
       }
+      // mutation repair-trust-damaged: delete `acceptDataLoss &&`
       if (!replica.isDamaged()) {
         trustReplica(replica, acceptDataLoss);
       } else if (acceptDataLoss && lacksRepairSource(replica)) {
@@ -164,6 +167,9 @@ final class ReplicaSet implements LoopComponent {
   }
 
   private void trustReplica(ReplicaDriver replica, boolean acceptDataLoss) {
+    // mutation repair-accepted-loss-with-leader: delete `&& replica.getLeaderId() ==
+    // RaftReplica.NO_NODE`
+    // mutation repair-trust-keeps-position: delete `acceptDataLoss &&`
     if (acceptDataLoss
         && replica.isRecovering()
         && replica.getLeaderId() == RaftReplica.NO_NODE
@@ -171,6 +177,7 @@ final class ReplicaSet implements LoopComponent {
       // The operator accepts that the entry at the map's committed position may be lost.
       replica.getRaft().reportCommittedEntry(0, 0);
     }
+    // mutation repair-trust-needs-acceptance: replace `acceptDataLoss` with `true`
     replica.getRaft().trustDisk(acceptDataLoss);
     replica.markRaftChanged();
   }
@@ -202,6 +209,8 @@ final class ReplicaSet implements LoopComponent {
       }
     } else if (isListed(group)) {
       GroupPlacement placement = Sharding.getPlacement(context.getMap(), group);
+      // mutation membership-committed-position: replace statement with
+      // `replica.getRaft().reportCommittedEntry(0, 0);`
       replica
           .getRaft()
           .reportCommittedEntry(placement.getCommittedIndex(), placement.getCommittedTerm());

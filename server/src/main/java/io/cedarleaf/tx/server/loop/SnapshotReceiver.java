@@ -101,6 +101,7 @@ final class SnapshotReceiver implements LoopComponent {
 
   /** A sender that finds damage halfway would otherwise have cost the group a second copy. */
   private static boolean needsVerification(ReplicaDriver replica, SnapshotOffer offer) {
+    // mutation repair-verified-snapshot: replace `!offer.hasVerifiedBytes()` with `false`
     return !offer.hasVerifiedBytes() && (replica.isDamaged() || replica.getCompletedIndex() > 0);
   }
 

@@ -23,6 +23,7 @@ final class SnapshotSender implements LoopComponent {
   static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** A chunk can be one large row, and a receiver with a slow disk buffers the whole window. */
+  // mutation bound-snapshot-window: replace `4 << 20` with `Integer.MAX_VALUE`
   private static final int WINDOW_BYTES = 4 << 20;
 
   private static final int MAX_TRANSFER_COUNT = 4;
@@ -36,6 +37,7 @@ final class SnapshotSender implements LoopComponent {
 
   private record Request(ReplicaDriver replica, int targetId, long term) {
     boolean isCurrent() {
+      // mutation scrub-quarantine-snapshot: replace `!replica.isQuarantined()` with `true`
       return replica.getRaft().isLeader()
           && replica.getTerm() == term
           && !replica.isClosed()

@@ -18,6 +18,7 @@ record SoleReplicaCheck(LoopContext context, ReplicaMarks marks, KeyValueStore s
   @Override
   public void checkLog(WriteAheadLog log) throws IOException {
     for (int group = 0; group < context.getShardMap().getGroupCount(); group++) {
+      // mutation repair-only-log: replace `lacksData(log, group)` with `false`
       if (context.getIdentity().ownsGroup(group)
           && isSoleReplica(context, group)
           && !marks.hasMark(group, Kind.NEW)

@@ -29,6 +29,7 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
         request.getRowsList().stream()
             .map(row -> new LostRow(row.getKey(), row.getLength(), row.getChecksum()))
             .toList();
+    // mutation repair-salvage-intent: replace `values::searchStateRow` with `(_, _) -> {}`
     replica
         .getStore()
         .getLostValues()
@@ -50,10 +51,12 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
           if (page.readFailed()) {
             search.reportFailedRead();
           }
+          // mutation repair-salvage-log: replace `!entry.getData().isEmpty()` with `false`
           page.entries().stream()
               .filter(entry -> !entry.getData().isEmpty())
               .forEach(entry -> values.searchEntry(entry.getData(), search));
           if (page.lastIndex() == 0) {
+            // mutation repair-salvage-unresolved: replace condition with `false`
             if (values.hasUnresolvedWrites()) {
               // The home's final record names no attempt, so it cannot prove such a write either.
               search.reportFailedRead();

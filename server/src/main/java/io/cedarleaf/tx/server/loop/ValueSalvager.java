@@ -80,6 +80,8 @@ final class ValueSalvager {
    */
   boolean mayReplaceRows(int peerId) {
     Pass pass = passesByPeer.get(peerId);
+    // mutation repair-salvage-before-snapshot: replace `(pass != null && pass.hasTakenAllCopies())`
+    // with `true`
     return (lostValues.getKeys().isEmpty() || (pass != null && pass.hasTakenAllCopies()))
         && lostValues.flushRestoredValues();
   }
@@ -169,6 +171,7 @@ final class ValueSalvager {
           request.getValueRequest(),
           reply -> {
             waitingPeerIds.remove(peerId);
+            // mutation repair-trust-blocked-follower: replace condition with `false`
             if (reply.getInconclusive()) {
               inconclusiveReplyNanosByPeer.put(peerId, context.getNowNanos());
             }
@@ -200,6 +203,7 @@ final class ValueSalvager {
                   .compare(reply.getLastRowKey(), pass.lastRowKey)
               > 0) {
             pass.lastRowKey = reply.getLastRowKey();
+            // mutation repair-salvage-read-error: delete statement
             pass.inconclusive |= reply.getInconclusive();
             requestPage(peerId, pass);
           }

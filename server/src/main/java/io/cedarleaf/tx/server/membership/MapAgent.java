@@ -171,6 +171,7 @@ public final class MapAgent {
     if (controller != null) {
       controller.receive(sourceId, message);
     }
+    // mutation membership-confirmed-map: replace condition with `message.getFromLeader()`
     if (message.getConfirmedNonce() == nonce) {
       requiredVersion = Math.min(requiredVersion, message.getMapVersion());
     }

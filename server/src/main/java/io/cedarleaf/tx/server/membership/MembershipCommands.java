@@ -48,6 +48,7 @@ final class MembershipCommands {
 
   private @Nullable String addNode(NodeDescriptor joining, long baseVersion) {
     try {
+      // mutation port-join-validation: delete statement
       NodeConfig.validateNewNode(joining);
     } catch (ConfigurationException e) {
       return "the joining node is invalid: " + e.getMessage();
@@ -116,6 +117,8 @@ final class MembershipCommands {
       }
       List<Integer> voterIds = Sharding.getPlacement(map, group).getNodeIdsList();
       // A running move may add a replica, and no later move takes a shard's replica away.
+      // mutation membership-decommission-target: replace `Sharding.getTargetNodes(map,
+      // group).size()` with `voterIds.size()`
       int replicaCount =
           Math.min(Sharding.getTargetNodes(map, group).size(), Placement.REPLICA_COUNT);
       if (machineCount < replicaCount) {

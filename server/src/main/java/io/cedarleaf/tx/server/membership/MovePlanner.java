@@ -117,13 +117,17 @@ final class MovePlanner {
     }
     countReplicas();
     shrinkMetadataGroup();
+    // mutation membership-space-withdrawal: delete statement
     withdrawMovesNearReserve();
     // A group with a dead replica is one failure away from losing its majority.
     repairGroups(health::isDead);
+    // mutation membership-planner-failed-disk: delete statement
     repairGroups(constraints.failedDiskIds()::get);
+    // mutation membership-planner-exhausted-target: delete statement
     replaceExhaustedTargets();
     repairGroups(nodeId -> nodes.get(nodeId).getState() != MemberState.ACTIVE);
     addMissingReplicas();
+    // mutation membership-space-trial: delete statement
     startTrialMoves();
     for (int count = 0; count < MAX_BALANCING_MOVES_PER_PLAN && availableMoveCount > 0; count++) {
       Replacement move = findBalancingMove().orElse(null);
@@ -208,6 +212,7 @@ final class MovePlanner {
       int nodeId = (int) (sortKey & 0xFFFFF);
       int zoneIndex = zoneIndexes[nodeId];
       int count = zoneCandidateCounts[zoneIndex];
+      // mutation membership-planner-full-disk: delete `!constraints.unwritableIds().get(nodeId) &&`
       if (count < CANDIDATES_PER_ZONE
           && !excludedIds.get(nodeId)
           && (count > 0 || firstIds.size() < MAX_CANDIDATE_ZONE_COUNT)
@@ -316,6 +321,8 @@ final class MovePlanner {
 
   private void addMissingReplicas() {
     // Without a silent zone the live nodes can allow more voters than shrinkMetadataGroup keeps.
+    // mutation membership-metadata-count: replace `computeRetainedVoterCount()` with
+    // `Integer.MAX_VALUE`
     int metadataVoterCount =
         Math.min(
             Placement.computeMetadataVoterCount(nodes, health::isUsable),
@@ -330,6 +337,7 @@ final class MovePlanner {
   }
 
   private boolean isCountedMove(int group) {
+    // mutation membership-planner-waiting-move: delete `&& !waitingGroups.get(group)`
     return getPlacement(group).hasMove() && canProgress(group) && !waitingGroups.get(group);
   }
 

@@ -40,6 +40,7 @@ final class SpaceTracker {
           long availableBytes = report.getAvailableBytes();
           double usableBytes = availableBytes - START_RESERVE_RATIO * report.getReserveBytes();
           constraints.singleMoveIds().set(nodeId, usableBytes < 2.0 * shardBytes);
+          // mutation membership-space-estimate: replace `shardBytes` with `0`
           constraints.insufficientIds().set(nodeId, usableBytes < shardBytes);
           constraints
               .nearReserveIds()

@@ -194,6 +194,8 @@ final class ReportMetrics {
             .filter(id -> !leader.getBlockedDiskIdsList().contains(id))
             .filter(id -> !leader.getSilentIdsList().contains(id))
             .count();
+    // mutation operator-blocked-disk-metric: replace `leader.getBlockedDiskIdsCount() > 0` with
+    // `leader.getBlockedDiskIdsCount() < 0`
     return leader.getBlockedDiskIdsCount() > 0 && availableCount <= leader.getVoterIdsCount() / 2;
   }
 

@@ -33,6 +33,7 @@ public final class SharedQuery<T> {
   private void startNextRun() {
     CompletableFuture<T> result;
     synchronized (this) {
+      // mutation port-shared-query: delete `running ||`
       if (running || nextResult == null) {
         return;
       }

@@ -38,6 +38,10 @@ final class StatusPage {
 
   static void registerRoutes(ServerBuilder builder, ClusterReporter reporter) {
     HttpService redirect = (_, _) -> HttpResponse.ofRedirect("/status/");
+    // mutation port-static-file-cache: replace `new StaticFiles(List.of("status", CHART_LIBRARY),
+    // FILE_HEADERS)` with
+    // `com.linecorp.armeria.server.file.FileService.builder(StatusPage.class.getClassLoader(),
+    // CHART_LIBRARY).addHeaders(FILE_HEADERS).build()`
     builder
         .service("/", redirect)
         .service("/status", redirect)

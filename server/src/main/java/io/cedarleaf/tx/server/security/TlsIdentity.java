@@ -39,6 +39,7 @@ record TlsIdentity(TlsKeyPair keyPair, SslContext acceptingContext, SslContext c
             .toList();
     checkArgument(!authorities.isEmpty(), "%s has no certificate", NodeSecurity.AUTHORITY_FILE);
     TlsKeyPair keyPair = TlsKeyPair.of(openStream(nodePem), openStream(nodePem));
+    // mutation port-matching-key: delete statement
     checkKeyMatches(keyPair);
 
     var parameters =

@@ -44,6 +44,7 @@ public final class ConnectionLimit {
     var connection = new Connection();
     channel.pipeline().addFirst(connection);
     Connection replaced = addConnection(connection);
+    // mutation budget-connections: replace `null` with `null && maxCount < 0`
     if (replaced != null) {
       // From the head of the pipeline, no handler delays the close.
       var _ = replaced.context.close();

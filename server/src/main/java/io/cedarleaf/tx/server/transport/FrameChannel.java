@@ -151,6 +151,7 @@ public abstract class FrameChannel extends MessageChannel {
   @Override
   final void onPartialMessage(ByteBuf message) throws IOException {
     if (receiver != null) {
+      // mutation transport-partial-frame-checksum: delete statement
       checksums.verifyArrivedRecords(message);
     }
   }

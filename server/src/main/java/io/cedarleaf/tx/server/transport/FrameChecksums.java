@@ -91,6 +91,8 @@ public final class FrameChecksums {
         return;
       }
       int checksumOffset = (int) endOffset - CHECKSUM_BYTES;
+      // mutation transport-frame-checksum: replace `bytes.getInt(checksumOffset)` with
+      // `checksumOffset < 0 && bytes.getInt(checksumOffset)`
       if (bytes.getInt(checksumOffset)
           != computeChecksum(bytes, verifiedOffset, checksumOffset - verifiedOffset)) {
         throw new ChecksumException(

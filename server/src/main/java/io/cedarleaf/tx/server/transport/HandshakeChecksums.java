@@ -28,6 +28,7 @@ final class HandshakeChecksums {
   static Hello decodeHello(ByteBuffer message) throws IOException {
     Hello hello = Hello.parseFrom(message.duplicate());
     if (hello.getWireVersion() == MessageChannel.WIRE_VERSION) {
+      // mutation transport-hello-checksum: delete statement
       verifyChecksum(message, hello.getChecksum());
     }
     return hello;
@@ -36,6 +37,7 @@ final class HandshakeChecksums {
   static HelloReply decodeReply(ByteBuffer message) throws IOException {
     HelloReply reply = HelloReply.parseFrom(message.duplicate());
     if (reply.hasDescription()) {
+      // mutation transport-description-checksum: delete statement
       verifyChecksum(message, reply.getChecksum());
     }
     return reply;

@@ -27,6 +27,7 @@ final class PartialFrameLimit {
   }
 
   boolean tryReserve(int frameBytes) {
+    // mutation memory-partial-frames: delete `- usedBytes`
     if (frameBytes > MAX_BYTES - usedBytes) {
       return false;
     }

@@ -26,6 +26,7 @@ final class SendQueueLimit {
     if (queuedBytes + frameBytes <= MAX_UNCOUNTED_BYTES) {
       return 0;
     }
+    // mutation bound-send-queues: replace `MAX_BYTES` with `Long.MAX_VALUE`
     if (usedBytes.addAndGet(frameBytes) + queuedBytes > MAX_BYTES) {
       releaseBytes(frameBytes);
       return -1;

@@ -73,7 +73,9 @@ public final class Sockets {
       checkArgument(target.hasPort(), "the address %s has no port", address);
     } catch (IllegalArgumentException e) {
       // A cluster map of release 0.4.0 or earlier may hold any address.
+      // mutation port-malformed-address: replace statement with `throw e;`
       eventLoop.execute(() -> onFailure.accept(e));
+      // mutation port-malformed-address: delete statement
       return;
     }
     Class<? extends Channel> channelType =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.PeerDescription;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.net.ConnectException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ class BootstrapTest {
   private boolean isFoundingRequested = true;
 
   @Test
+  @DetectsMutation(name = "founding-request", rule = "Node 0 creates a cluster only on request.")
   void createsMapOnlyFromAnswersAfterTheRequest() {
     isFoundingRequested = false;
     Bootstrap bootstrap = createBootstrap(0);

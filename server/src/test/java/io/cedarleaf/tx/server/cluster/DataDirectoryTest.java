@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.server.proto.NodeMetadata;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,9 @@ class DataDirectoryTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-metadata-copy",
+      rule = "A start rewrites a damaged copy of node.meta.")
   void repairsEitherMetadataFileFromTheOther() throws IOException {
     try (var directory = new DataDirectory(path)) {
       directory.writeMetadata(NodeMetadata.newBuilder().setLoopCount(3).build());
@@ -50,6 +54,9 @@ class DataDirectoryTest {
 
   /** The stat of a symbolic link to itself fails with ELOOP. */
   @Test
+  @DetectsMutation(
+      name = "storage-failed-stat",
+      rule = "A failed stat does not count as an absent file.")
   void reportsAFailedStatInsteadOfAnAbsentFile() throws IOException {
     for (String name : List.of("superseded", "loop-0")) {
       Files.createSymbolicLink(path.resolve(name), Path.of(name));
@@ -64,6 +71,9 @@ class DataDirectoryTest {
   /** A read at the start of /proc/self/mem fails with EIO. */
   @Test
   @EnabledOnOs(OS.LINUX)
+  @DetectsMutation(
+      name = "repair-unreadable-metadata",
+      rule = "An unreadable copy of node.meta counts as a damaged one.")
   void replacesAnUnreadableMetadataFile() throws IOException {
     try (var directory = new DataDirectory(path)) {
       directory.writeMetadata(NodeMetadata.newBuilder().setLoopCount(3).build());

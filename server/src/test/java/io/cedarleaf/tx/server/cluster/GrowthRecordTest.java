@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,9 @@ class GrowthRecordTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-earlier-files",
+      rule = "A moved founder keeps updating its earlier growth files.")
   void oldCopyWaitsOnTheVolumeThatTheFounderLeftBeforeItGrew() throws Exception {
     moveDataDirectory();
     assertThat(tryToStart(secondVolume)).isTrue();
@@ -85,6 +89,9 @@ class GrowthRecordTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record",
+      rule = "A sole voter first asks the nodes that are recorded outside its data directory.")
   void waitsForARecordedPeerIfTheFileHasNoMapVersion() throws Exception {
     Files.writeString(getGrowthFile(firstVolume), "127.0.0.1:1001\nend\n");
 
@@ -92,6 +99,9 @@ class GrowthRecordTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-lost",
+      rule = "A sole voter waits while its growth record is missing or truncated.")
   void waitsWhileTheFileIsMissingOrTruncated() throws Exception {
     Files.delete(getGrowthFile(firstVolume));
     assertThat(tryToStart(firstVolume)).isFalse();
@@ -133,6 +143,9 @@ class GrowthRecordTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-node-id",
+      rule = "Sole voters on one machine have separate growth files.")
   void joinerThatIsASoleVoterDoesNotWriteTheFileOfTheFounder() throws Exception {
     var joinerConfig = BootstrapTest.createConfig(firstVolume.resolve("joiner"), PEERS, 0);
     ClusterMap.Builder map =
@@ -149,6 +162,9 @@ class GrowthRecordTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-shared-file",
+      rule = "An upgraded joiner waits for the peers in the growth file that it shared.")
   void upgradedJoinerReadsOnlyTheAddressesOfTheSharedFile() throws Exception {
     String content = "127.0.0.1:1002\nmap-version 9\nend\n";
     Path sharedFile = Files.writeString(getGrowthFile(firstVolume), content);
@@ -170,6 +186,9 @@ class GrowthRecordTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-unrecorded-file",
+      rule = "A joiner's old copy that names no growth file reads the shared one.")
   void joinerWithoutARecordedFileReadsTheSharedFileUntilItHasItsOwn() throws Exception {
     Files.writeString(getGrowthFile(firstVolume), "127.0.0.1:1002\nend\n");
     String clusterId = oldCopy.getClusterMap().getClusterId();

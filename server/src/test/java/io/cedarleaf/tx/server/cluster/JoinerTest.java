@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +51,9 @@ class JoinerTest {
   /** With three nodes, the foreign map lists the joiner's address too. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
+  @DetectsMutation(
+      name = "founding-join-single-cluster",
+      rule = "A node joins no cluster while its --join addresses answer for two.")
   void refusesAddressesOfTwoClusters(int foreignNodeCount) {
     assertThatThrownBy(
             () -> obtainMapBesideForeignCluster(foreignNodeCount, /* isMemberRunning= */ true))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ class MetadataLoaderTest {
   private int initializationCount;
 
   @Test
+  @DetectsMutation(
+      name = "founding-nonce",
+      rule = "Only the data directory that took part in the founding starts with new replicas.")
   void initializesReplicasOnceAndOnlyOnTheFoundingDisk(@TempDir Path otherPath) throws Exception {
     ClusterMap.Builder firstMap = BootstrapTest.EXISTING_MAP.toBuilder();
     try (var directory = new DataDirectory(path)) {
@@ -38,6 +42,9 @@ class MetadataLoaderTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-recovered-map",
+      rule = "A lost cluster map is not replaced with an older one.")
   void replacesALostMapOnlyWithOneAsNewFromTheSameCluster() throws Exception {
     ClusterMap newMap = BootstrapTest.EXISTING_MAP.toBuilder().setVersion(5).build();
     startNode(path, newMap);

@@ -13,6 +13,7 @@ import io.cedarleaf.tx.server.loop.ReplicaMarks;
 import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.storage.wal.LogEnd;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -48,6 +49,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-counter",
+      rule = "A data directory that is behind its witness file is an old copy.")
   void recognizesAnOldCopyAndThenAcceptsTheOriginal() throws Exception {
     Path copy = copyDirectory(original, "copy");
     assertThat(startsAsOldCopy(original)).isFalse();
@@ -59,6 +63,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-partly-recovered",
+      rule = "The counter of an old copy runs from the recovery of its first replica on.")
   void recognizesACopyThatWasTakenWhileAnotherReplicaWasOutdated() throws Exception {
     Path copy = copyDirectory(original, "copy");
     assertThat(startsAsOldCopy(original)).isFalse();
@@ -84,6 +91,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-earlier-witness",
+      rule = "A copy under another parent directory is compared with its earlier witness file.")
   void recognizesAnOldCopyUnderAnotherParent() throws Exception {
     Path copy = copyDirectory(original, "other-volume/data");
     assertThat(startsAsOldCopy(original)).isFalse();
@@ -99,6 +109,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-move-source",
+      rule = "The source of a move to another parent directory is an old copy.")
   void recognizesTheSourceOfAMoveToAnotherParent() throws Exception {
     Path target = copyDirectory(original, "other-volume/data");
     assertThat(startsAsOldCopy(target)).isFalse();
@@ -107,6 +120,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-missing-loop-counter",
+      rule = "A loop's directory without a counter is behind the data directory.")
   void recognizesALoopDirectoryFromBeforeTheFirstCounter() throws Exception {
     Files.delete(original.resolve("loop-0/counter"));
     assertThat(startsAsOldCopy(original)).isTrue();
@@ -129,6 +145,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-loop-counter",
+      rule = "A loop's directory that is behind the data directory is an old copy.")
   void recognizesAnOldLoopDirectoryWithoutAWitness() throws Exception {
     Path copy = copyDirectory(original, "copy");
     assertThat(startsAsOldCopy(original)).isFalse();
@@ -138,6 +157,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-replaced-directory",
+      rule = "A wiped data directory continues the count of its predecessor.")
   void recognizesADirectoryThatIsPutBackAfterAWipe() throws Exception {
     Path replacement = createEmptyDirectory("replacement");
     try (var detector = createDetector(replacement, Duration.ofMinutes(1))) {
@@ -152,6 +174,9 @@ class RollbackDetectorTest {
 
   /** The loop directories are created after the check. */
   @Test
+  @DetectsMutation(
+      name = "rollback-missing-counter",
+      rule = "A data directory without a counter is behind its node's witness file.")
   void recognizesAWipedDirectory() throws Exception {
     assertThat(startsAsOldCopy(Files.createDirectory(volume.resolve("wiped")))).isTrue();
   }
@@ -165,6 +190,10 @@ class RollbackDetectorTest {
 
   /** The volume was not mounted at the first start after the upgrade, so no witness exists. */
   @Test
+  @DetectsMutation(
+      name = "rollback-empty-replacement",
+      rule =
+          "An empty replacement creates no witness file until one of its replicas has recovered.")
   void acceptsADirectoryWithoutACounterWhoseReplacementHasRecoveredNoReplica() throws Exception {
     Path replacement = volume.resolve("other-volume/replacement");
     ReplicaMarks.markUnconfirmedMap(new DiskDirectory(replacement.resolve("marks")));
@@ -290,6 +319,9 @@ class RollbackDetectorTest {
 
   /** A symbolic link to itself cannot be opened. */
   @Test
+  @DetectsMutation(
+      name = "rollback-unreadable-witness",
+      rule = "A witness file that cannot be opened does not count as absent.")
   void refusesToStartUnlessAFailingWitnessIsAtAnEarlierLocation() throws Exception {
     Files.delete(witnessFile);
     Files.createSymbolicLink(witnessFile, witnessFile);
@@ -307,6 +339,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-stop-timeout",
+      rule = "A stalled witness file does not block the stop.")
   void startsAndStopsWhileTheWriteOfTheWitnessStalls() throws Exception {
     stallWitness();
     var writerThread = new CompletableFuture<Thread>();
@@ -331,6 +366,9 @@ class RollbackDetectorTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-stalled-witness",
+      rule = "A stalled write of the witness file does not stop the other counters.")
   void countsInsideTheDirectoryWhileTheWriteOfTheWitnessStalls() throws Exception {
     stallWitness();
     var loopCounters = new LinkedBlockingQueue<byte[]>();
@@ -357,6 +395,9 @@ class RollbackDetectorTest {
   /** The source keeps running between the start of its old copy and that copy's recovery. */
   @ParameterizedTest
   @ValueSource(strings = {"other-volume/data", "sibling"})
+  @DetectsMutation(
+      name = "rollback-lowered-witness",
+      rule = "A recovered copy continues from the current count of its witness files.")
   void recognizesASourceThatRanWhileItsOldCopyRecovered(String copyName) throws Exception {
     Path copy = copyDirectory(original, copyName);
     assertThat(startsAsOldCopy(original)).isFalse();

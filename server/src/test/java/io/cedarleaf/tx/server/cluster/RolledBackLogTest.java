@@ -7,6 +7,7 @@ import io.cedarleaf.tx.server.proto.NodeMetadata;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,9 @@ class RolledBackLogTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-old-log",
+      rule = "A log that ends before the position in its loop's counter is an old copy.")
   void recognizesALogThatIsOlderThanItsCounter() throws Exception {
     Path copy = copyLog();
     runNode();
@@ -118,6 +122,9 @@ class RolledBackLogTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "rollback-old-log-scope",
+      rule = "An old log makes only the replicas of its own loop lost.")
   void acceptsTheOtherLoopIfTheStartAfterADeletedLogEndsBeforeItsIncrement() throws Exception {
     removeLog();
     createDetector().close();

@@ -19,6 +19,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.server.http.HttpFixture.Reply;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -235,6 +236,9 @@ class HttpRefusalTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "budget-stalled-calls",
+      rule = "A stalled call is aborted while the memory budget is contended.")
   void refusesLargeResultsUntilSlowReaderIsDisconnected() throws Exception {
     // Each byte takes 6 in JSON, which no socket buffers. The budget has room for three results.
     var record =

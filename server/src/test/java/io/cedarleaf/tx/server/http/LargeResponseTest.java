@@ -18,6 +18,7 @@ import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.server.http.HttpFixture.Reply;
 import io.cedarleaf.tx.storage.NodeMemoryBudget.Use;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -57,6 +58,9 @@ class LargeResponseTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "budget-streamed-response",
+      rule = "A large HTTP result is formatted only as fast as its client reads.")
   void holdsNoWholeJsonForAClientThatDoesNotRead() throws Exception {
     setZeroValues(4);
     long startBytes = measureLiveHeapBytes();
@@ -90,6 +94,9 @@ class LargeResponseTest {
 
   /** The converted text and the socket's buffers take several times the size of the value. */
   @Test
+  @DetectsMutation(
+      name = "budget-slow-readers",
+      rule = "A streamed HTTP result is charged several times its size until it is sent.")
   void refusesSlowClientsOnceFourTimesTheirResultsFillTheBudget() throws Exception {
     setZeroValues(1);
     long maxClientCount = fixture.budget.getLimitBytes() / (4L * VALUE_BYTES);
@@ -169,6 +176,9 @@ class LargeResponseTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "budget-small-json",
+      rule = "An HTTP response that is not streamed is charged for its JSON.")
   void refusesASmallResultWhoseEscapesHaveNoRoom() throws IOException {
     var keyRecord =
         KeyRecord.newBuilder()

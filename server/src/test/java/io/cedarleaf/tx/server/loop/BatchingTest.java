@@ -11,6 +11,7 @@ import io.cedarleaf.tx.server.transport.FrameRecord;
 import io.cedarleaf.tx.server.transport.FrameWriter;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.server.transport.RecordRoute;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -127,6 +128,9 @@ final class BatchingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "relay-each-process",
+      rule = "A relay passes a notice of supersession to each process of its node.")
   void forwardsRecordWithItsOriginToEachProcess() {
     forwardRecord(PEER_ID);
 
@@ -136,6 +140,9 @@ final class BatchingTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "relay-separate-notice",
+      rule = "A frame that takes both connections carries no call.")
   void sendsNoCallOnBothConnections() {
     sendRecord(PEER_ID, Outbox.Urgency.NORMAL);
     forwardRecord(PEER_ID);

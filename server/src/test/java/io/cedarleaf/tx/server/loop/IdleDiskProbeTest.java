@@ -3,6 +3,7 @@ package io.cedarleaf.tx.server.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ class IdleDiskProbeTest {
               (_, _, arguments) -> probeCallbacks.add((Runnable) arguments[0])));
 
   @Test
+  @DetectsMutation(name = "operator-blocked-disk-idle", rule = "An idle loop probes its disk.")
   void reportsTheWaitOfOneProbeUntilItCompletes() {
     assertThat(pollForSeconds(1)).isZero();
     assertThat(pollForSeconds(5)).isEqualTo(5 * TICKS_PER_SECOND);

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.proto.MembershipCommand;
 import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.cluster.Placement;
 import io.cedarleaf.tx.server.proto.CommandRequest;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,9 @@ class JoinValidationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"", "a", "a:0", "a:65536", "a:b", ":1", "[::1", "a b:1", "0.0.0.0:1", "a/b:1"})
+  @DetectsMutation(
+      name = "port-join-validation",
+      rule = "A joining node is validated before it enters the map.")
   void refusesAMalformedAddress(String address) {
     assertThat(joinNode(describeNode("new").setPeerAddress(address))).contains("peer-address");
     assertThat(joinNode(describeNode("new").setClientAddress(address))).contains("client-address");

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.NodeDescriptor;
 import io.cedarleaf.tx.server.cluster.Placement;
 import io.cedarleaf.tx.server.proto.CommandRequest;
 import io.cedarleaf.tx.server.proto.MapChange;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -185,6 +186,9 @@ class MovePlannerTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-decommission-target",
+      rule = "A decommission must leave machines for the target of a running move.")
   void refusesDecommissionThatTheTargetOfRunningMoveCannotAfford() {
     createCluster(1, 4, 1);
     joinNode(describeNode(1, 1));
@@ -196,6 +200,9 @@ class MovePlannerTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-metadata-count",
+      rule = "The metadata group does not grow beyond the size to which it would shrink.")
   void keepsMetadataGroupWhileTheOnlyNodeOfOneZoneIsSilent() {
     List<String> zones = List.of("a", "a", "a", "a", "b", "c");
     map =
@@ -254,6 +261,9 @@ class MovePlannerTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "membership-planner-exhausted-target",
+      rule = "A move gets another target if the disk of its target stays exhausted.")
   void replacesExhaustedTargetOfGrowingShard() {
     createCluster(1, 1, 1);
     joinNode(describeNode(1, 1));

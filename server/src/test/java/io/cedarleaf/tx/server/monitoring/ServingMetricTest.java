@@ -6,12 +6,16 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.ReplicaStatus;
 import io.cedarleaf.tx.server.proto.NodeReport;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ServingMetricTest {
   @Test
+  @DetectsMutation(
+      name = "operator-blocked-disk-metric",
+      rule = "The serving metric is 0 if every majority needs a blocked follower.")
   void isZeroOnlyIfEveryMajorityNeedsABlockedFollower() {
     assertThat(scrapeServing(createLeader().addBlockedDiskIds(1))).isOne();
     assertThat(scrapeServing(createLeader().addBlockedDiskIds(1).addSilentIds(1))).isOne();

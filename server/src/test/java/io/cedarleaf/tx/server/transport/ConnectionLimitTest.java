@@ -2,6 +2,7 @@ package io.cedarleaf.tx.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -15,6 +16,9 @@ class ConnectionLimitTest {
   private final ConnectionLimit limit = new ConnectionLimit(MAX_COUNT);
 
   @Test
+  @DetectsMutation(
+      name = "budget-connections",
+      rule = "A new connection replaces an idle one at the limit.")
   void replacesOldestSilentConnectionsBeforeUsedOnes() {
     List<EmbeddedChannel> used = openUsedChannels(8);
     List<EmbeddedChannel> silent = Stream.generate(this::openChannel).limit(100).toList();

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.server.proto.Hello;
 import io.cedarleaf.tx.server.proto.HelloReply;
 import io.cedarleaf.tx.server.proto.PeerDescription;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -291,6 +292,9 @@ class TransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "memory-partial-frames",
+      rule = "A loop receives a bounded size of large frames at a time.")
   void skipsLargeFrameWhileOthersFillTheLimit() throws Exception {
     FrameCopy large = createFrame(3 << 20);
     BlockingQueue<FrameCopy> frames = receivers.get(1).frames;
@@ -319,6 +323,9 @@ class TransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "bound-send-queues",
+      rule = "The long send queues of a process have a bounded sum.")
   void boundsTheSumOfTheQueuesToPeersThatDoNotRead() throws Exception {
     long roomBytes = 96 << 20;
     long occupiedBytes = SendQueueLimit.MAX_BYTES - roomBytes;
@@ -434,6 +441,9 @@ class TransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-frame-checksum",
+      rule = "A frame with a record that does not match its checksum is not delivered.")
   void deliversNoFrameWithAFlippedBit() throws IOException {
     FrameCopy frame = createMixedFrame(3);
     for (int bitIndex = 0; bitIndex < Byte.SIZE * encodeWireBytes(frame).length; bitIndex++) {
@@ -448,6 +458,10 @@ class TransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-partial-frame-checksum",
+      rule =
+          "Records are verified as they arrive, so that an altered length does not stall a connection.")
   void closesConnectionWithoutWaitingForTheEndOfAnAlteredLength() throws IOException {
     try (var socket = new Socket(LOOPBACK, port)) {
       exchangeHello(socket, HELLO);
@@ -462,6 +476,9 @@ class TransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-hello-checksum",
+      rule = "A hello that does not match its checksum is not accepted.")
   void acceptsNoHelloWithAFlippedBit() throws IOException {
     byte[] hello = HandshakeChecksums.encodeHello(HELLO);
     for (int bitIndex = 0; bitIndex < Byte.SIZE * hello.length; bitIndex++) {
@@ -476,6 +493,9 @@ class TransportTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-description-checksum",
+      rule = "A description that does not match its checksum is not used.")
   void acceptsNoDescriptionWithAFlippedBit() throws IOException {
     byte[] reply =
         HandshakeChecksums.encodeReply(
@@ -526,6 +546,9 @@ class TransportTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"127.0.0.1:270190", "127.0.0.1", "[::1", "a:b", ""})
+  @DetectsMutation(
+      name = "port-malformed-address",
+      rule = "A malformed address in the map does not throw on an event loop.")
   void treatsAMalformedAddressAsUnreachable(String address) throws Exception {
     var link = new PeerLink(sender, address, PeerSecurity.NONE, HELLO, () -> timeouts, _ -> {});
     assertThatCode(() -> sendFrame(link, createFrame(1))).doesNotThrowAnyException();

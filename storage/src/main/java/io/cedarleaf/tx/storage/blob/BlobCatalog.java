@@ -49,6 +49,7 @@ final class BlobCatalog {
       }
     } else {
       rebuildFromRows(rows, damageListener);
+      // mutation blob-manifest-reused-number: replace condition with `false`
       if (manifest.isEmpty()) {
         new ReusedNumberCheck(rows, damageListener).checkFiles(files.values());
       }
@@ -147,6 +148,7 @@ final class BlobCatalog {
 
   private boolean isComplete(BlobManifest.File entry) {
     BlobFile file = files.get(entry.getNumber());
+    // mutation blob-manifest-size: delete `&& file.getSizeBytes() >= entry.getSizeBytes()`
     return file != null && file.getSizeBytes() >= entry.getSizeBytes();
   }
 
@@ -176,9 +178,12 @@ final class BlobCatalog {
     scanner.scanStore(rows, damageListener);
     requiredBytesByNumber.forEach(
         (number, requiredBytes) -> {
+          // mutation blob-manifest-number: delete statement
           reserveNumber(number);
           BlobFile file = files.get(number);
           if (file == null) {
+            // mutation blob-manifest-missing-file: replace statement with
+            // `missingBytesByNumber.remove(number);`
             missingBytesByNumber.put(number, requiredBytes);
           } else {
             file.setSizeBytes(Math.max(file.getSizeBytes(), requiredBytes));

@@ -30,6 +30,7 @@ record BlobDiscarder(BlobStore store, UnaryOperator<byte[]> indexKeyFunction) {
     } catch (DamageException damage) {
       var writes = new WriteBatch();
       // A failed read says nothing about the bytes, and may succeed later.
+      // mutation repair-unreadable-blob-reference: replace condition with `false`
       if (damage.isReadError()) {
         reference.toUnreadable().addReference(writes, key);
       } else {

@@ -31,6 +31,7 @@ final class BlobExpiry {
         markName = name;
         markEpochSeconds = Long.parseLong(matcher.group(1));
         // A manifest that was rebuilt from the rows may start at a lower number.
+        // mutation erasure-blob-restart: replace `Integer.parseInt(matcher.group(2))` with `0`
         newestExpiredNumber =
             Math.min(Integer.parseInt(matcher.group(2)), catalog.getNewestNumber());
       }
@@ -41,9 +42,11 @@ final class BlobExpiry {
   void expireFiles(long nowEpochSeconds, Duration period) throws IOException {
     long elapsedSeconds = nowEpochSeconds - markEpochSeconds;
     // A mark from a clock that ran ahead must not postpone the next expiry without bound.
+    // mutation erasure-blob-clock: replace `Math.abs(elapsedSeconds)` with `elapsedSeconds`
     if (markName != null && Math.abs(elapsedSeconds) < period.toSeconds()) {
       return;
     }
+    // mutation erasure-expired-blob-file: replace statement with `int number = 0;`
     int number = markName == null ? 0 : catalog.getNewestNumber();
     String name = nowEpochSeconds + "-" + number + ".expired";
     if (markName == null) {

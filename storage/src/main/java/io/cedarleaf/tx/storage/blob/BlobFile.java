@@ -139,6 +139,7 @@ final class BlobFile {
     ByteBuffer indexBytes = index.finishIndex();
     sizeBytes = (long) offset + indexBytes.remaining();
     writeBytes(offset, indexBytes);
+    // mutation storage-blob-fsync: delete statement
     syncBytes();
   }
 
@@ -157,6 +158,7 @@ final class BlobFile {
     }
     directory.sync();
     requireNonNull(segment).linkFile(directory, name);
+    // mutation storage-segment-link-fsync: delete statement
     directory.sync();
     sealed = true;
   }

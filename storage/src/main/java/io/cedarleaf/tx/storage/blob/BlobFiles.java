@@ -171,6 +171,7 @@ final class BlobFiles {
       chunk.file().writeBytes(chunk.offset(), chunk.buffer().duplicate().flip());
       if (chunk.index() != null) {
         chunk.file().finishFile(chunk.getEndOffset(), chunk.index());
+        // mutation storage-blob-name-at-drain: replace statement with `chunk.file().sealFile();`
         finishedFiles.add(chunk.file());
       }
       releaseOldestChunk();

@@ -84,6 +84,7 @@ final class BlobIndexReader {
 
   /** Returns false if the index has no checksums. */
   boolean hasChecksum(int blobIndex, int checksum) {
+    // mutation scrub-blob-checksum: delete `&& checksums.getInt(blobIndex) == checksum`
     return !checksums.isEmpty() && checksums.getInt(blobIndex) == checksum;
   }
 

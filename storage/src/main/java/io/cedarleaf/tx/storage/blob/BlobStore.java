@@ -135,7 +135,11 @@ public final class BlobStore implements KeyValueStore {
   @Override
   public void flush() {
     long flushedCount = retiredFiles.getRetirementCount();
+    // mutation storage-blob-deletion: insert `runUnchecked(() ->
+    // retiredFiles.deleteFiles(flushedCount, getMissingGroups()));`
     rows.flush();
+    // mutation repair-missing-group-blobs: replace `getMissingGroups()` with `Set.of()`
+    // mutation storage-blob-deletion: delete statement
     runUnchecked(() -> retiredFiles.deleteFiles(flushedCount, getMissingGroups()));
     collector.markFlushFinished();
   }
@@ -326,6 +330,8 @@ public final class BlobStore implements KeyValueStore {
    */
   List<BlobFile> listCompleteFiles(int number) {
     synchronized (writeLock) {
+      // mutation storage-segment-pending-rows: delete `.takeWhile(file -> file.lastReferenceNumber
+      // <= writtenReferenceCount)`
       return catalog.listSealedFiles(number).stream()
           .takeWhile(file -> file.lastReferenceNumber <= writtenReferenceCount)
           .toList();
@@ -414,8 +420,11 @@ public final class BlobStore implements KeyValueStore {
   }
 
   private void sealFiles() throws IOException {
+    // mutation storage-segment-before-row: delete statement
     segmentBlobs.sealFiles();
+    // mutation storage-blob-before-row: delete statement
     files.sealFiles();
+    // mutation blob-manifest-before-row: delete statement
     catalog.writeManifest();
   }
 
@@ -437,6 +446,7 @@ public final class BlobStore implements KeyValueStore {
   private void addDataWrite(WriteBatch batch, int position) {
     Operation operation = batch.getOperation(position);
     if (operation == Operation.DELETE_RANGE) {
+      // mutation storage-blob-filter-range: delete statement
       deletionFilter.addAllKeys();
       var order = ByteString.unsignedLexicographicalComparator();
       ByteString startKey = unsafeWrap(batch.copyKey(position));
@@ -446,6 +456,7 @@ public final class BlobStore implements KeyValueStore {
           .removeIf(key -> order.compare(startKey, key) <= 0 && order.compare(key, endKey) < 0);
     } else if (!unchangedBlobs.isEmpty()
         && relocatedKeyChecksums.contains(computeKeyChecksum(batch, position))) {
+      // mutation storage-blob-relocation: replace `remove` with `get`
       unchangedBlobs.remove(unsafeWrap(batch.copyKey(position)));
     }
     if (operation == Operation.PUT_REFERENCE) {
@@ -510,6 +521,7 @@ public final class BlobStore implements KeyValueStore {
 
   private void markGarbage(WriteBatch batch, int position) {
     int keyChecksum = computeKeyChecksum(batch, position);
+    // mutation storage-blob-filter-key: delete statement
     deletionFilter.addKey(keyChecksum);
     long location = batch.getBlobLocation(position);
     if (location == 0) {

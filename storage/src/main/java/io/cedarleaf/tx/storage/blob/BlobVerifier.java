@@ -63,6 +63,7 @@ final class BlobVerifier implements FileCheck.Verifier {
     }
     // The scrubber keeps its checks until the end of a pass.
     sortedBlobs = new long[0];
+    // mutation scrub-unlinked-blob: delete statement
     file.checkDirectoryEntry();
     if (damagedBlobCount > 0) {
       throw new CorruptBlobException(file.number, "has damagedBlobCount=" + damagedBlobCount);

@@ -83,6 +83,7 @@ final class BlobView implements View {
         return rowCursor.getValueChecksum();
       }
       BlobReference reference = BlobReference.decodeRowValue(rowValue, length);
+      // mutation scrub-missing-blob: replace condition with `false`
       if (reference != null && !reference.isLost() && !store.hasFile(reference.fileNumber())) {
         throw new DamageException(
             requireNonNull(rowKey), new CorruptBlobException(reference.fileNumber(), "is missing"));

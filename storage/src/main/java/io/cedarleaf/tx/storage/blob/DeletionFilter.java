@@ -79,6 +79,7 @@ final class DeletionFilter {
       fullGenerations.add(new Generation(words, newestFileNumber.getAsInt()));
     }
     if (fullGenerations.size() == MAX_GENERATION_COUNT) {
+      // mutation storage-blob-filter-age: replace statement with `fullGenerations.remove();`
       newestUncoveredNumber = fullGenerations.remove().newestFileNumber();
     }
     long sizeBytes = writeBufferBytes.getAsLong() / WRITE_BUFFER_DIVISOR / MAX_GENERATION_COUNT;

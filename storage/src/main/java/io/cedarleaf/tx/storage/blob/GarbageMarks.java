@@ -30,6 +30,8 @@ final class GarbageMarks {
    * cost another row its blob.
    */
   static long computeMark(int offset, int keyChecksum) {
+    // mutation storage-segment-garbage-mark: replace statement with `return ((long) offset <<
+    // Integer.SIZE);`
     return ((long) offset << Integer.SIZE) | Integer.toUnsignedLong(keyChecksum);
   }
 

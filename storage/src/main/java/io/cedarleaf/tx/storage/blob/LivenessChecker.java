@@ -25,6 +25,7 @@ final class LivenessChecker implements AutoCloseable {
     counts.lookups.increment();
     BlobReference reference =
         BlobReference.decodeRowValue(rows.getValue(Table.DATA, blob.key().toByteArray()));
+    // mutation repair-unreadable-blob-file: delete `.toOriginal()`
     return reference != null
             && reference.toOriginal().getLocation() == blob.reference().getLocation()
         ? new IndexedBlob(blob.key(), blob.keyChecksum(), reference)

@@ -62,6 +62,7 @@ final class ManifestFile {
       file.sync();
     }
     directory.renameFile(NAME + BlobFile.TEMPORARY_SUFFIX, NAME);
+    // mutation storage-segment-link-fsync: delete statement
     directory.sync();
     stored = manifest;
   }

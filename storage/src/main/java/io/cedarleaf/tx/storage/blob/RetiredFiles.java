@@ -94,6 +94,7 @@ final class RetiredFiles {
             .toList();
     catalog.removeFiles(files);
     for (BlobFile file : files) {
+      // mutation erasure-expired-segment-reuse: replace `!expiry.isExpired(file)` with `true`
       file.deleteFile(/* isReusable= */ !expiry.isExpired(file));
       garbageMarks.removeMarks(file.number);
       filesByNumber.remove(file.number);

@@ -64,6 +64,7 @@ public final class RecordIndex {
         new EntryTable(
             budget,
             evicted -> {
+              // mutation index-eviction: replace `complete = false` with `complete &= true`
               complete = false;
               maxMissingVersion = Math.max(maxMissingVersion, evicted.getVersion());
               freeContent(evicted);
@@ -74,6 +75,7 @@ public final class RecordIndex {
   public void clear(boolean storeIsEmpty) {
     entries.clear();
     arena.clear();
+    // mutation storage-value-cache-namespace: delete statement
     clearCount++;
     Arrays.fill(previousVersions, 0);
     complete = storeIsEmpty;
@@ -140,6 +142,7 @@ public final class RecordIndex {
     long total = exists ? entry.getContent() : 0;
     int unfoldedCount = exists ? Math.min(entry.getSize(), Integer.MAX_VALUE - 1) : 0;
     if (timestamp < entry.getVersion()) {
+      // mutation index-late-add: delete statement
       removePreviousVersion();
     } else {
       startVersion(entry, RecordKind.COUNTER, timestamp);
@@ -158,6 +161,7 @@ public final class RecordIndex {
       EncodedKey key, long timestamp, long idHigh, long idLow, int stepIndex, ValueSlice value) {
     IndexEntry entry = findEntryForUpdate(key);
     if (entry == null) {
+      // mutation index-late-append: replace condition with `true`
       if (timestamp > maxMissingVersion) {
         // Without a block, since it is unknown whether an older entry exists.
         addEntry().resetRecord(RecordKind.LOG, timestamp);
@@ -267,6 +271,7 @@ public final class RecordIndex {
   /** Returns the key's entry if it is a value of that version, and does not include the value. */
   private @Nullable IndexEntry findLargeValue(EncodedKey key, long version) {
     IndexEntry entry = findEntry(key);
+    // mutation storage-value-cache-load: delete `&& entry.getVersion() == version`
     return entry != null
             && entry.getKind() == RecordKind.VALUE
             && entry.getVersion() == version
@@ -289,6 +294,7 @@ public final class RecordIndex {
 
   private IndexEntry addEntry() {
     // The key may have been evicted, and written since.
+    // mutation index-evicted-predecessor: delete statement
     removePreviousVersion();
     return entries.addEntry(digest);
   }

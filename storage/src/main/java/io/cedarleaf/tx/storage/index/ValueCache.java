@@ -69,6 +69,7 @@ public final class ValueCache {
   /** Makes view a view of entry's value until the next call, or returns false. */
   boolean readValue(IndexEntry entry, DirectBuffer view) {
     long address = entry.getCacheAddress();
+    // mutation storage-value-cache-version: replace condition with `address < 0`
     if (!isRetained(address)) {
       return false;
     }

@@ -183,6 +183,7 @@ public final class BufferedStore implements KeyValueStore {
         deletes.addDelete(table, key);
       }
     }
+    // mutation storage-buffered-range: replace statement with `deletes.clear();`
     active.addWrites(deletes);
     return true;
   }

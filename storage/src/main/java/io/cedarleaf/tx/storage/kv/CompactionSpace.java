@@ -92,6 +92,7 @@ final class CompactionSpace {
       largestBytes = Math.max(largestBytes, estimateLevel0CompactionBytes(family));
     }
     level0CompactionBytes = largestBytes;
+    // mutation disk-full-running-compactions: delete statement
     pendingOutputBytes = estimatePendingOutputBytes();
     limitCompactions();
     long reserveBytes = DiskReserve.computeReserveBytes(directory.getCapacityBytes());
@@ -182,6 +183,9 @@ final class CompactionSpace {
     List<LevelMetaData> levels = listLevels(family);
     // Level 0 goes to an empty level once the last one exceeds the base level's target size.
     int baseLevel = (int) database.getLongProperty(family.handle, "rocksdb.base-level");
+    // mutation disk-full-base-level: replace `levels.get(baseLevel).size()` with
+    // `levels.stream().skip(1).mapToLong(LevelMetaData::size).filter(size -> size >
+    // 0).findFirst().orElse(0)`
     long baseLevelBytes = levels.get(baseLevel).size();
     return levels.getFirst().size() + Math.min(baseLevelBytes, family.maxBaseLevelBytes);
   }
@@ -204,6 +208,8 @@ final class CompactionSpace {
    */
   private boolean isBlockingDeletions(long availableBytes, long reserveBytes) {
     double resumeRatio = 1.0 / DiskReserve.EXHAUSTED_DIVISOR + DiskReserve.HYSTERESIS_RATIO;
+    // mutation disk-full-blocked-deletions: replace `level0CompactionBytes > 0` with
+    // `level0CompactionBytes < 0`
     return level0CompactionBytes > 0
         && availableBytes >= reserveBytes / DiskReserve.COLLECTION_DIVISOR
         && availableBytes - level0CompactionBytes < resumeRatio * reserveBytes;

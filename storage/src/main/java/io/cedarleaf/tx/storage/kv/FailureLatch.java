@@ -24,6 +24,7 @@ public final class FailureLatch {
     try {
       operation.run();
     } catch (Throwable failure) {
+      // mutation repair-no-sync-retry: delete statement
       firstFailure = failure;
       throw failure;
     }

@@ -28,6 +28,7 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
         if (!source.getMissingGroups().contains(group)) {
           copyGroup(group);
         } else if (freesSource && (!source.isPartlyMoved(group) || copyFirstRows(group))) {
+          // mutation repair-older-generation: delete statement
           olderGroups.add(group);
         }
       } catch (DamageException damage) {
@@ -61,6 +62,7 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
     Map<Table, byte[]> lastKeys = Map.of();
     if (target.isPartlyMoved(group)) {
       lastKeys = findLastKeys(startKey, endKey);
+      // mutation repair-copy-after-deletion: replace condition with `false`
       if (lastKeys.isEmpty()) {
         // A deletion of the group was interrupted, and source no longer has the first rows.
         return false;
@@ -90,7 +92,9 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
     try (View view = source.getRows().openSnapshot(Ints.toByteArray(group + 1))) {
       lastKey = target.getRows().ingestFile(table, view.getCursor(table), startKey);
     }
+    // mutation repair-copy-frees-files: replace condition with `false`
     if (freesSource && lastKey != null) {
+      // mutation repair-copy-resumes: delete statement
       target.markPartlyMoved(group);
       source.getRows().deleteFiles(table, findFirstCopiedKey(group), lastKey);
     }

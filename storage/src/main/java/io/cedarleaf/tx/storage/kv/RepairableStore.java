@@ -31,6 +31,7 @@ public final class RepairableStore implements KeyValueStore {
   private static final int COPY_SPACE_FACTOR = 3;
 
   /** The delays between the attempts double, and add up to 51 s. */
+  // mutation repair-repeated-table-read: replace `12` with `1`
   private static final int MAX_REPAIR_ATTEMPT_COUNT = 12;
 
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(25);
@@ -310,6 +311,7 @@ public final class RepairableStore implements KeyValueStore {
 
   private void deleteOlderFiles() throws IOException {
     replacedGenerations.removeIf(StoreGeneration::isClosed);
+    // mutation repair-damaged-files-stay: delete `&& getMissingGroups().isEmpty()`
     if (mayHaveOlderFiles && replacedGenerations.isEmpty() && getMissingGroups().isEmpty()) {
       StoreGeneration.deleteOlderFiles(directory, number);
       mayHaveOlderFiles = false;

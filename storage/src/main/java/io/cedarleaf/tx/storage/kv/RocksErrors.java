@@ -78,6 +78,7 @@ final class RocksErrors {
   }
 
   private static boolean namesUnreadableFile(Exception error, Path directory) {
+    // mutation repair-transient-table-read: replace `isFailedRead(error)` with `false`
     return isFailedRead(error)
         || (hasCode(error, Status.Code.IOError)
             && listNamedFiles(error, directory).anyMatch(RocksErrors::hasUnreadableRange));

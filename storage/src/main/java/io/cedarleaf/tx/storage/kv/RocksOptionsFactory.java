@@ -6,6 +6,7 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
+// mutation disk-full-final-records: insert `import org.rocksdb.CompactionStyle;`
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -38,6 +39,7 @@ final class RocksOptionsFactory {
     var properties = new Properties();
     properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     // A manifest keeps the boundary keys of deleted files, so each flush starts a new one.
+    // mutation erasure-manifest: delete statement
     properties.setProperty("max_manifest_file_size", "0");
     properties.setProperty("max_manifest_space_amp_pct", "0");
     DBOptions options =
@@ -92,7 +94,10 @@ final class RocksOptionsFactory {
     // A file's index stays in memory until the file is complete, and long keys can make it far
     // larger than the compressed rows. So it must count toward the file's size.
     var properties = new Properties();
+    // mutation storage-index-size: replace `"true"` with `"false"`
     properties.setProperty("target_file_size_is_upper_bound", "true");
+    // mutation erasure-table-age: delete
+    // `.setTtl(resources.maxFileAge.toSeconds()).setPeriodicCompactionSeconds(resources.maxFileAge.toSeconds())`
     ColumnFamilyOptions options =
         register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
             .setDisableAutoCompactions(damaged)
@@ -114,6 +119,8 @@ final class RocksOptionsFactory {
             // The first moves old deletions down to the last level. The second rewrites that level.
             .setTtl(resources.maxFileAge.toSeconds())
             .setPeriodicCompactionSeconds(resources.maxFileAge.toSeconds());
+    // mutation disk-full-final-records: replace
+    // `options.setNumLevels(16).setSoftPendingCompactionBytesLimit(0).setHardPendingCompactionBytesLimit(0)` with `options.setCompactionStyle(CompactionStyle.UNIVERSAL).setNumLevels(16)`
     return pointLookups
         // The universal compaction of releases before 0.6.0 left sorted runs in up to 16 levels.
         // They exceed the levels' target sizes, which must not stall writes after an upgrade.

@@ -163,6 +163,7 @@ public final class RocksResources implements AutoCloseable {
   void setSerialCompaction(boolean isSerial) {
     synchronized (rateUpdater) {
       if (compactionLimiter.isOwningHandle()) {
+        // mutation disk-full-serial-compaction: delete `isSerial ? 1 :`
         compactionLimiter.setMaxOutstandingTask(isSerial ? 1 : UNLIMITED_TASK_COUNT);
       }
     }

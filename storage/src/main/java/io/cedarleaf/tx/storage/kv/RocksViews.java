@@ -63,6 +63,7 @@ final class RocksViews {
 
   /** An idle iterator retains the files that compactions have replaced. May follow closeViews. */
   synchronized void closeIdleIterators() {
+    // mutation disk-full-idle-iterators: delete statement
     invalidateIterators();
   }
 
@@ -74,6 +75,8 @@ final class RocksViews {
   /** Such a snapshot may still read the rows from key on, which a later deletion does not hide. */
   boolean hasSnapshotAbove(byte[] key) {
     synchronized (openSnapshots) {
+      // mutation storage-files-of-snapshot: replace `Arrays.compareUnsigned(view.endKeyBytes, key)
+      // > 0` with `Arrays.compareUnsigned(view.endKeyBytes, key) < 0`
       return openSnapshots.stream()
           .anyMatch(view -> Arrays.compareUnsigned(view.endKeyBytes, key) > 0);
     }

@@ -93,6 +93,7 @@ final class StoreGeneration {
   /** Returns whether the generation in directory lacks group, and has not even its first rows. */
   static boolean hasNoRows(Path directory, int group) throws IOException {
     Path mark = directory.resolve(group + MISSING_SUFFIX);
+    // mutation repair-older-generation-replaced: replace statement with `return true;`
     return StrictFiles.exists(mark) && Files.size(mark) == 0;
   }
 
@@ -107,6 +108,7 @@ final class StoreGeneration {
   /** Throws if a group from that of key up to, but excluding, endGroup is missing. */
   void checkGroups(byte[] key, int endGroup) {
     Integer group = missingGroups.isEmpty() ? null : missingGroups.ceiling(Ints.fromByteArray(key));
+    // mutation repair-missing-group: replace condition with `false`
     if (group != null && group < endGroup) {
       throw new DamageException(
           Ints.toByteArray(group),

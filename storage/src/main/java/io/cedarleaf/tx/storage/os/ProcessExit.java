@@ -13,6 +13,7 @@ public final class ProcessExit {
    */
   public static void exitImmediately(int exitCode) {
     try {
+      // mutation halt-exit-handlers: insert `Runtime.getRuntime().halt(exitCode);`
       CLibrary.linkFunction("_exit", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
           .invokeExact(exitCode);
     } catch (Throwable linkFailure) {

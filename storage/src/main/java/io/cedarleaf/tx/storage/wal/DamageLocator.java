@@ -15,6 +15,7 @@ final class DamageLocator {
   private static final int CORRECTED_PREFIX_BYTES = 48;
 
   /** Of 2^32 checksums, so other damage passes as one wrong byte in about 1 of 1,024 cases. */
+  // mutation repair-log-large-record: replace `1 << 22` with `1L << 32`
   private static final long MAX_ERROR_PATTERN_COUNT = 1 << 22;
 
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
@@ -52,6 +53,10 @@ final class DamageLocator {
   static boolean hasSingleByteError(ByteBuffer payload, long filePosition, int expectedChecksum)
       throws IOException {
     ByteError error = findSingleByteError(payload, expectedChecksum);
+    // mutation repair-last-frame: replace `isSectorWritten(payload, filePosition, error.index())`
+    // with `false`
+    // mutation repair-log-unwritten-sector: replace `isSectorWritten(payload, filePosition,
+    // error.index())` with `true`
     return error != null
         && isSectorWritten(payload, filePosition, error.index())
         && hasValidRecords(payload, error.index(), error.mask());

@@ -144,6 +144,8 @@ final class DirectFile implements LogFile {
       while (target.hasRemaining()) {
         int offset = (int) (position % BLOCK_BYTES);
         int length = Math.min(target.remaining(), MAX_READ_BYTES - offset);
+        // mutation storage-direct-read-buffer: replace statement with `blocks =
+        // ByteBuffer.allocate(roundUp(offset + length));`
         blocks.clear().limit(roundUp(offset + length));
         if (UnreadableRangeException.readChannel(channel, blocks, position - offset)
             < offset + length) {

@@ -75,6 +75,7 @@ final class EntryRewriter {
         range.last().index(),
         STEP_BYTES,
         entries -> {
+          // mutation log-rewrite-read-retry: replace condition with `false`
           if (entries.isEmpty() && !hasRetried) {
             retryFailedRead(range, firstIndex);
           } else {
@@ -104,6 +105,7 @@ final class EntryRewriter {
   }
 
   private void writeStep(Range range, long firstIndex, List<Entry> entries) {
+    // mutation log-rewrite-changed-entries: replace condition with `false`
     if (hasChanged(range)) {
       index.discardCopies();
       finishRange();

@@ -58,6 +58,7 @@ final class FileMaintainer {
       allocatorWorker.submitTask(allocator::storeMark);
       // Frees the unused space, and erases what a longer predecessor has left in a reused file.
       // From then on, reads of the file use the page cache.
+      // mutation erasure-segment-tail: delete statement
       cleaner.submitTask(() -> previous.getFile().truncate(previous.sizeBytes));
       cleaner.submitTask(files::measureAvailableBytes);
     }

@@ -108,7 +108,10 @@ final class LogEndFile {
       blocks.putInt(LogFormat.computeChecksum(blocks.slice(start, CHECKED_BYTES)));
     }
     target.write(0, blocks.clear());
+    // mutation rollback-log-end-after-sync: insert `publishEnd(sequence, sizeBytes);`
+    // mutation storage-log-end-fsync: delete statement
     target.sync();
+    // mutation rollback-log-end-after-sync: delete statement
     publishEnd(sequence, sizeBytes);
   }
 

@@ -63,6 +63,7 @@ final class LogFormat {
   }
 
   static LogRecord.Builder createRelease(int group, long lastIndex, long lastTerm) {
+    // mutation repair-log-outlives-store: delete `.setReleasedTerm(lastTerm)`
     return createRecord(group).setReleasedIndex(lastIndex).setReleasedTerm(lastTerm);
   }
 

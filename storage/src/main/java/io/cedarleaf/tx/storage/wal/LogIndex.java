@@ -66,6 +66,7 @@ final class LogIndex {
       case INCOMPLETE -> log.setIncomplete(record.getIncomplete());
       case ASSUMED_ENTRY -> {
         LogPosition assumed = record.getAssumedEntry();
+        // mutation repair-log-assumed-entry: replace condition with `false`
         if (log.locations.findTerm(assumed.getIndex()) != assumed.getTerm()) {
           log.locations.discardFrom(0);
         }
@@ -134,7 +135,9 @@ final class LogIndex {
   void markGap() {
     hasGap = true;
     // They may be those of an abandoned rewrite, and the gap the start of the next.
+    // mutation log-rewrite-gap: delete statement
     discardCopies();
+    // mutation repair-log-gap: delete statement
     groups.values().forEach(log -> log.setIncomplete(true));
   }
 
@@ -226,6 +229,8 @@ final class LogIndex {
     boolean follows = log.locations.canAppend(index);
     if (!log.locations.isEmpty() && (!follows || log.mayLackEntries)) {
       Location last = log.locations.getLast();
+      // mutation repair-log-wrong-group-start: delete `hasDamagedRecord ||`
+      // mutation repair-second-log-gap: delete `hasGap ||`
       checkArgument(
           hasGap || hasDamagedRecord || log.mayLackEntries || last.isDamaged(),
           "index=%s does not follow lastIndex=%s in group=%s",

@@ -86,10 +86,13 @@ final class LogRecovery {
         index.markMissingStart();
       }
     }
+    // mutation repair-log-started-segment: replace condition with `0 > (segments.isEmpty() ? 0 :
+    // segments.getLast().sequence)`
     if (getStartedSequence() > (segments.isEmpty() ? 0 : segments.getLast().sequence)) {
       recordProblem(getStartedSequence(), "is missing");
       index.markGap();
     }
+    // mutation repair-log-unverified-group: delete statement
     unverifiedEntries.markCandidateGroups();
     index.discardCopies();
     return List.copyOf(segments);
@@ -115,6 +118,7 @@ final class LogRecovery {
   }
 
   boolean hasFoundUnreadableBlocks() {
+    // mutation repair-log-deferred-loss: replace statement with `return false;`
     return reader.getUnreadableBlockCount() > 0;
   }
 
@@ -135,6 +139,7 @@ final class LogRecovery {
     }
     directory.sync();
     if (isEndUnreadable && requiresEndFile()) {
+      // mutation repair-log-saved-end: delete statement
       endFile.saveFile(segments.getLast().sequence);
     } else {
       endFile.restoreFile();
@@ -161,6 +166,7 @@ final class LogRecovery {
    * log ends. The next segment would otherwise record a size that cuts off acknowledged frames.
    */
   private void checkEndIsKnown(long sequence, long previousUnreadableCount) throws IOException {
+    // mutation repair-log-unknown-end: replace `sequence >= mark.getSequence()` with `sequence < 0`
     if (durableEnd == null
         && sequence >= mark.getSequence()
         && reader.getUnreadableBlockCount() > previousUnreadableCount) {
@@ -194,6 +200,7 @@ final class LogRecovery {
       segment = new Segment(sequence, 0, UNKNOWN_SIZE);
     }
     segment.setFile(file);
+    // mutation storage-segment-recovered-reuse: delete statement
     segment.recovered = true;
     return Optional.of(segment);
   }
@@ -243,6 +250,7 @@ final class LogRecovery {
       if (!replayFrame(segment, end, expectedBytes == UNKNOWN_SIZE)) {
         long nextPosition = findNextFrame(segment, end);
         if (nextPosition < 0) {
+          // mutation repair-unreadable-header: delete statement
           checkEndIsKnown(segment.sequence, previousUnreadableCount);
           break;
         }
@@ -270,6 +278,7 @@ final class LogRecovery {
       return false;
     }
     long frameEnd = position + LogFormat.getFrameBytes(header.payloadBytes());
+    // mutation repair-log-unacknowledged-frame: replace condition with `frameEnd > end || false`
     if (frameEnd > end || (mayBeTorn && isUnacknowledged(segment, frameEnd, end))) {
       return false;
     }
@@ -277,6 +286,8 @@ final class LogRecovery {
     ByteBuffer payload =
         reader.readBytes(file, position + FRAME_HEADER_BYTES, header.payloadBytes());
     boolean isIntact = LogFormat.computeChecksum(payload) == header.payloadChecksum();
+    // mutation repair-unreadable-payload: replace `reader.getUnreadableBlockCount() ==
+    // previousUnreadableCount` with `true`
     if (!isIntact
         && mayBeTorn
         && position >= findAcknowledgedBytes(segment)
@@ -357,6 +368,7 @@ final class LogRecovery {
   /** The next segment records the size of last, so that each later start finds a gap too. */
   private void checkDurableEnd(Segment last) {
     LogEnd end = durableEnd;
+    // mutation repair-log-end-missing: replace condition with `false`
     if (end == null && requiresEndFile()) {
       if (firstProblem == null) {
         firstProblem = "%s in %s is missing or damaged".formatted(LogEndFile.NAME, directory);
@@ -402,11 +414,13 @@ final class LogRecovery {
 
   /** Returns the newest segment whose first frame is known to have been durable, or 0. */
   private long getStartedSequence() {
+    // mutation repair-log-end-segment: replace statement with `return mark.getSequence();`
     return Math.max(mark.getSequence(), durableEnd == null ? 0 : durableEnd.sequence());
   }
 
   /** Returns whether the file of that segment may have been created, but never written. */
   private boolean mayBeUnstarted(long sequence) {
+    // mutation repair-log-started-segment: replace statement with `return true;`
     return durableEnd == null ? mark.precedesSegment(sequence) : sequence > getStartedSequence();
   }
 

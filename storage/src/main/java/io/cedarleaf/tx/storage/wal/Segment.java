@@ -82,6 +82,8 @@ final class Segment {
   /** The inverse of getLogPosition. Returns -1 unless all length bytes are durable in this file. */
   int findDurableOffset(long logPosition, int length) {
     long offset = logPosition - getLogPosition(0);
+    // mutation storage-segment-durable-bytes: replace `Math.min(durableBytes, Integer.MAX_VALUE)`
+    // with `Integer.MAX_VALUE`
     return offset > 0 && offset + length <= Math.min(durableBytes, Integer.MAX_VALUE)
         ? (int) offset
         : -1;

@@ -69,6 +69,7 @@ final class SegmentAllocator {
   }
 
   synchronized void storeMark() throws IOException {
+    // mutation repair-log-newest-segment: delete statement
     mark.storeSequence(startedSequence);
   }
 
@@ -97,6 +98,7 @@ final class SegmentAllocator {
       directory.renameFile(spareName, name);
     }
     LogFile file = files.openDirectFile(name);
+    // mutation storage-directory-fsync: delete statement
     directory.sync();
     return file;
   }

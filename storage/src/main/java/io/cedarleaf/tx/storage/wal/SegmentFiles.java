@@ -88,6 +88,8 @@ final class SegmentFiles {
       return;
     }
     boolean isReused = isLastOwner && isReusable && !segment.recovered && hasSpaceForSpare();
+    // mutation storage-recovered-segment-content: delete `&& !segment.recovered`
+    // mutation storage-shared-segment-content: delete `isLastOwner &&`
     if (isReused) {
       ownerDirectory.moveFile(name, directory, segment.getSpareName());
     } else if (isLastOwner && !segment.recovered) {
@@ -106,6 +108,7 @@ final class SegmentFiles {
   /** Deletes one spare above maxCount per call, since freeing its blocks can delay syncs. */
   void limitSpares(long maxCount) throws IOException {
     maxSpareCount = maxCount;
+    // mutation erasure-unused-spare: replace statement with `String name = null;`
     String name = spareNames.size() > maxCount ? spareNames.poll() : null;
     if (name != null && directory.hasFile(name)) {
       directory.deleteFile(name);

@@ -14,6 +14,7 @@ record SegmentVerifier(SegmentFiles files, Segment segment, long sizeBytes)
   @Override
   public long verifyBytes(long offset, ByteBuffer buffer) throws IOException {
     if (offset == 0) {
+      // mutation scrub-deleted-segment: replace condition with `false`
       if (!files.hasFile(segment)) {
         throw new CorruptLogException("the file has been deleted");
       }

@@ -50,7 +50,9 @@ final class SegmentWriter {
       source.position(source.position() + length);
       writeBlocks(file, blocks.position() + length);
     }
+    // mutation storage-log-fsync: delete statement
     file.sync();
+    // mutation repair-log-end-file: replace statement with `endFile.storeEnd(0, 0);`
     endFile.storeEnd(segment.sequence, blocksPosition + blocks.position());
     allocator.reportStarted(segment.sequence);
   }
@@ -63,5 +65,7 @@ final class SegmentWriter {
     int fullBytes = end - end % blockBytes;
     blocks.limit(end).position(fullBytes).compact();
     blocksPosition += fullBytes;
+    // mutation storage-log-partial-block: insert `blocks.put(0, zeros, 0, fullBytes == 0 ? 0 :
+    // blocks.position());`
   }
 }

@@ -15,7 +15,9 @@ public final class SharedSegment {
     this.segment = segment;
     this.files = files;
     segment.shareable = false;
+    // mutation storage-segment-awaits-link: delete statement
     segment.awaitsLink = true;
+    // mutation storage-segment-shared-reuse: delete statement
     segment.ownerCount.incrementAndGet();
   }
 

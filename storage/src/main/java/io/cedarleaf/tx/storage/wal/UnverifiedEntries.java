@@ -79,6 +79,7 @@ final class UnverifiedEntries {
   /** Precedes the application of each other record. */
   void checkNextRecord(LogRecord next) {
     if (next.hasCopiesComplete() && mayLackLastCopy(next.getGroup())) {
+      // mutation repair-log-unverified-copy: delete statement
       index.markMissingEntries(next.getGroup());
     }
     if (next.hasEntry() || next.hasCopiesComplete()) {
@@ -125,6 +126,7 @@ final class UnverifiedEntries {
       }
       if (pending.continuesLog() && !pending.followsLastEntry() && next.hasEntry()) {
         // The first entry of a term may have replaced entries, if its true index is lower.
+        // mutation repair-log-unverified-index: delete statement
         index.markMissingEntries(group);
       }
     } else if (isSuccessor

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.storage.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,9 @@ class DeletionFilterTest {
       new DeletionFilter(() -> WRITE_BUFFER_BYTES, () -> newestFileNumber);
 
   @Test
+  @DetectsMutation(
+      name = "storage-blob-filter-age",
+      rule = "The collector looks up the blobs of files that are older than the deletion filter.")
   void neverMissesAKeyDeletedSinceTheCreationOfItsFile() {
     int[] checksums = addKeys(100);
 

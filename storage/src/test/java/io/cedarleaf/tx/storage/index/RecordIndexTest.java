@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +34,18 @@ class RecordIndexTest {
 
   @ParameterizedTest(name = "budgetBytes={0}")
   @ValueSource(ints = {0, 3000, 1 << 20})
+  @DetectsMutation(
+      name = "index-evicted-predecessor",
+      rule = "A key that returns to the index loses its previous version.")
+  @DetectsMutation(
+      name = "index-eviction",
+      rule = "After an eviction, a missing entry no longer proves that a key is absent.")
+  @DetectsMutation(
+      name = "index-late-add",
+      rule = "An add below the newest version discards the previous version.")
+  @DetectsMutation(
+      name = "index-late-append",
+      rule = "An append indexes an unknown log only if it is above every missing version.")
   void matchesModelWithLateWritesAndEvictions(int budgetBytes) {
     RecordIndex index = createIndex(budgetBytes);
     int hitCount = 0;

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.HashMap;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -71,6 +72,9 @@ class ValueCacheTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-value-cache-namespace",
+      rule = "A load from a replaced store does not fill the cache.")
   void forgetsTheValuesAndLoadsOfAStoreThatIsReplaced() {
     ByteString value = putValue(0, 1, 2_000);
     Consumer<ReadResult> earlierLoad = index.startValueLoad();
@@ -84,6 +88,9 @@ class ValueCacheTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-value-cache-load",
+      rule = "A loaded value enters the cache only for its own version.")
   void keepsTheNewestValueWhenAnOlderOneIsLoaded() {
     ByteString oldValue = putValue(0, 1, 2_000);
     ByteString newValue = putValue(0, 2, 2_000);
@@ -94,6 +101,9 @@ class ValueCacheTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-value-cache-version",
+      rule = "The cache serves no value whose slot it has evicted.")
   void returnsNoOtherVersionThatHasTakenTheSlotOfAnEvictedOne() {
     index = createIndex(/* cacheBytes= */ 1_100);
     putValue(0, 1, 900);

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.DiskReserve;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,6 +86,9 @@ class CompactionSpaceTest {
    * The garbage collector writes no deletion until that estimate leaves a quarter of the reserve.
    */
   @Test
+  @DetectsMutation(
+      name = "disk-full-blocked-deletions",
+      rule = "Level 0 is compacted if the space for that compaction blocks deletions.")
   void compactsLevel0IfItsEstimateBlocksGarbageCollection(@TempDir Path path) throws Exception {
     RocksDB.loadLibrary();
     var disk = new MemoryDirectory();
@@ -136,6 +140,9 @@ class CompactionSpaceTest {
 
   @Test
   @Timeout(60)
+  @DetectsMutation(
+      name = "disk-full-running-compactions",
+      rule = "The output that running compactions have yet to write counts as used space.")
   void countsTheRunningCompactionOfAnotherTable(@TempDir Path path) throws Exception {
     RocksDB.loadLibrary();
     var started = new Semaphore(0);
@@ -215,6 +222,9 @@ class CompactionSpaceTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-metadata-level-0",
+      rule = "The next compaction may be that of the metadata table.")
   void countsLevel0OfTheMetadataTable(@TempDir Path path) throws Exception {
     try (var resources = new RocksResources(64 << 20);
         var store = RocksStore.open(path, resources)) {
@@ -231,6 +241,9 @@ class CompactionSpaceTest {
   /** An urgent compaction and a repair both leave all rows in the last level. */
   @ParameterizedTest
   @CsvSource({"500000, false", "5000000, true"})
+  @DetectsMutation(
+      name = "disk-full-base-level",
+      rule = "The next compaction includes only the level into which level 0 is merged.")
   void countsTheLastLevelOnlyIfLevel0IsMergedIntoIt(
       long baseLevelTargetBytes, boolean isMerged, @TempDir Path path) throws Exception {
     RocksDB.loadLibrary();

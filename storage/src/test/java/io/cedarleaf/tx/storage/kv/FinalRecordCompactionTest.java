@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,9 @@ class FinalRecordCompactionTest {
   private final Random random = new Random(1);
 
   @Test
+  @DetectsMutation(
+      name = "disk-full-final-records",
+      rule = "A compaction of the final records needs no room for the whole table.")
   void compactsATableThatExceedsTheAvailableSpace(@TempDir Path path) throws Exception {
     var disk = new MemoryDirectory();
     disk.setCapacityBytes(16L * VALUE_BYTES);

@@ -12,6 +12,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
@@ -40,6 +41,9 @@ class GenerationCopierTest {
   private int rowCount = 20_000;
 
   @Test
+  @DetectsMutation(
+      name = "repair-copy-frees-files",
+      rule = "A copy on a full disk frees old files before the end of a group.")
   void repairsATableFileWithin15PercentOfTheDisk() throws IOException {
     rowCount = FULL_ROW_COUNT;
     fillStore();
@@ -95,6 +99,9 @@ class GenerationCopierTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-copy-resumes",
+      rule = "A copy that has freed old files resumes, and does not start over.")
   void resumesAGroupWhoseFirstFilesAreDeleted() throws IOException {
     fillStore();
     moveFirstFiles();
@@ -105,6 +112,9 @@ class GenerationCopierTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @DetectsMutation(
+      name = "repair-older-generation",
+      rule = "A start copies a missing group from the newest generation that had it.")
   void finishesAFirstRepairDuringASecond(boolean isPartlyMoved) throws IOException {
     fillStore();
     if (isPartlyMoved) {
@@ -130,6 +140,9 @@ class GenerationCopierTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-older-generation-replaced",
+      rule = "A start copies no rows that a later generation has replaced.")
   void revivesNoRowsThatALaterGenerationHasReplaced() throws IOException {
     fillStore();
     Path replacedDirectory = StoreGeneration.resolveDirectory(directory, 1);
@@ -143,6 +156,9 @@ class GenerationCopierTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-copy-after-deletion",
+      rule = "A partly moved group is not copied again once its moved rows are deleted.")
   void refusesAPartlyMovedGroupAfterAnInterruptedDeletion() throws IOException {
     fillStore();
     moveFirstFiles();

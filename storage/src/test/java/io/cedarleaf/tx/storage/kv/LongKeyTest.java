@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage.kv;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,9 @@ class LongKeyTest {
 
   @Test
   @Timeout(60)
+  @DetectsMutation(
+      name = "storage-index-size",
+      rule = "A table file's index counts toward its size limit.")
   void compactionBoundsTheIndexThatItBuildsInMemory(@TempDir Path directory) throws Exception {
     try (var resources =
             new RocksResources(

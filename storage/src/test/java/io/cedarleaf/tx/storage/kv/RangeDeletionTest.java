@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +63,9 @@ class RangeDeletionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-files-need-range-deletion",
+      rule = "Files are deleted only from a table that has the range deletion.")
   void keepsARowDeletedWhoseMarkerIsAloneInAFile() throws InterruptedException {
     store.write(new WriteBatch().addPut(Table.METADATA, KEY, ByteString.EMPTY));
     store.flush();
@@ -84,6 +88,9 @@ class RangeDeletionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-files-pause-compaction",
+      rule = "No compaction runs between a range deletion and the deletion of its files.")
   void compactsNoRangeDeletionBeforeItsFilesAreDeleted() throws RocksDBException {
     // The range deletion then adds the file that triggers a compaction of level 0.
     for (int count = 1; count < LEVEL_0_FILE_LIMIT; count++) {
@@ -120,6 +127,9 @@ class RangeDeletionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-files-of-snapshot",
+      rule = "No file is deleted that an earlier snapshot may read.")
   void keepsTheRowsOfAnEarlierSnapshot() {
     try (View snapshot = store.openSnapshot(Ints.toByteArray(1))) {
       deleteGroup(0);

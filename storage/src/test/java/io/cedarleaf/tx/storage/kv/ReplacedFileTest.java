@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,9 @@ class ReplacedFileTest {
 
   /** A full node refuses writes, so no flush would end the reuse of the read's iterator. */
   @Test
+  @DetectsMutation(
+      name = "disk-full-idle-iterators",
+      rule = "An idle iterator retains no file that a compaction has replaced.")
   void deletesTheInputsOfACompactionThatFollowsTheLastRead(@TempDir Path directory)
       throws Exception {
     try (var resources = new RocksResources(64 << 20, /* maxFileAge= */ Duration.ofSeconds(1));

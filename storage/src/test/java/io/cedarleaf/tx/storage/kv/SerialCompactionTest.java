@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +23,9 @@ class SerialCompactionTest {
 
   @Test
   @Timeout(120)
+  @DetectsMutation(
+      name = "disk-full-serial-compaction",
+      rule = "The stores of a nearly full disk run one compaction at a time.")
   void compactsOneStoreAtATimeOnANearlyFullDisk(@TempDir Path firstPath, @TempDir Path secondPath)
       throws Exception {
     var disk = new MemoryDirectory();

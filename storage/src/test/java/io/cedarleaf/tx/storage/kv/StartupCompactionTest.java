@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.storage.wal.LogDirectory;
 import io.cedarleaf.tx.storage.wal.MemoryDirectory;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,9 @@ class StartupCompactionTest {
 
   @Test
   @Timeout(60)
+  @DetectsMutation(
+      name = "disk-full-startup-compaction",
+      rule = "The limit for compactions is set before the database opens.")
   void opensWithoutACompactionThatDoesNotFit(@TempDir Path path) throws Exception {
     var fullDisk = new MemoryDirectory();
     fullDisk.setCapacityBytes(CAPACITY_BYTES);

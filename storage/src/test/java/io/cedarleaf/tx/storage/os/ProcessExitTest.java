@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -14,6 +15,9 @@ class ProcessExitTest {
   private static final int EXIT_CODE = 70;
 
   @Test
+  @DetectsMutation(
+      name = "halt-exit-handlers",
+      rule = "A halt runs no exit handler of a native library.")
   void exitsAlthoughAnExitHandlerBlocks() throws Exception {
     Process child =
         new ProcessBuilder(

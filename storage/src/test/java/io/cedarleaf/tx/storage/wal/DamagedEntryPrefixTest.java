@@ -7,6 +7,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -80,6 +81,9 @@ class DamagedEntryPrefixTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-unverified-group",
+      rule = "An unverified entry counts as a loss for every group whose last entry it may be.")
   void reportsALastEntryThatNamesAnotherGroupUntilItsGroupIsRecovered() throws IOException {
     appendEntry(2, 3);
     damageEntry(directory, findEntries().getLast(), GROUP_OFFSET, 3);
@@ -113,6 +117,9 @@ class DamagedEntryPrefixTest {
   /** In a record of 8 MB, a wrong group and a random wrong bit often have such a checksum. */
   @ParameterizedTest(name = "paddingBytes={0}, errorMask={1}")
   @CsvSource({"17000, 3", "530000, 1"})
+  @DetectsMutation(
+      name = "repair-log-large-record",
+      rule = "The checksum of a large damaged record does not verify its group.")
   void reportsALargeLastEntryWhoseWrongGroupPassesAsOneWrongDataByte(
       int paddingBytes, int errorMask) throws IOException {
     ByteString data = ByteString.copyFromUtf8(DATA + "y".repeat(paddingBytes));
@@ -148,6 +155,9 @@ class DamagedEntryPrefixTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-unverified-index",
+      rule = "An unconfirmed first entry of a term may have replaced earlier entries.")
   void reportsAReplacingEntryWhoseWrongIndexFollowsTheReplacedEntry() throws IOException {
     incrementTerm(2);
     appendEntry(2, 2);
@@ -195,6 +205,12 @@ class DamagedEntryPrefixTest {
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
+  @DetectsMutation(
+      name = "repair-log-unverified-copy",
+      rule = "Copies that may lack their last entry count as a loss.")
+  @DetectsMutation(
+      name = "repair-log-unverified-term",
+      rule = "A damaged entry whose term contradicts the checkpoint counts as a loss.")
   void recoversOrReportsEveryEntryIfOneFieldIsWrong(int seed) throws IOException {
     var random = new Random(seed * 7919L);
     for (int step = 0; step < 16; step++) {

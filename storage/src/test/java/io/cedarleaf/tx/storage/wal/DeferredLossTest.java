@@ -7,6 +7,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -57,6 +58,9 @@ class DeferredLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-assumed-entry",
+      rule = "Entries that reappear from a gap do not mix with later ones.")
   void mixesNoEntriesThatReappearWithLaterOnes() throws IOException {
     appendEntry(3, 3);
     directory.clearReadFaults();
@@ -77,6 +81,9 @@ class DeferredLossTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-abandoned-blocks",
+      rule = "A replica that has changed since its read errors stays lost when they end.")
   void givesUpTheBlocksWhenTheLogIsTooLarge() throws IOException {
     log.rewriteOldestEntries();
     log.sync(() -> {});

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.CharMatcher;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -22,6 +23,9 @@ class DirectReadMemoryTest {
   private static final int READS_PER_THREAD = 30;
 
   @Test
+  @DetectsMutation(
+      name = "storage-direct-read-buffer",
+      rule = "A direct read brings its own aligned buffer.")
   void leaksNoNativeMemoryInUnalignedReadsOfNewThreads(@TempDir Path path) throws Exception {
     Files.write(path.resolve("file"), new byte[1 << 20]);
     var target = ByteBuffer.allocate(READ_BYTES);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +55,9 @@ class DirectWriteTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-log-partial-block",
+      rule = "A write repeats the earlier frames of its first block unchanged.")
   void keepsTheEarlierFramesOfABlockWhoseWriteIsTorn() throws IOException {
     for (int round = 0; round < 200; round++) {
       entries.clear();

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -84,6 +85,9 @@ class EntryRewriterTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "log-rewrite-changed-entries",
+      rule = "Copies never replace entries that changed meanwhile.")
   void keepsAnEntryThatIsAppendedDuringTheCopy() {
     log.rewriteOldestEntries();
     appendEntry(0, RETAINED_COUNT + 1, 1);
@@ -107,6 +111,9 @@ class EntryRewriterTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "log-rewrite-read-retry",
+      rule = "A rewrite reads an unreadable entry again before it gives it up.")
   void keepsAnEntryWhoseReadErrorEndsWithinAMinute() throws IOException {
     directory.failReads(Segment.formatName(1, Segment.SUFFIX), ENTRY_BYTES / 2, ENTRY_BYTES);
     log.rewriteOldestEntries();

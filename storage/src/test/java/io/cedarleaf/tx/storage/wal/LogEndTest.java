@@ -10,6 +10,7 @@ import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.TestEnvironment;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -57,6 +58,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-end-segment",
+      rule = "The end file reveals the loss of the newest segment.")
   void reportsALostNewestSegmentWhoseMarkStillNamesThePreviousOne() throws IOException {
     appendEntry(ENTRY_COUNT + 1, (int) OPTIONS.segmentBytes());
     log.appendEntries(0, List.of(createEntry(ENTRY_COUNT + 2, 100)));
@@ -71,6 +75,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-unacknowledged-frame",
+      rule = "Recovery drops a frame whose sync may have failed.")
   void dropsAnUnacknowledgedFrameWhateverItHolds() throws IOException {
     directory.failNextSync();
     appendEntry(ENTRY_COUNT + 1, 100);
@@ -104,6 +111,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-end-missing",
+      rule = "A log whose end file is missing has a gap.")
   void reportsAMissingEndFileEvenAfterAnInterruptedStart() throws IOException {
     directory.deleteFile(LogEndFile.NAME);
     for (int syncCount = 0; syncCount < 5; syncCount++) {
@@ -138,6 +148,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-refused-start",
+      rule = "A start that refuses the log has not changed it.")
   void changesNoFileIfTheCheckRefusesTheLog() throws IOException {
     directory.openFile(Segment.formatName(9, Segment.SPARE_SUFFIX));
     Map<String, ByteString> contents = readFiles(directory);
@@ -153,6 +166,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-unknown-end",
+      rule = "A start that cannot read where the log ends is refused.")
   void recoversEverythingAfterAnySetOfFilesWasUnreadable() throws IOException {
     for (int startCount = 0; startCount < 2; startCount++) {
       List<String> names = directory.listFiles();
@@ -183,6 +199,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-saved-end",
+      rule = "An unreadable log.end is not overwritten.")
   void reportsLossWhileTheEndFileIsUnreadable() throws IOException {
     directory.failReads(LogEndFile.NAME, 0, Long.MAX_VALUE);
     assertLossAtEveryStart(directory);
@@ -243,6 +262,10 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-unreadable-header",
+      rule =
+          "Without an end file, an unreadable header of the last frame does not pass as a torn write.")
   void reportsAnUnreadableLastHeaderWithoutAnEndFile() throws IOException {
     appendEntry(ENTRY_COUNT + 1, 100);
     convertToFormat3(directory);
@@ -258,6 +281,10 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-unreadable-payload",
+      rule =
+          "Without an end file, an unreadable payload of the last frame does not pass as a torn write.")
   void reportsOnlyTheGroupOfAnUnreadableLastEntryWithoutAnEndFile() throws IOException {
     appendEntry(ENTRY_COUNT + 1, 5_000);
     convertToFormat3(directory);
@@ -268,6 +295,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-last-frame",
+      rule = "One wrong byte in the last frame is damage, not a torn write.")
   void reportsAWrongByteInTheLastFrameWithoutAnEndFile() throws IOException {
     appendEntry(ENTRY_COUNT + 1, 2_000);
     convertToFormat3(directory);
@@ -277,6 +307,10 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-newest-segment",
+      rule =
+          "Without an end file, a mark names the newest segment, so that its loss counts as a gap.")
   void reportsAnErasedOrMissingNewestSegmentWithoutAnEndFile() throws IOException {
     convertToFormat3(directory);
     MemoryDirectory copy = directory.copy();
@@ -289,6 +323,9 @@ class LogEndTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-unwritten-sector",
+      rule = "Without an end file, an unwritten last sector does not pass as one wrong byte.")
   void neverTakesAnUnwrittenLastSectorForDamageWithoutAnEndFile() throws IOException {
     for (int dataBytes = 500; dataBytes < 1020; dataBytes++) {
       var disk = new MemoryDirectory();
@@ -317,6 +354,9 @@ class LogEndTest {
 
   /** The power fails at each sync of a start, of an append and of a change of segments. */
   @Test
+  @DetectsMutation(
+      name = "rollback-log-end-after-sync",
+      rule = "A log publishes its end only after the sync of the end file.")
   void reachesTheDurableEndAfterAPowerCutAtAnySync() throws IOException {
     LogEnd initialEnd = log.getDurableEnd();
     for (int runIndex = 0; runIndex < 500; runIndex++) {

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import org.junit.jupiter.api.Test;
 
 class LogIndexTest {
@@ -17,6 +18,9 @@ class LogIndexTest {
    * The gap held the first step of the second rewrite, which would have replaced the stale copy.
    */
   @Test
+  @DetectsMutation(
+      name = "log-rewrite-gap",
+      rule = "Recovery joins no copies of entries across a gap.")
   void doesNotJoinCopiesAcrossAGap() {
     applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 1)));
     applyRecord(LogRecord.newBuilder().setEntry(createEntry(2, 1)));
@@ -35,6 +39,9 @@ class LogIndexTest {
 
   /** The gap held entry 2 and its release. The record after it has ended an earlier gap. */
   @Test
+  @DetectsMutation(
+      name = "repair-second-log-gap",
+      rule = "A gap before an earlier recovery does not fail the start.")
   void discardsTheEntriesBeforeAGapThatPrecedesAnEarlierRecovery() {
     applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 1)));
     index.markGap();
@@ -46,6 +53,9 @@ class LogIndexTest {
 
   /** The damaged record was entry 2 of group 0, and its checksum suggests one wrong byte. */
   @Test
+  @DetectsMutation(
+      name = "repair-log-wrong-group-start",
+      rule = "A damaged entry that names another group does not fail the start.")
   void discardsTheEntriesBeforeADamagedEntryThatNamesAnotherGroup() {
     applyRecord(LogRecord.newBuilder().setGroup(1).setHardState(HardState.newBuilder().setTerm(1)));
     applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 1)));

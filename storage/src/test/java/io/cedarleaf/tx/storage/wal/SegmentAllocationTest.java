@@ -8,6 +8,7 @@ import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.TestEnvironment;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -82,6 +83,9 @@ class SegmentAllocationTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-started-segment",
+      rule = "Only a file above the mark may lack its header without damage.")
   void reportsAStartedSegmentWhoseHeaderIsErased() throws IOException {
     appendEntries(ENTRIES_PER_SEGMENT + 1);
     log.close();
@@ -114,6 +118,9 @@ class SegmentAllocationTest {
 
   /** The other owner then still copies the blobs through the open descriptor. */
   @Test
+  @DetectsMutation(
+      name = "storage-shared-segment-content",
+      rule = "Only the last owner of a segment frees its content.")
   void keepsTheContentOfASharedSegmentWhoseLinkWasDeleted(@TempDir Path storePath)
       throws IOException {
     byte[] data = new byte[2 * SpaceReleaser.STEP_BYTES];
@@ -137,6 +144,9 @@ class SegmentAllocationTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "storage-recovered-segment-content",
+      rule = "The log truncates no recovered segment, which a blob file may have open.")
   void keepsTheContentOfARecoveredSegmentWhoseLinkWasDeleted(@TempDir Path storePath)
       throws IOException {
     appendEntries(1);
@@ -178,6 +188,9 @@ class SegmentAllocationTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "scrub-deleted-segment",
+      rule = "The scrubber notices a deleted log segment.")
   void reportsADeletedSegmentToTheScrubber() {
     appendEntries(1);
     assertThat(listFiles(".wal")).allMatch(File::delete);

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.FileSearch;
 import io.cedarleaf.tx.storage.TestEnvironment;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -41,6 +42,15 @@ class WriteAheadLogTest {
   /** Recovery must yield the state after some prefix of changes that includes all synced ones. */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
+  @DetectsMutation(
+      name = "storage-directory-fsync",
+      rule = "The write-ahead log syncs its directory after it names a new segment.")
+  @DetectsMutation(
+      name = "storage-log-end-fsync",
+      rule = "The write-ahead log syncs its end file before it reports a frame durable.")
+  @DetectsMutation(
+      name = "storage-log-fsync",
+      rule = "The write-ahead log syncs a frame before it reports it durable.")
   void recoversEverySyncedChangeAfterCrashes(int seed) throws IOException {
     random.setSeed(seed * 7919L);
     var states = new ArrayList<GroupState>();
@@ -152,6 +162,9 @@ class WriteAheadLogTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "repair-log-gap",
+      rule = "An unreadable part of the log counts as a loss for every group that it may concern.")
   void reportsEveryGroupWhoseVoteAnUnreadableFrameMayHoldUntilItIsRecovered() throws IOException {
     writeAllGroups();
     directory.openFile(listSegments(directory).getLast()).write(500, ByteBuffer.allocate(300));
@@ -319,6 +332,12 @@ class WriteAheadLogTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "erasure-idle-segment",
+      rule = "An expired log segment ends although it is not full.")
+  @DetectsMutation(
+      name = "erasure-unused-spare",
+      rule = "A spare file that stays unused is deleted.")
   void erasesReleasedEntriesFromAnIdleLogAndItsSpares() throws IOException {
     openLog(directory);
     Entry secret = createEntry(1, 1, 700);
@@ -343,6 +362,9 @@ class WriteAheadLogTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "erasure-segment-tail",
+      rule = "A reused file keeps nothing beyond the end of its last segment.")
   void erasesTheEndOfALongSegmentFromAFileThatIsReused() throws IOException {
     openLog(directory);
     Entry secret = createEntry(1, 1, 30_000);

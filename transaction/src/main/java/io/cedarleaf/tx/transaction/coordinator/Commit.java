@@ -257,6 +257,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
 
   @Override
   public void onTick(long fetched) {
+    // mutation condition-unissued-commit: replace condition with `false`
     if (request.clientTimestamp > fetched) {
       // Every write up to now would pass "no write since" such a snapshot.
       confirmRefusal(
@@ -284,6 +285,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     attemptStartNanos = leadership.context.getNowNanos();
     stageStartNanos = attemptStartNanos;
     nextStallCheckNanos = leadership.context.getDeadlineNanos(STALL_CHECK_MILLIS);
+    // mutation transaction-attempt-numbers: replace `shared.allocateAttemptSequence()` with
+    // `attemptCount`
     attemptSequence = shared.allocateAttemptSequence();
     attemptLossVersion = leadership.context.map.getLossVersion();
     minCommitTimestamp = 0;
@@ -304,10 +307,12 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     if (!reply.hasFailure()) {
       Refusal refusal = reply.getResponse().getRefusal();
       if (refusal.getCode() == RefusalCode.OVERLOADED && !refusal.hasContendedKey()) {
+        // mutation memory-stalled-participant-refusal: delete statement
         leadership.context.environment.getMemoryBudget().recordCommitRefusal();
       }
       confirmRefusal(reply.getResponse());
     } else if (request.clientTimestamp > leadership.ticks.getNewestTick()) {
+      // mutation condition-unissued-failure: replace statement with `onFailed(reply.getFailure());`
       deferredFailure = reply.getFailure();
     } else {
       onFailed(reply.getFailure());
@@ -351,6 +356,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
       return;
     }
     long commitTimestamp = Math.max(Math.max(tick, minCommitTimestamp), leadership.getFloor() + 1);
+    // mutation transaction-offset-overflow: replace condition with `false`
     if (commitTimestamp > tick && commitTimestamp % Timestamps.TICK_SPACING == 0) {
       // The oracle may still issue this value as a tick, after the commit is acknowledged.
       leadership.context.countEvent(Event.TICK_OFFSET_OVERFLOWED);
@@ -364,6 +370,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private void proposeCommitRecord(EffectList effects, long commitTimestamp) {
     finishStage(CommitStage.HOME);
     state = State.PROPOSED;
+    // mutation transaction-commit-point: replace statement with `records.markFinal(status,
+    // request.fingerprint, commitTimestamp, null);`
     records.markProposed(status);
     homeIntent =
         claims.addHomeIntent(status.idHigh, status.idLow, priority, commitTimestamp, effects);
@@ -439,6 +447,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
 
   /** Staged intents are also missing once a later leader has finished the transaction. */
   private void confirmRefusal(Response refusal) {
+    // mutation transaction-step-missing-confirmation: replace statement with
+    // `refuseCommit(refusal);`
     leadership.confirmLeadership(() -> refuseCommit(refusal));
   }
 
@@ -545,6 +555,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     }
     if (isActive() && leadership.context.hasPassed(nextStallCheckNanos)) {
       nextStallCheckNanos = leadership.context.getDeadlineNanos(STALL_CHECK_MILLIS);
+      // mutation memory-stalled-home-steps: delete statement
       failStalledValidations();
     }
   }

@@ -75,6 +75,9 @@ public final class Coordinator {
     long deadlineNanos = context.getDeadlineNanos(2L * timeoutMillis + 1_000);
     var request =
         new CommitRequestState(commit, timeoutMillis, responder, deadlineNanos) {
+          // mutation transaction-deduplicate-after-wait: replace statement with `@Override void
+          // resume(StatusRecord status) { if (!waited || !startCommit(status, this)) {
+          // advanceCommitRequest(status, this); } waited = true; } boolean waited;`
           @Override
           void resume(StatusRecord status) {
             advanceCommitRequest(status, this);
@@ -95,6 +98,7 @@ public final class Coordinator {
       contentionEndNanos = context.getDeadlineNanos(CONTENTION_MILLIS);
     }
     if (!context.hasPassed(contentionEndNanos)) {
+      // mutation memory-stalled-staged-commit: delete statement
       abortStalledCommits(MAX_STALLED_COMMIT_BYTES);
     }
   }
@@ -134,6 +138,9 @@ public final class Coordinator {
    * commit that it starts, so this method sends every outcome.
    */
   private void advanceCommitRequest(StatusRecord status, CommitRequestState request) {
+    // mutation transaction-deduplicate-first: replace `status.isFinal()` with `status.isFinal() &&
+    // (request.started || !readSteps(request.commit).next() ||
+    // commitContext.stepReader.getOperation() != Operation.STAGED)`
     if (status.isOutcomeHeld) {
       records.waitForChange(status, request);
     } else if (status.isFinal()) {
@@ -151,6 +158,7 @@ public final class Coordinator {
     if (!request.started) {
       context.countEvent(Event.COMMIT_DEDUPLICATED);
     }
+    // mutation transaction-fingerprint-comparison: replace condition with `false`
     if (status.fingerprint != 0 && status.fingerprint != request.fingerprint) {
       leadership.sendRefusal(
           request.responder,
@@ -165,6 +173,7 @@ public final class Coordinator {
 
   /** Returns false if the request has been answered instead. */
   private boolean startCommit(StatusRecord status, CommitRequestState request) {
+    // mutation transaction-fence-commit: replace condition with `request.started`
     if (request.started || leadership.redirectIfFenced(request.responder)) {
       return false;
     }
@@ -184,6 +193,7 @@ public final class Coordinator {
       }
       StepGroups steps = groupSteps(request, open);
       if (open != null) {
+        // mutation budget-staged-values: replace `open.getSizeBytes()` with `0`
         stagedValueCharges.chargeCommit(status, open.getSizeBytes());
       }
       request.started = true;
@@ -249,6 +259,7 @@ public final class Coordinator {
       while (!found && step.next()) {
         found = step.getStepIndex() == staged.getStepIndex();
       }
+      // mutation transaction-stage-digest: replace condition with `!found`
       if (!found || !context.digester.computeDigest(step).equals(staged.getDigest())) {
         throw new InvalidRequestException(
             RefusalCode.STEP_MISSING,
@@ -257,6 +268,7 @@ public final class Coordinator {
       }
     }
     // A gap remains only from an interrupted staging of an earlier release.
+    // mutation transaction-commit-boundary: replace `step.followsNoBoundary()` with `false`
     if (step.next() && step.getStepIndex() == stagedSteps.size() && step.followsNoBoundary()) {
       throw new InvalidRequestException(
           RefusalCode.STEP_MISSING,

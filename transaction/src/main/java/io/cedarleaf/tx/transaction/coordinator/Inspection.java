@@ -126,6 +126,7 @@ public final class Inspection {
       sendSteps(steps);
     } else {
       // Shards drop the content once the record is final, which may have happened meanwhile.
+      // mutation transaction-inspect-reload: replace statement with `sendSteps(steps);`
       loadOpenRecord(_ -> sendSteps(steps));
     }
   }

@@ -27,6 +27,7 @@ public final class InspectionCharges {
 
   /** Returns false if the budget has no room. The charge ends at deadlineNanos at the latest. */
   boolean tryCharge(Responder call, long stagedBytes, long deadlineNanos) {
+    // mutation budget-inspections: replace `budget.estimateCharge(stagedBytes)` with `0`
     long sizeBytes = budget.estimateCharge(stagedBytes);
     if (!budget.tryCharge(Use.LOADS, sizeBytes, sizeBytes)) {
       return false;

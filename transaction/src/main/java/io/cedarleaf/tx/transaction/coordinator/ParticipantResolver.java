@@ -62,6 +62,7 @@ public final class ParticipantResolver {
     @Override
     protected void onReply(TransactionMessage reply) {
       recordWatermark(shard, reply.getReply().getWatermark());
+      // mutation transaction-watermark-resend: delete statement
       resendResolutions(shard, reply.getReply().getWatermark());
     }
   }
@@ -128,6 +129,8 @@ public final class ParticipantResolver {
     TrackedShard tracked = trackedShards.get(shard);
     if (tracked != null) {
       tracked.clearWatermarkAfterLoss();
+      // mutation transaction-watermark-per-participant: replace statement with
+      // `trackedShards.forEach((_, each) -> each.watermark = Math.max(each.watermark, watermark));`
       tracked.watermark = Math.max(tracked.watermark, watermark);
       tracked.nextPollNanos = computeNextPollNanos();
     }
@@ -161,6 +164,7 @@ public final class ParticipantResolver {
             .writeWatermark(tracked.shard, tracked.watermark);
       } else if (context.hasPassed(tracked.nextPollNanos) && !tracked.isPending()) {
         context.countEvent(Event.WATERMARK_POLLED);
+        // mutation transaction-watermark-poll: delete statement
         leadership.router.startCall(tracked.shard, tracked);
       }
       tracked.watermark = 0;

@@ -55,12 +55,14 @@ public final class SettleRequestHandler {
   public void handleRequest(TransactionMessage message, Responder responder) {
     request.wrap(message.getBuffer(), message.getBodyOffset(), SettleCallDecoder.BLOCK_LENGTH, 0);
     for (QueriesDecoder query : request.queries()) {
+      // mutation transaction-settle-term: replace condition with `false`
       if (query.attemptTerm() > leadership.term) {
         responder.sendNotLeader(-1);
         return;
       }
     }
     // Pushes every live attempt above the waiting reads.
+    // mutation transaction-push-floor: delete statement
     leadership.raiseFloor(request.readTimestamp());
     QueriesDecoder queries = request.sbeRewind().queries();
     var answer = new Answer(responder, queries.count());
@@ -72,6 +74,7 @@ public final class SettleRequestHandler {
   private void answerQuery(int shard, QueriesDecoder query, Answer answer, int queryIndex) {
     StatusRecord status = records.findRecord(query.idHigh(), query.idLow());
     if (status != null && status.commit != null) {
+      // mutation transaction-settle-proposed-flip: replace condition with `false`
       if (status.commit.isProposedFor(shard, query)) {
         leadership.context.countEvent(Event.SETTLE_WAITED_FOR_FLIP);
         long deadlineNanos = leadership.context.getDeadlineNanos(Limits.DEFAULT_TIMEOUT_MILLIS);
@@ -110,6 +113,7 @@ public final class SettleRequestHandler {
     /** The end of a staging request resumes this too, while the record is still only proposed. */
     @Override
     void resume(StatusRecord status) {
+      // mutation transaction-settle-still-proposed: replace condition with `false`
       if (status.state == StatusRecord.State.PROPOSED) {
         records.waitForChange(status, this);
       } else {

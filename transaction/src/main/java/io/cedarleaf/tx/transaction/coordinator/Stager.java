@@ -68,11 +68,14 @@ public final class Stager {
       staging.responder.sendResponse(finalResponse);
       return;
     }
+    // mutation transaction-stage-overlap: replace `status.stagings.overlapsStaging(staging)` with
+    // `false`
     if (status.isBusy() || (status.stagings != null && status.stagings.overlapsStaging(staging))) {
       records.waitForChange(
           status, staging.deadlineNanos, changed -> startStaging(changed, staging));
       return;
     }
+    // mutation transaction-fence-staging: replace condition with `false`
     if (leadership.redirectIfFenced(staging.responder)) {
       return;
     }
@@ -115,6 +118,8 @@ public final class Stager {
     boolean followsListedStep = false;
     for (StagedStep step : staging.steps) {
       StagedStep listed = open == null ? null : open.findStep(step.getStepIndex());
+      // mutation transaction-stage-index: replace `!listed.getDigest().equals(step.getDigest())`
+      // with `false`
       if (listed == null) {
         if (checksBoundaries
             && followsListedStep
@@ -131,6 +136,7 @@ public final class Stager {
             RefusalCode.ID_REUSED,
             "a different step is already staged at step index %d".formatted(step.getStepIndex()));
       }
+      // mutation transaction-stage-boundary: replace `listed != null` with `false`
       followsListedStep = listed != null;
     }
     staging.newSteps = newSteps;
@@ -139,6 +145,7 @@ public final class Stager {
   private void checkConditions(@Nullable StagedTransaction open, Staging staging) {
     long timestamp = staging.findNewestTimestamp();
     long tick = leadership.ticks.getNewestTick();
+    // mutation condition-unissued-stage: replace condition with `false`
     if (timestamp > tick) {
       throw InvalidRequestException.createInvalid(
           Messages.describeUnissuedTimestamp("version or snapshot", timestamp, tick));
@@ -227,10 +234,12 @@ public final class Stager {
   }
 
   private void receiveReply(StatusRecord status, Staging staging, int shard, Reply reply) {
+    // mutation transaction-stage-shard-refusal: replace condition with `false`
     if (reply.hasResponse()) {
       staging.refusal = reply.getResponse();
     }
     staging.pendingShards.clear(shard);
+    // mutation transaction-stage-intents-first: replace condition with `true`
     if (staging.pendingShards.isEmpty()) {
       listSteps(status, staging);
     }
@@ -264,6 +273,7 @@ public final class Stager {
     }
     Response finalResponse = findFinalResponse(status);
     Response refusal = staging.refusal;
+    // mutation transaction-stage-waits: replace `status.isBusy()` with `false`
     if (finalResponse != null) {
       discardIntents(status, staging, finalResponse);
     } else if (status.isBusy()) {
@@ -298,6 +308,7 @@ public final class Stager {
             .setSizeBytes(staging.additionBytes)
             .setConditionSnapshot(staging.findOldestSnapshot());
     for (StagedStep step : staging.newSteps) {
+      // mutation client-resume-flag: replace `staging.request.getIndexInferred()` with `false`
       addition.addSteps(
           step.toBuilder()
               .clearStep()
@@ -323,6 +334,8 @@ public final class Stager {
       return;
     }
     // A deposed leader does not know of its successor's records.
+    // mutation transaction-orphan-confirmation: replace `leadership.confirmLeadership` with
+    // `leadership.context.deferTask`
     leadership.confirmLeadership(
         () ->
             responder.sendReply(
@@ -334,6 +347,10 @@ public final class Stager {
 
   private boolean isOrphaned(TransactionId id) {
     StatusRecord status = records.findRecord(id.getHigh(), id.getLow());
+    // mutation transaction-orphan-running-request: replace `(status == null || status.stagings ==
+    // null)` with `true`
+    // mutation transaction-sweep-final: replace `leadership.state.openRecords.get(id) == null` with
+    // `true`
     return leadership.state.openRecords.get(id) == null
         && (status == null || status.stagings == null);
   }

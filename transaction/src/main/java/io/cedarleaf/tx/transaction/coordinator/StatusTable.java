@@ -85,6 +85,7 @@ public final class StatusTable {
   private void startLoad(StatusRecord status) {
     if (findOpenRecord(status) == null
         && leadership.store.mayHaveFinalRecord(status.idHigh, status.idLow)) {
+      // mutation transaction-deduplicate: replace `stored.orElse(null)` with `null`
       leadership.store.loadFinalRecord(
           status.createId(),
           leadership.guardCallback(stored -> finishLoad(status, stored.orElse(null))));
@@ -143,6 +144,7 @@ public final class StatusTable {
   }
 
   private void removeIfIdle(StatusRecord status) {
+    // mutation transaction-stage-record-pinned: delete `&& status.resumeDepth == 0`
     if (!status.isBusy()
         && status.stagings == null
         && status.firstRequest == null
@@ -189,6 +191,7 @@ public final class StatusTable {
 
   /** Must precede the proposal of a final record. */
   void markProposed(StatusRecord status) {
+    // mutation transaction-one-final-record: delete statement
     verify(status.state == State.UNDECIDED, "a final record is proposed in state=%s", status.state);
     status.state = State.PROPOSED;
   }
@@ -254,6 +257,7 @@ public final class StatusTable {
       callback.accept(Messages.EXPIRED);
       return;
     }
+    // mutation transaction-one-final-record: replace condition with `true`
     if (status.state != State.PROPOSED) {
       proposeAbort(status, 0, abort);
     }

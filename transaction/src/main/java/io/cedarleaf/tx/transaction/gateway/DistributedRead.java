@@ -104,6 +104,7 @@ final class DistributedRead implements TickWaiter {
   void receiveReply(TransactionMessage reply, int firstIndex) {
     if (reply.getReply().hasBlockedTimestamp()) {
       client.resetStartTime();
+      // mutation transaction-stale-retry: replace `true` with `false`
       isSnapshotStale = true;
       readAt(reply.getReply().getBlockedTimestamp() - 1);
     } else if (isRetryableExpiry(reply)) {
@@ -130,15 +131,18 @@ final class DistributedRead implements TickWaiter {
 
   /** Uses a new instance, since the next attempt may repeat a snapshot that has calls pending. */
   private void retryAtFreshSnapshot() {
+    // mutation transaction-stale-retry-superseded: replace `true` with `false`
     isSuperseded = true;
     merger = null;
     client.releaseResult();
     var nextAttempt = new DistributedRead(sender, client);
+    // mutation transaction-stale-retry-limit: replace `snapshot` with `0`
     nextAttempt.expiredSnapshot = snapshot;
     nextAttempt.start(sender.ticks);
   }
 
   private void receiveRefusal(Response refusal, int firstIndex) {
+    // mutation bound-deferred-parts: replace `isSequential` with `true`
     if (refusal.getRefusal().getCode() != RefusalCode.OVERLOADED || isSequential || hasOneShard()) {
       merger = null;
       client.finish(refusal);
@@ -186,6 +190,7 @@ final class DistributedRead implements TickWaiter {
       if (reply.getBodyLength() > MAX_UNCHARGED_BYTES / client.shards.length) {
         // The merger keeps nothing beyond the limit of a result.
         int addedBytes = Math.min(reply.getBodyLength(), Limits.MAX_RESULT_BYTES - chargedBytes);
+        // mutation budget-partial-results: replace `addedBytes` with `0`
         client.chargeResult(addedBytes);
         chargedBytes += addedBytes;
       }

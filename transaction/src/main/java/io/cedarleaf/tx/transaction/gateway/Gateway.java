@@ -103,6 +103,10 @@ public final class Gateway {
             && response.hasRefusal()
             && response.getRefusal().getCode() != RefusalCode.ID_REUSED
             && response.getRefusal().getCode() != RefusalCode.EXPIRED;
+    // mutation transaction-forwarding-doubt: replace condition with `hidesEarlierSend &&
+    // client.type == Request.BodyCase.STAGE`
+    // mutation transaction-staging-doubt: replace condition with `hidesEarlierSend && client.type
+    // == Request.BodyCase.COMMIT`
     if (hidesEarlierSend
         && (client.type == Request.BodyCase.COMMIT || client.type == Request.BodyCase.STAGE)) {
       String cause =

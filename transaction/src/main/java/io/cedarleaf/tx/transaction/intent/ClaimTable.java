@@ -82,9 +82,16 @@ public final class ClaimTable {
 
   /** Returns a log index up to which every intent of homeShard is resolved in every later term. */
   public long getWatermark(int homeShard) {
+    // mutation transaction-watermark-per-home: replace statement with `Intent oldest = null; for
+    // (Intent each : oldestIntents) { oldest = each != null && (oldest == null || each.logIndex <
+    // oldest.logIndex) ? each : oldest; }`
     Intent oldest = oldestIntents[homeShard];
     // A deposed leader has not seen the intents above its applied index.
+    // mutation transaction-watermark-applied-index: replace `leadership.appliedIndex` with
+    // `Long.MAX_VALUE`
     long watermark = leadership.appliedIndex;
+    // mutation transaction-watermark-oldest-intent: delete `- 1`
+    // mutation transaction-watermark-proposed-resolution: replace `0` with `0 || oldest.resolving`
     return oldest == null || oldest.logIndex == 0
         ? watermark
         : Math.min(watermark, oldest.logIndex - 1);
@@ -252,6 +259,9 @@ public final class ClaimTable {
   public void commitIntent(Intent intent, long commitTimestamp) {
     verify(!intent.isReleased(), "the intent at logIndex=%s was released", intent.logIndex);
     // A check writes nothing, but a later write of its key must still be ordered after it.
+    // mutation transaction-check-floor: replace `commitTimestamp` with `intent.firstUse != null &&
+    // intent.firstUse.writtenKind != null ? commitTimestamp : 0`
+    // mutation transaction-commit-floor: delete statement
     leadership.raiseFloor(commitTimestamp);
     releaseClaim(intent);
     for (KeyUse use = intent.firstUse; use != null; use = use.next) {

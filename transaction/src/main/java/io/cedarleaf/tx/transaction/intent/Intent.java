@@ -89,16 +89,21 @@ public final class Intent extends Claim implements Proposer {
 
   /** Returns the lowest snapshot, up to the floor, in which this intent may become a write. */
   public long getBlockedTimestamp() {
+    // mutation transaction-push-timestamp: replace `pushedTimestamp + 1` with `pushedTimestamp == 0
+    // ? 0 : Long.MAX_VALUE`
     return unreported ? Long.MAX_VALUE : Math.max(minCommitTimestamp, pushedTimestamp + 1);
   }
 
   /** Takes note of a reply to the home, and returns the least commit timestamp for it to name. */
   public long recordReport(long floor) {
+    // mutation transaction-read-first-report: replace condition with `true`
     if (unreported) {
       unreported = false;
       pushedTimestamp = floor;
       reportedContended = isContended();
     }
+    // mutation transaction-read-inherited-intent: replace `floor + 1` with `getBlockedTimestamp()`
+    // mutation transaction-read-proposed-intent: replace `floor + 1` with `minCommitTimestamp`
     return floor + 1;
   }
 

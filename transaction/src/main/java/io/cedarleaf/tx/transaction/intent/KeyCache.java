@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A leader's {@link KeyState} objects for the keys in use. An evicted object serves another key.
  */
 public final class KeyCache {
+  // mutation transaction-range-index: replace `256` with `Integer.MAX_VALUE`
   private static final int MAX_UNSORTED_KEY_COUNT = 256;
 
   private final Leadership leadership;

@@ -27,6 +27,7 @@ public final class RangeCheck {
   /** Maps each key to the check with the oldest snapshot among those whose range has it. */
   public static RangeIndex<RangeCheck> createIndex(List<RangeCheck> checks) {
     var index = new RangeIndex<RangeCheck>();
+    // mutation transaction-range-oldest-snapshot: replace `check.snapshot` with `-check.snapshot`
     checks.stream()
         .sorted(
             Comparator.<RangeCheck>comparingLong(check -> check.snapshot)

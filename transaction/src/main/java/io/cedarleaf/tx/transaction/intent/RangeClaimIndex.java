@@ -62,6 +62,7 @@ final class RangeClaimIndex {
           entry = claimsByUse.lowerEntry(use);
         } else {
           EncodedKey commonPrefix = key.createCommonPrefix(use.range());
+          // mutation transaction-range-claim-prefixes: replace statement with `entry = null;`
           entry = commonPrefix == null ? null : findFloorEntry(commonPrefix);
         }
       }

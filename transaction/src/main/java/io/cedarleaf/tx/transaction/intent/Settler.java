@@ -93,6 +93,9 @@ public final class Settler {
         dueQueues.add(this);
       }
       for (Intent intent : askedIntents) {
+        // mutation transaction-answer-names-intent: replace statement with `Intent current =
+        // claims.findIntent(intent.idHigh, intent.idLow); applyResult(current == null ? intent :
+        // current, results.next().commitTimestamp(), readTimestamp, requestSequence);`
         applyResult(intent, results.next().commitTimestamp(), readTimestamp, requestSequence);
       }
       askedIntents.clear();
@@ -258,6 +261,8 @@ public final class Settler {
       proposeResolution(intent, commitTimestamp, /* isFinal= */ commitTimestamp != 0);
       return;
     }
+    // mutation transaction-conflict-answer-order: replace `requestSequence` with
+    // `allocateSequence()`
     intent.uncommittedSequence = requestSequence;
     if (intent.blocksConflict) {
       intent.blocksConflict = false;
@@ -299,6 +304,7 @@ public final class Settler {
    * replica at each start. The sweeper asks the home again.
    */
   private boolean acceptTimestamp(Intent intent, long commitTimestamp) {
+    // mutation transport-invalid-resolution: replace condition with `false`
     if (commitTimestamp < intent.minCommitTimestamp) {
       leadership.context.countEvent(Event.MALFORMED_RECORD_DROPPED);
       return false;
@@ -328,6 +334,8 @@ public final class Settler {
             commitTimestamp,
             isFinal);
     resolvingIntents.add(intent);
+    // mutation transaction-wait-for-resolution: insert `if (commitTimestamp == 0) {
+    // claims.releaseClaim(intent); }`
     if (!intent.resolving) {
       intent.resolving = true;
       intent.resolvedTimestamp = commitTimestamp;

@@ -93,6 +93,7 @@ public final class Maintainer {
 
   private void describeShard(long tick, Responder responder) {
     MaintenanceState state = table.getState();
+    // mutation transaction-restore-residue: replace `state.getRestoring()` with `false`
     boolean hasSourceResidue =
         state.getRestoring()
             && Timestamps.getResidue(tick) == Timestamps.getResidue(state.getBackupSnapshot());
@@ -135,6 +136,7 @@ public final class Maintainer {
 
   private void proposePin(PinRequest request, long tick, Responder responder) {
     // Every commit record and intent at or below the snapshot now precedes the pin in the log.
+    // mutation transaction-backup-floor: delete statement
     leadership.raiseFloor(request.getSnapshot());
     boolean releases = request.getLifetimeSeconds() == 0;
     Duration delay =
@@ -168,6 +170,7 @@ public final class Maintainer {
     }
     long snapshot = pin.getSnapshot();
     var scope = CursorScope.ofBackup(leadership.shard, snapshot, request.getReadsOutcomes());
+    // mutation cursor-page-scope: replace condition with `false`
     if (!scope.acceptsCursor(request.getCursor())) {
       leadership.sendRefusal(
           responder,
@@ -175,6 +178,7 @@ public final class Maintainer {
           "cursor must come from a page with the same shard, snapshot and reads_outcomes");
       return;
     }
+    // mutation transaction-backup-intents: replace condition with `false`
     if (leadership.state.validatedIntents.findMinCommitTimestamp() <= snapshot) {
       leadership.sendRefusal(
           responder,
@@ -185,6 +189,8 @@ public final class Maintainer {
     Consumer<BackupPage> sendPage =
         leadership.guardCallback(
             page -> {
+              // mutation repair-lost-value-backup: replace `!request.getSkipsLostValues()` with
+              // `false`
               if (snapshot < leadership.state.getHorizon()) {
                 refuseExpired(responder);
               } else if (page.getLostKeysCount() > 0 && !request.getSkipsLostValues()) {
@@ -225,6 +231,7 @@ public final class Maintainer {
   private void beginRestore(RestoreRequest request, Responder responder) {
     if (table.canBeginRestore()) {
       proposeCommand(Command.newBuilder().setRestore(request), responder);
+      // mutation transaction-restore-new-leader: delete statement
       leadership.proposals.closeQueue();
     } else {
       leadership.confirmLeadership(() -> sendState(responder));

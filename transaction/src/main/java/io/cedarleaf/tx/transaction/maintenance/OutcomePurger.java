@@ -113,6 +113,7 @@ public final class OutcomePurger {
     for (StoredOutcome outcome : page.getOutcomesList()) {
       if (TransactionIds.isCreatedBefore(
           outcome.getId().getHigh(), outcome.getId().getLow(), passHorizonMillis)) {
+        // mutation transaction-retention-recent-commit: replace condition with `true`
         if (!isRecentCommit(outcome)) {
           purge.addIds(outcome.getId());
         }

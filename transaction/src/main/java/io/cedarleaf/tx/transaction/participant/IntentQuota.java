@@ -27,6 +27,7 @@ public final class IntentQuota {
   private static final long STALLED_AGE_NANOS = 2_000_000_000;
 
   /** Up to this size, the stalled intents of other homes do not count toward MAX_BYTES. */
+  // mutation memory-intent-quota-stalled: replace `MAX_BYTES` with `0`
   private static final long MAX_STALLED_BYTES = MAX_BYTES;
 
   private final List<ClaimTable> tables = new ArrayList<>();
@@ -53,6 +54,7 @@ public final class IntentQuota {
 
   /** Omits the intents of homeShard, so that one home never holds more than MAX_BYTES. */
   private long sumStalledBytes(int homeShard) {
+    // mutation memory-intent-quota-same-home: replace `homeShard` with `-1`
     return tables.stream()
         .mapToLong(table -> table.sumOldIntentBytesOfOtherHomes(STALLED_AGE_NANOS, homeShard))
         .sum();

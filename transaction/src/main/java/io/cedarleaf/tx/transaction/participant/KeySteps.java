@@ -94,6 +94,8 @@ final class KeySteps {
       boolean fails =
           switch (step.getConditionKind()) {
             case TIMESTAMP -> key.version > expected || (settled && key.version != expected);
+            // mutation transaction-absent-since: replace statement with `case ABSENT_SINCE ->
+            // settled && !absent;`
             case ABSENT_SINCE -> key.version > expected || (settled && !absent);
             case ABSENT -> settled && !absent;
             case ANY, KIND_NOT_SET -> false;
@@ -144,6 +146,7 @@ final class KeySteps {
     if (access != Access.CHECK) {
       writeRows(effects, kind, delta, replacementIndex);
     }
+    // mutation transaction-check-intent: replace condition with `false`
     if (checks && replacementIndex < 0) {
       effects.writeKey(EffectType.CHECK, key.key);
     }

@@ -61,6 +61,7 @@ final class OrphanCollector {
           .addIds(id);
     }
     long askedRoundNumber = roundNumber;
+    // mutation transaction-orphan-round: delete `&& roundNumber == askedRoundNumber`
     idsByHome.forEach(
         (home, ids) ->
             leadership.router.call(
@@ -72,6 +73,7 @@ final class OrphanCollector {
 
   private void dropOrphanedIntents(Reply reply) {
     for (TransactionId id : reply.getOrphanedIds().getIdsList()) {
+      // mutation transaction-orphan-staged-again: replace condition with `true`
       if (!stagingIds.contains(Messages.toUuid(id))) {
         intentRemover.accept(id);
       }

@@ -76,6 +76,7 @@ public final class Participant {
     @Override
     public void onPassed(EffectList effects) {
       // Only the effects have the size of staged values.
+      // mutation memory-intent-quota: replace condition with `false`
       if (!quota.hasRoom(effects.getLength(), leadership.context.getHomeShard(idHigh, idLow))) {
         leadership.context.countEvent(Event.OVERLOADED);
         onRefused(
@@ -120,6 +121,8 @@ public final class Participant {
 
     @Override
     public void onFailed(Outcome abort) {
+      // mutation transaction-failure-confirmation: replace statement with
+      // `responder.sendReply(Reply.newBuilder().setFailure(abort));`
       sendFailure(Reply.newBuilder().setFailure(abort));
     }
 
@@ -176,6 +179,12 @@ public final class Participant {
       return;
     }
     int order = request.compareAttempt(existing.attemptTerm, existing.attemptSequence);
+    // mutation transaction-higher-attempt: replace `else if (order > 0)` with `else`
+    // mutation transaction-same-attempt: replace `if (order == 0) {
+    // leadership.context.countEvent(Event.VALIDATION_REPEATED); replyWhenApplied(existing,
+    // responder); } else if (order > 0)` with `if (false) {
+    // leadership.context.countEvent(Event.VALIDATION_REPEATED); replyWhenApplied(existing,
+    // responder); } else if (order >= 0)`
     if (order == 0) {
       leadership.context.countEvent(Event.VALIDATION_REPEATED);
       replyWhenApplied(existing, responder);
@@ -244,11 +253,13 @@ public final class Participant {
   /** Writes staged intents. They are part of the transaction only once its home lists them. */
   public void stage(StageBatch batch, Responder responder) {
     List<Stage> stages = batch.getStagesList();
+    // mutation transaction-stage-repeat: replace `batch.getIsListed()` with `false`
     if (batch.getIsListed() && stages.stream().allMatch(this::hasStagedIntent)) {
       // A refusal would deny that the steps are staged.
       responder.sendDone();
       return;
     }
+    // mutation memory-staged-intents: replace condition with `false`
     if (leadership.state.stagedIntents.isFull()) {
       leadership.sendRefusal(
           responder,
@@ -267,6 +278,8 @@ public final class Participant {
     }
     for (Stage stage : stages) {
       long stepSnapshot = stage.getConditionSnapshot();
+      // mutation transaction-restore-foreign-staging: replace
+      // `leadership.isForeignSnapshot(stepSnapshot)` with `false`
       if (stepSnapshot != Steps.NO_SNAPSHOT && leadership.isForeignSnapshot(stepSnapshot)) {
         leadership.sendRefusal(
             responder, RefusalCode.SNAPSHOT_EXPIRED, leadership.describeExpiry(stepSnapshot));

@@ -155,6 +155,8 @@ public final class Validation implements Waiter {
     foreignSnapshot = 0;
     Map<Integer, ByteString> digestsByIndex = findStagedDigests();
     if (!digestsByIndex.isEmpty()) {
+      // mutation memory-validation-load: delete `request.hasRemoteHome ? _ -> refuseStagedSteps()
+      // :`
       leadership.loadStagedSteps(
           TransactionIds.createId(request.idHigh, request.idLow),
           digestsByIndex,
@@ -211,8 +213,11 @@ public final class Validation implements Waiter {
       }
       Step staged = stepsByIndex.get(step.getStepIndex());
       if (staged == null) {
+        // mutation transaction-step-missing: replace statement with `continue;`
         finishValidation();
+        // mutation transaction-step-missing: delete statement
         takeListener().onRefused(Messages.createStepMissing(step.getStepIndex()));
+        // mutation transaction-step-missing: delete statement
         return;
       }
       int offset = length;
@@ -221,6 +226,7 @@ public final class Validation implements Waiter {
     }
     request.setSteps(steps, 0, length);
     loadKeys();
+    // mutation memory-validation-wait: replace `!finished && request.hasRemoteHome` with `false`
     if (!finished && request.hasRemoteHome && stagedBytes > MAX_UNCHARGED_STAGED_BYTES) {
       if (leadership.waitCharges.tryAddCharge(stagedBytes)) {
         chargedBytes = stagedBytes;
@@ -256,6 +262,7 @@ public final class Validation implements Waiter {
   }
 
   private void loadKeys() {
+    // mutation memory-head-loads-commit: replace `leadership.headLoads.isFull()` with `false`
     if (leadership.headLoads.isFull() && !leadership.headLoads.hasRoom(countMissingHeads())) {
       refuseAsOverloaded(leadership.headLoads.describeShortage());
       return;
@@ -350,6 +357,7 @@ public final class Validation implements Waiter {
       blockers.clear();
       return;
     }
+    // mutation transaction-condition-horizon: delete `|| failOnExpiredSnapshot()`
     if (failOnConflicts(true) || failOnExpiredSnapshot()) {
       return;
     }
@@ -365,6 +373,7 @@ public final class Validation implements Waiter {
       }
     }
     for (int index = 0; index < rangeChecks.size(); index++) {
+      // mutation transaction-range-intent: replace statement with `continue;`
       effects.writeKey(EffectType.CHECK_RANGE, rangeChecks.get(index).range);
     }
     finishValidation();
@@ -421,6 +430,10 @@ public final class Validation implements Waiter {
   }
 
   private void addBlocker(Claim other) {
+    // mutation transaction-writer-proposed-flip: insert `if (other instanceof Intent intent &&
+    // intent.isHomeIntent) { return; }`
+    // mutation transaction-writer-proposed-intent: insert `if (other instanceof Intent intent &&
+    // !intent.isHomeIntent && intent.logIndex == 0) { return; }`
     boolean isOwnClaim = other.idHigh == request.idHigh && other.idLow == request.idLow;
     if (other instanceof Intent || (!isOwnClaim && !isOlderThan(other))) {
       blockers.add(other);
@@ -505,6 +518,7 @@ public final class Validation implements Waiter {
       Conflict conflict = steps.findConflict(settled);
       if (conflict != null && conflicts.size() < MAX_REPORTED_CONFLICTS) {
         conflicts.add(conflict);
+        // mutation transaction-conflict-version: delete statement
         waits = waits || waitForCurrentVersion(steps.key);
         contendedKey = contendedKey == null ? steps.key : contendedKey;
       }
@@ -528,6 +542,8 @@ public final class Validation implements Waiter {
       releaseClaim();
       return true;
     }
+    // mutation transaction-check-after-wait: replace condition with `conflicts.isEmpty() || claim
+    // != null`
     if (conflicts.isEmpty()) {
       return false;
     }

@@ -87,6 +87,8 @@ final class KeyRead extends SnapshotRead {
     }
     for (KeyListReader keys = listKeys(); keys.next(); ) {
       KeyState state = reader.validator.keys.findKey(keys.getKey());
+      // mutation transaction-stale-retained-keys: replace
+      // `!isUnchangedSinceSnapshot(keys.getKey())` with `false`
       if ((state == null || state.getUses().stream().noneMatch(this::retainsSnapshot))
           && !isUnchangedSinceSnapshot(keys.getKey())) {
         return false;
@@ -98,6 +100,8 @@ final class KeyRead extends SnapshotRead {
   /** An absent key proves nothing, since a later delete may have been collected. */
   private boolean isUnchangedSinceSnapshot(EncodedKey key) {
     Head head = leadership.store.findHead(key);
+    // mutation transaction-stale-absent-key: delete `&& head.kind() != RecordKind.ABSENT`
+    // mutation transaction-stale-written-key: delete `&& head.version() <= getSnapshot()`
     return head != null && head.kind() != RecordKind.ABSENT && head.version() <= getSnapshot();
   }
 
@@ -120,6 +124,7 @@ final class KeyRead extends SnapshotRead {
   @Override
   void readRecords() {
     if (read.allowStale && getSnapshot() < leadership.state.getHorizon()) {
+      // mutation memory-head-loads-read: replace condition with `false`
       if (!leadership.headLoads.hasRoom(countMissingHeads())) {
         refuseAsOverloaded(leadership.headLoads.describeShortage());
         return;

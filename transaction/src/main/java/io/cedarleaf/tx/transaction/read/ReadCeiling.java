@@ -44,6 +44,10 @@ public final class ReadCeiling {
   }
 
   boolean coversSnapshot(long snapshot) {
+    // mutation transaction-ceiling-applied: replace `snapshot` with `proposed || snapshot`
+    // mutation transaction-read-confirmation-order: replace statement with `return confirmedTick >
+    // 0;`
+    // mutation transaction-read-confirmation: replace statement with `return true;`
     return snapshot <= Math.max(confirmedTick, leadership.state.getReadCeiling());
   }
 

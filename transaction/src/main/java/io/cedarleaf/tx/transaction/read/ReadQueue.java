@@ -97,6 +97,8 @@ final class ReadQueue implements Waiter {
     // Whatever blocks collectedSnapshot blocks every later read too, so the newer intents of a hot
     // key can wait for the next collection.
     Intent lowest = key.getUseCount() > MAX_SCANNED_USE_COUNT ? pruneBlockers() : null;
+    // mutation transaction-read-later-intents: replace condition with `collectedSnapshot == 0 ||
+    // key.getUseCount() <= MAX_SCANNED_USE_COUNT`
     if (lowest == null) {
       collectBlockers();
       lowest = pruneBlockers();
@@ -141,6 +143,8 @@ final class ReadQueue implements Waiter {
   }
 
   private static @Nullable Intent findBlockingIntent(KeyUse use, long snapshot) {
+    // mutation transaction-read-proposed-flip: replace `Intent intent` with `Intent intent &&
+    // !intent.isHomeIntent`
     return use.access != Access.CHECK
             && use.claim instanceof Intent intent
             && intent.getBlockedTimestamp() <= snapshot

@@ -85,6 +85,7 @@ abstract class SnapshotRead implements TickWaiter {
 
   final void start() {
     leadership.context.countEvent(Event.READ);
+    // mutation cursor-read-scope: replace `findCursorError()` with `null`
     String cursorError = findCursorError();
     if (cursorError != null) {
       leadership.sendRefusal(responder, RefusalCode.INVALID_ARGUMENT, cursorError);
@@ -97,6 +98,7 @@ abstract class SnapshotRead implements TickWaiter {
 
   @Override
   public final void onTick(long tick) {
+    // mutation transaction-future-snapshot: delete `&& snapshot <= tick`
     if (snapshot >= 0 && snapshot <= tick) {
       startAt(snapshot == 0 ? tick : snapshot);
     } else {
@@ -126,10 +128,12 @@ abstract class SnapshotRead implements TickWaiter {
       // The previous page has settled the key's intents up to this snapshot. One that seems to
       // block it was pushed under an earlier leader, unless this leader is deposed.
       blockerCount++;
+      // mutation transaction-cursor-confirmation: replace statement with `removeBlocker();`
       leadership.confirmLeadership(this::removeBlocker);
       return;
     }
     // From here on, new intents commit above the snapshot, so the set of blockers only shrinks.
+    // mutation transaction-read-floor: delete statement
     leadership.raiseFloor(snapshot);
     findBlockers();
     if (blockerCount > 0) {
@@ -163,6 +167,8 @@ abstract class SnapshotRead implements TickWaiter {
   final void offerStaleSnapshot(long blockedTimestamp) {
     finished = true;
     leadership.context.countEvent(Event.READ_STALE);
+    // mutation transaction-cursor-snapshot: replace `Math.max(blockedTimestamp, getMinSnapshot() +
+    // 1)` with `blockedTimestamp`
     responder.sendReply(
         Reply.newBuilder().setBlockedTimestamp(Math.max(blockedTimestamp, getMinSnapshot() + 1)));
   }
@@ -227,6 +233,8 @@ abstract class SnapshotRead implements TickWaiter {
 
   /** Must be called after the records are read, since garbage collection may overtake a read. */
   private boolean refuseExpiredSnapshot() {
+    // mutation transaction-read-horizon: replace condition with `true &&
+    // !leadership.isForeignSnapshot(snapshot)`
     if ((snapshot >= leadership.state.getHorizon() || isSnapshotRetained())
         && !leadership.isForeignSnapshot(snapshot)) {
       return false;

@@ -40,6 +40,7 @@ final class CallFence {
     }
     FencedCall key = FencedCall.of(call);
     Long highestEvictedId = highestEvictedIds.get(key.source);
+    // mutation transaction-fence-eviction: replace `key.callId <= highestEvictedId` with `false`
     return calls.contains(key) || (highestEvictedId != null && key.callId <= highestEvictedId);
   }
 }

@@ -76,6 +76,7 @@ public final class EncodedCommit {
 
   public void release() {
     verifyRetained();
+    // mutation memory-commit-reference: replace `0` with `1`
     if (--referenceCount == 0) {
       pool.releaseBuffer(steps);
     }

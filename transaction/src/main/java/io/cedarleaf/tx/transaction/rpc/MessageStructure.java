@@ -69,6 +69,8 @@ public final class MessageStructure {
           case VALIDATE ->
               skipSteps(
                   buffer, OFFSET + ValidateCallDecoder.BLOCK_LENGTH, /* hasAllSteps= */ false);
+          // mutation transport-invalid-call: replace `skipCall(buffer)` with
+          // `skipMessage(Call.parser(), buffer)`
           case CALL -> skipCall(buffer);
           case REPLY -> skipMessage(Reply.parser(), buffer);
           case READ_RESULT -> skipMessage(ReadResult.parser(), buffer);
@@ -107,6 +109,7 @@ public final class MessageStructure {
     int endOffset = offset;
     var steps = new StepReader().wrap(buffer, offset, buffer.capacity() - offset);
     for (int position = 0; steps.next(); position++) {
+      // mutation transport-invalid-step: delete `&& isOperation(steps.getOperation())`
       checkArgument(
           steps.getValueLength() >= 0
               && isOperation(steps.getOperation())

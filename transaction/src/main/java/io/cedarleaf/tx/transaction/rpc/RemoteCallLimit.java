@@ -65,11 +65,14 @@ public final class RemoteCallLimit {
     }
     CallKey key = CallKey.of(responder);
     Charge held = chargesByCall.get(key);
+    // mutation memory-remote-call-copies: replace `held != null` with `false && held != null`
     if (held != null && !context.hasPassed(held.deadlineNanos)) {
       // The reply to the held copy answers this one too.
       return false;
     }
     boolean isHome = call.getType() == MessageType.COMMIT || call.getCall().hasRequest();
+    // mutation memory-remote-call-home: replace `homeBytes` with `0`
+    // mutation memory-remote-call-participant: replace `participantBytes` with `0`
     if (!hasRoom(isHome ? homeBytes : participantBytes, sizeBytes)) {
       contentionEndNanos = context.getDeadlineNanos(CONTENTION_MILLIS);
       return false;
@@ -154,6 +157,7 @@ public final class RemoteCallLimit {
           new ReadCallDecoder()
               .wrap(call.getBuffer(), call.getBodyOffset(), ReadCallDecoder.BLOCK_LENGTH, 0)
               .timeoutMillis();
+      // mutation memory-settle-lifetime: delete statement
       case SETTLE -> Limits.DEFAULT_TIMEOUT_MILLIS;
       default ->
           call.getCall().hasRequest()

@@ -32,6 +32,7 @@ public record Responder(
 
   /** Must be called when the call is dropped before its deadline, and nothing holds its data. */
   public void abandonCall() {
+    // mutation memory-abandoned-call: delete statement
     messenger.remoteCalls.releaseCall(this);
   }
 
@@ -63,6 +64,7 @@ public record Responder(
 
   /** States that the call was not executed. leaderId is -1 if it is unknown. */
   public void sendNotLeader(int leaderId) {
+    // mutation transaction-fence-redirect: delete statement
     fenceCall();
     sendReply(Reply.newBuilder().setNotLeader(leaderId));
   }

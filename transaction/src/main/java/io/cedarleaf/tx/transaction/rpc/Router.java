@@ -254,7 +254,10 @@ public final class Router {
     boolean refused = pending != null && pending.targetNodeId == sourceNodeId;
     if (pending != null && refused) {
       // Under the same ID, a duplicate of this redirect would count as the next send's answer.
+      // mutation transaction-redirect-id: replace statement with `pending.targetNodeId =
+      // PendingCall.NOT_SENT;`
       callsById.remove(pending.callId);
+      // mutation transaction-redirect-id: delete statement
       assignCallId(pending);
     }
     int leaderId = reply.getReply().getNotLeader();

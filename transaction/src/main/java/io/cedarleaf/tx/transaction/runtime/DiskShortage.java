@@ -31,6 +31,7 @@ public record DiskShortage(int nodeId, boolean isExhausted) {
   public boolean permitsSteps(StepReader steps, Predicate<StepReader> isStaged) {
     while (steps.next()) {
       if (!permitsStep(getOperation(steps, isStaged))) {
+        // mutation disk-full-participant: replace `false` with `true`
         return false;
       }
     }

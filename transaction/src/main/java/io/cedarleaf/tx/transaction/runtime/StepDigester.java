@@ -53,6 +53,8 @@ public final class StepDigester {
   public long computeFingerprint(StepReader steps) {
     while (steps.next()) {
       hashStep(steps);
+      // mutation transaction-fingerprint-forms: insert `listHash.update((byte)
+      // steps.getOperation().getNumber());`
       listHash.update(hash, 0, Limits.DIGEST_BYTES);
     }
     finishHash(listHash);

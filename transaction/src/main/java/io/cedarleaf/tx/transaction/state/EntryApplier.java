@@ -66,6 +66,7 @@ public final class EntryApplier {
         proposers.get().onExpired();
       }
     }
+    // mutation memory-applier-view: delete statement
     BufferViews.clearView(buffer);
   }
 

@@ -105,6 +105,7 @@ public final class IntentTable {
     }
     long logIndex = wrapRow(row);
     // A duplicate validation can recreate a resolved intent, with the same attempt at a new index.
+    // mutation transaction-entry-names-intent: replace condition with `false`
     if (logIndex != resolution.logIndex()
         || intent.attemptTerm() != resolution.attemptTerm()
         || intent.attemptSequence() != resolution.attemptSequence()) {

@@ -116,6 +116,8 @@ public final class Leadership {
    */
   public void sendRefusal(Responder responder, RefusalCode code, String message) {
     responder.fenceCall();
+    // mutation transaction-refusal-confirmation: replace statement with
+    // `responder.sendResponse(Messages.createRefusal(code, message));`
     confirmLeadership(() -> responder.sendResponse(Messages.createRefusal(code, message)));
   }
 
@@ -200,6 +202,8 @@ public final class Leadership {
 
   private static BiPredicate<Integer, ByteString> createStepFilter(
       Map<Integer, ByteString> digestsByIndex) {
+    // mutation transaction-stage-unlisted-intent: replace
+    // `digest.equals(digestsByIndex.get(index))` with `digestsByIndex.containsKey(index)`
     return (index, digest) -> digest.equals(digestsByIndex.get(index));
   }
 
@@ -228,8 +232,13 @@ public final class Leadership {
   public boolean isForeignSnapshot(long snapshot) {
     int residue = Timestamps.getResidue(ticks.getNewestTick());
     // A snapshot from before an upgrade may be from a release without residues.
+    // mutation transaction-residue-start-upgrade: replace `snapshot >= ticks.getResidueStart()`
+    // with `snapshot > 0`
+    // mutation transaction-unrestored-foreign-snapshot: delete `|| snapshot >=
+    // ticks.getResidueStart()`
     boolean needsResidue = state.maintenance.isRestored() || snapshot >= ticks.getResidueStart();
     // The snapshot of a stale read is one below a commit timestamp.
+    // mutation transaction-restore-foreign-snapshot: replace `needsResidue` with `false`
     return needsResidue
         && Timestamps.getResidue(snapshot) != residue
         && Timestamps.getResidue(snapshot + 1) != residue;

@@ -101,11 +101,13 @@ public final class MaintenanceTable {
       return 0;
     }
     // A delayed load must not bring back what a client has deleted since the restore finished.
+    // mutation transaction-restore-delayed-load: delete `!state.getRestoring() ||`
     if (!state.getRestoring() || !state.getBackupId().equals(command.getBackupId())) {
       return 0;
     }
     if (command.hasLoad()) {
       markWritten();
+      // mutation index-repeated-page: delete statement
       store.invalidateHeads();
       command.getLoad().getRecordsList().forEach(this::writeRecord);
       command.getLoad().getOutcomesList().forEach(this::writeOutcome);

@@ -167,6 +167,7 @@ public final class ShardState {
         return false;
       }
     } else if (command.hasRestore() && maintenance.isRestoring()) {
+      // mutation deletion-restored-abort-details: delete statement
       abortDetails.restartScan();
     }
     switch (command.getBodyCase()) {
@@ -176,6 +177,8 @@ public final class ShardState {
       case STAGE -> applyStage(command.getStage());
       case ADVANCE_HORIZON ->
           advanceHorizons(command.getAdvanceHorizon(), stagedIntents.findOldestConditionSnapshot());
+      // mutation condition-previous-log: replace `Steps.NO_SNAPSHOT` with
+      // `stagedIntents.findOldestConditionSnapshot()`
       case ADVANCE_BOTH_HORIZONS ->
           advanceHorizons(command.getAdvanceBothHorizons(), Steps.NO_SNAPSHOT);
       case RAISE_READ_CEILING -> readCeiling = Math.max(readCeiling, command.getRaiseReadCeiling());
@@ -183,6 +186,7 @@ public final class ShardState {
       case RESTORE -> {
         long restoreHorizon = maintenance.applyRestore(command.getRestore());
         horizon = Math.max(horizon, restoreHorizon);
+        // mutation condition-restore: replace `restoreHorizon` with `0`
         tombstoneHorizon = Math.max(tombstoneHorizon, restoreHorizon);
       }
       case ADOPT_LOSS -> applyLoss(command.getAdoptLoss());
@@ -207,6 +211,8 @@ public final class ShardState {
 
   private void advanceHorizons(long proposedHorizon, long conditionSnapshot) {
     horizon = Math.max(horizon, maintenance.limitHorizon(proposedHorizon));
+    // mutation condition-registration: replace `Math.min(horizon, conditionSnapshot)` with
+    // `horizon`
     tombstoneHorizon = Math.max(tombstoneHorizon, Math.min(horizon, conditionSnapshot));
     store.collectGarbage(horizon, tombstoneHorizon);
   }
@@ -214,6 +220,7 @@ public final class ShardState {
   private void purgeFinalRecords(List<TransactionId> ids) {
     Set<TransactionId> unresolvedIds = unresolvedCommits.copyIds();
     for (TransactionId id : ids) {
+      // mutation transaction-retention-resolved: replace condition with `true`
       if (!unresolvedIds.contains(id)) {
         store.deleteFinalRecord(id);
       }
@@ -235,6 +242,8 @@ public final class ShardState {
   boolean applyCommit(CommitCommandDecoder commit, ParticipantList participants) {
     long idHigh = commit.idHigh();
     long idLow = commit.idLow();
+    // mutation transaction-retention-at-apply: replace condition with `!admitRecord(idHigh, idLow)
+    // && false`
     if (!admitRecord(idHigh, idLow)) {
       return false;
     }
@@ -265,6 +274,8 @@ public final class ShardState {
     StagedStep step = stage.getStep();
     long snapshot = stage.getConditionSnapshot();
     // If expired snapshots registered, a chain of transactions could retain tombstones forever.
+    // mutation condition-expired-registration: replace `snapshot != 0 && snapshot < horizon` with
+    // `false`
     boolean expired = snapshot != 0 && snapshot < horizon;
 
     OpenRecord addition =
@@ -297,8 +308,10 @@ public final class ShardState {
     maintenance.writeCheckpoint();
     abortDetails.writeCheckpoint();
     writeTimestamp(HORIZON_KEY, horizon);
+    // mutation condition-checkpoint: replace `tombstoneHorizon` with `horizon`
     writeTimestamp(TOMBSTONE_HORIZON_KEY, tombstoneHorizon);
     writeTimestamp(NEWEST_COMMIT_KEY, newestCommitTimestamp);
+    // mutation transaction-ceiling-checkpoint: delete statement
     writeTimestamp(READ_CEILING_KEY, readCeiling);
     if (lossTerm != 0) {
       writeTimestamp(LOSS_TERM_KEY, lossTerm);
@@ -318,6 +331,7 @@ public final class ShardState {
     abortDetails.restore(rows);
     horizon = findTimestamp(rows, HORIZON_KEY, 0);
     // A store of format 3 has no such row, and has removed tombstones up to its horizon.
+    // mutation condition-previous-checkpoint: replace `horizon` with `0`
     tombstoneHorizon = findTimestamp(rows, TOMBSTONE_HORIZON_KEY, horizon);
     newestCommitTimestamp = findTimestamp(rows, NEWEST_COMMIT_KEY, 0);
     store.setNewestCommitTimestamp(newestCommitTimestamp);

@@ -44,6 +44,8 @@ public final class StagingReservations {
           "the memory budget of node %d has no room for more staged steps; retry later"
               .formatted(fullNodeId));
     }
+    // mutation transaction-staging-reservation: replace
+    // `StagedTransaction.estimateAddition(stepCount, keyBytes)` with `0`
     long sizeBytes =
         budget.estimateStagingReservation(StagedTransaction.estimateAddition(stepCount, keyBytes));
     if (!budget.tryReserveStaging(sizeBytes, heldBytes)) {

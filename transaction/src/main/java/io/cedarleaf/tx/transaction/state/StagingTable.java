@@ -45,6 +45,7 @@ public final class StagingTable {
 
   /** Limits what one row adds to {@link #getMemoryBytes}. Must precede the first row. */
   public void limitRowCharge(long maxBytes) {
+    // mutation bound-staged-row: replace `maxBytes` with `Long.MAX_VALUE`
     maxRowChargeBytes = maxBytes;
   }
 

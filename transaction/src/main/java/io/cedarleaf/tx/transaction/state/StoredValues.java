@@ -47,6 +47,8 @@ public final class StoredValues {
   /** Ignores a row that is no intent. */
   public void searchStateRow(StateRow row, ValueSearch search) {
     ValidateCommandDecoder intent = IntentTable.decodeStoredRow(row);
+    // mutation repair-salvage-staged-row: replace `row.table() == ShardState.STAGED_INTENT_TABLE`
+    // with `false`
     if (intent != null) {
       addIntent(intent, search);
     } else if (row.table() == ShardState.STAGED_INTENT_TABLE) {
@@ -119,6 +121,7 @@ public final class StoredValues {
     Command command =
         ProtoBuffers.parseMessage(
             Command.parser(), decoder.buffer(), decoder.limit() - length, length);
+    // mutation repair-salvage-staged-entry: delete statement
     search.checkStagedStep(command.getStage().getStep().getStep());
     // A page holds committed values with their timestamps, so it needs no other proof.
     for (KeyRecord keyRecord : command.getRestore().getLoad().getRecordsList()) {
@@ -144,6 +147,7 @@ public final class StoredValues {
   private static void addRestoredWrite(
       Write write, TransactionId id, long timestamp, ValueSearch search) {
     if (search.mayBeMissing(write.key(), ValueSlice.copyOf(write.value()))) {
+      // mutation repair-salvage-restored-page: delete statement
       search.addCommittedWrite(write, id, timestamp);
     }
   }
@@ -176,6 +180,7 @@ public final class StoredValues {
             resolution.attemptTerm(),
             resolution.attemptSequence());
     List<Write> writes = unresolvedWrites.remove(attempt);
+    // mutation repair-salvage-writer: replace condition with `writes != null`
     if (writes != null && resolution.commitTimestamp() != 0) {
       TransactionId id = attempt.getId();
       writes.forEach(write -> search.addCommittedWrite(write, id, resolution.commitTimestamp()));

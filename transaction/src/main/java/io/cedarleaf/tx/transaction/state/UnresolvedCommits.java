@@ -58,6 +58,9 @@ public final class UnresolvedCommits {
   /** Returns the commit timestamp of the named intent, or 0 if it is not listed. */
   public long findCommitTimestamp(
       int shard, long idHigh, long idLow, long attemptTerm, long attemptSequence, long logIndex) {
+    // mutation transaction-record-names-log-index: replace `findOffsetAbove(shard, logIndex - 1);
+    // offset < getLength(shard) && fieldsByShard[shard][offset + LOG_INDEX] == logIndex` with `0;
+    // offset < getLength(shard) && true`
     for (int offset = findOffsetAbove(shard, logIndex - 1);
         offset < getLength(shard) && fieldsByShard[shard][offset + LOG_INDEX] == logIndex;
         offset += FIELD_COUNT) {

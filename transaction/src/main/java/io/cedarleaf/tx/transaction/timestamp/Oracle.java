@@ -117,7 +117,11 @@ public final class Oracle implements GroupReplica {
   public void startLeading(long term) {
     leading = true;
     ceilingProposed = false;
+    // mutation transaction-oracle-start: replace statement with `if (true) {
+    // setClock(getWallMicros()); }`
     lastTick = ceiling;
+    // mutation transaction-oracle-clock: insert `setClock(ceiling / Timestamps.TICK_SPACING);`
+    // mutation transaction-oracle-start: delete statement
     if (ceiling == 0) {
       setClock(getWallMicros());
     }
@@ -205,9 +209,11 @@ public final class Oracle implements GroupReplica {
     }
     skipToReadCeiling(call.readCeiling());
     long tick = getNextTick();
+    // mutation transaction-oracle-ceiling: replace condition with `false`
     if (tick > ceiling) {
       return 0;
     }
+    // mutation transaction-oracle-residue: replace condition with `false`
     if (isResidueNew()) {
       return 0;
     }
@@ -218,6 +224,8 @@ public final class Oracle implements GroupReplica {
   /** Spares a new shard leader the wait. The clock does not follow, so it catches up with ticks. */
   private void skipToReadCeiling(long readCeiling) {
     long maxTick = (clockMicros + MAX_LEAD_MICROS) * Timestamps.TICK_SPACING;
+    // mutation transaction-ceiling-lead: replace `Math.min(readCeiling, maxTick)` with
+    // `readCeiling`
     lastTick = Math.max(lastTick, Math.min(readCeiling, maxTick));
   }
 

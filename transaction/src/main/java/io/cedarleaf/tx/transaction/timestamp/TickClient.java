@@ -131,7 +131,10 @@ public final class TickClient {
     TickCallDecoder call =
         callDecoder.wrap(
             message.getBuffer(), message.getBodyOffset(), callDecoder.sbeBlockLength(), 0);
+    // mutation transaction-tick-relay-used-timestamp: replace `call.usedTimestamp()` with `0`
     sender.raiseBounds(call.usedTimestamp(), call.readCeiling());
+    // mutation transaction-tick-relay-order: replace statement with `(sentRounds.isEmpty() ?
+    // nextRound : sentRounds.getLast()).addRequester(responder);`
     nextRound.addRequester(responder);
   }
 
@@ -216,6 +219,7 @@ public final class TickClient {
   private void finishRounds(Round answered, long tick) {
     learnTick(tick);
     resendNanos = computeResendNanos();
+    // mutation transaction-tick-later-round: replace condition with `!sentRounds.isEmpty()`
     while (sentRounds.contains(answered)) {
       finishRound(sentRounds.remove(), tick);
     }

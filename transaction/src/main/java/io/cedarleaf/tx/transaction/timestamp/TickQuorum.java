@@ -65,10 +65,13 @@ final class TickQuorum {
     output.clear();
     // A newer leader needs a majority at a higher term, so none existed when the request was sent.
     for (int index = 0; index < nonces.size(); index++) {
+      // mutation transaction-tick-recovering: delete
+      // `voterNonces.containsLong(nonces.getLong(index)) &&`
       if (voterNonces.containsLong(nonces.getLong(index)) && terms.getLong(index) <= leaderTerm) {
         output.addInt(nodeIds.getInt(index));
       }
     }
+    // mutation transaction-tick-majority: replace condition with `tick == 0 || output.isEmpty()`
     if (tick == 0 || output.size() < quorumSize) {
       return false;
     }

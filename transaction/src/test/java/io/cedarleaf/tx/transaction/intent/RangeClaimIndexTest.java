@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +30,10 @@ class RangeClaimIndexTest {
   private long comparisonCount;
 
   @Test
+  @DetectsMutation(
+      name = "transaction-range-claim-prefixes",
+      rule =
+          "A write finds every claimed range that contains its key, also below a range that does not.")
   void findsTheSameClaimsInTheSameOrderAsALinearSearch() {
     List<Claim> claims = IntStream.range(0, 12).mapToObj(id -> new Claim(0, id, 0)).toList();
     ListMultimap<Claim, EncodedKey> rangesByClaim =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -24,6 +25,9 @@ class RangeIndexTest {
   private long accessCount;
 
   @Test
+  @DetectsMutation(
+      name = "transaction-range-oldest-snapshot",
+      rule = "Where range checks overlap, the oldest snapshot counts.")
   void findsAConflictExactlyIfSomePairOfRangeAndKeyHasOne() {
     for (int round = 0; round < 5_000; round++) {
       List<RangeCheck> checks =

@@ -8,10 +8,15 @@ import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.raft.memory.BufferPool;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import org.junit.jupiter.api.Test;
 
 final class EncodedCommitTest {
   @Test
+  @DetectsMutation(
+      name = "memory-commit-reference",
+      rule =
+          "A commit's steps return to the pool only after the gateway and the coordinator have released them.")
   void keepsItsStepsUntilTheLastRelease() {
     var pool = new BufferPool(/* poisonsMemory= */ true);
     var request = CommitRequest.newBuilder().addSteps(Steps.add(Key.getDefaultInstance(), 1));

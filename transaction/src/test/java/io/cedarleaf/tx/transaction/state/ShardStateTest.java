@@ -17,6 +17,7 @@ import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.storage.proto.Append;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.Mutation;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.ReachableBytes;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Format1;
@@ -108,6 +109,9 @@ class ShardStateTest {
   private final EntryWriter entry = new EntryWriter();
 
   @Test
+  @DetectsMutation(
+      name = "memory-applier-view",
+      rule = "A replica keeps no view of an applied entry.")
   void keepsNoViewOfAnAppliedEntry() throws IllegalAccessException {
     entry.writeWatermark(0, 1);
     DirectBuffer bytes = entry.takeEntry();
@@ -185,6 +189,9 @@ class ShardStateTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-entry-names-intent",
+      rule = "A resolution entry applies only to the attempt and log index that it names.")
   void resolutionSkipsIntentOfOtherAttemptOrLogIndex() {
     entry.writeValidation(1, 2, 3, 4, 0, 800, createValueEffect());
     applyEntry(LOG_INDEX, 0);

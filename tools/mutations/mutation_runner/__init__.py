@@ -1,0 +1,1 @@
+"""Generates mutants from marker comments, and checks that their tests detect them."""

@@ -19,6 +19,7 @@
     <module>workload</module>
     <module>simulation</module>
     <module>cli</module>
+    <module>harness</module>
   </modules>
 
   <properties>

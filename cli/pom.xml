@@ -8,17 +8,14 @@
   </parent>
   <artifactId>cedartx-cli</artifactId>
 
-  <properties>
-    <cedartx.libraryDirectory>${project.build.directory}/lib</cedartx.libraryDirectory>
-  </properties>
-
   <dependencies>
-    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-simulation</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-server</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-toml</artifactId></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
-    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
+    <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-workload</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><version>1.6.8</version></dependency>
     <dependency><groupId>io.cedarleaf.tx</groupId><artifactId>cedartx-test-support</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
@@ -38,19 +35,6 @@
           <!-- One JVM for every 16 cores, and at least one. These tests mostly wait for timers. -->
           <forkCount>0.0625C</forkCount>
         </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals><goal>copy-dependencies</goal></goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${cedartx.libraryDirectory}</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

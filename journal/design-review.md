@@ -68,7 +68,7 @@ connection had no test. Each has one now, which fails when its rule is removed.
 | `PeerServer` held the connecting side of a description request | `DescriptionRequest` |
 | The model's `State` had four more jobs (845 lines) | `Guards`, `ActionEnumerator`, `Transitions`, `Invariants` |
 | `demo`, `drill`, `faults` and `scenario` each set up and removed a cluster | `TemporaryCluster` |
-| Wiping a node, and the command of a child JVM, were each written twice | `NodeProcess.killAndWipe`, `Main.createJavaCommand` |
+| Wiping a node, and the command of a child JVM, were each written twice | `NodeProcess.killAndWipe`, `JavaCommands.createJavaCommand` |
 | Each wither of `ClientOptions` listed every component | One `copyWith` |
 | Everyday words: spare, asker, prompt, punctual, expedite, outranked, piece, judge | `isOutsideFastestQuorum`, `Requester`, `fastCount`, `tickOnTime`, `shortenElectionTimeout`, `candidateHasPriority`, `sliceBytes`, check |
 | Eight error messages named no value | They do |

@@ -12,19 +12,17 @@ import io.cedarleaf.tx.cli.data.GetCommand;
 import io.cedarleaf.tx.cli.data.ScanCommand;
 import io.cedarleaf.tx.cli.data.TransactionCommand;
 import io.cedarleaf.tx.cli.data.WriteCommand;
-import io.cedarleaf.tx.cli.faults.DrillCommand;
-import io.cedarleaf.tx.cli.faults.FaultsCommand;
 import io.cedarleaf.tx.cli.operator.ClusterCommand;
-import io.cedarleaf.tx.cli.operator.DemoCommand;
 import io.cedarleaf.tx.cli.operator.NodeCommand;
 import io.cedarleaf.tx.cli.operator.StatusCommand;
 import io.cedarleaf.tx.cli.security.SecurityCommand;
-import io.cedarleaf.tx.cli.workload.WorkloadCommand;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.logging.Level;
@@ -50,17 +48,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
     showDefaultValues = true,
     usageHelpWidth = 100)
 public final class Main {
-  private static final List<Class<?>> SUBCOMMANDS =
+  private static final List<Class<?>> BUILT_IN_COMMANDS =
       List.of(
-          WorkloadCommand.class,
-          DemoCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           StatusCommand.class,
           SecurityCommand.class,
-          SimulateCommand.class,
-          FaultsCommand.class,
-          DrillCommand.class,
           GetCommand.class,
           WriteCommand.Put.class,
           WriteCommand.Delete.class,
@@ -72,8 +65,11 @@ public final class Main {
           RestoreCommand.class,
           ExportCommand.class,
           ImportCommand.class,
-          RetentionCommand.class,
-          CommandLine.HelpCommand.class);
+          RetentionCommand.class);
+
+  /** For the error message where the harness module is absent. */
+  private static final Set<String> HARNESS_COMMAND_NAMES =
+      Set.of("demo", "workload", "simulate", "faults", "drill");
 
   /** The logging framework forgets the level of a logger to which nothing refers. */
   private static final Logger grpcLogger = Logger.getLogger("io.grpc");
@@ -86,27 +82,24 @@ public final class Main {
     // Building every subcommand's model by reflection would slow down each start.
     String name = arguments.length == 0 || arguments[0].equals("help") ? "" : arguments[0];
     List<Class<?>> selected =
-        SUBCOMMANDS.stream()
+        listSubcommands().stream()
             .filter(c -> c.getAnnotation(Command.class).name().equals(name))
             .toList();
-    System.exit(createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments));
+    System.exit(
+        createCommandLine(selected.isEmpty() ? listSubcommands() : selected).execute(arguments));
   }
 
   /** Returns the command tree. Commands print through its getOut() and getErr(). */
   public static CommandLine createCommandLine() {
-    return createCommandLine(SUBCOMMANDS);
+    return createCommandLine(listSubcommands());
   }
 
-  /** Returns a mutable command that runs this program in a new JVM, still without arguments. */
-  public static List<String> createJavaCommand(List<String> jvmOptions) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.add("--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
-    command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-    return command;
+  private static List<Class<?>> listSubcommands() {
+    List<Class<?>> subcommands = new ArrayList<>(BUILT_IN_COMMANDS);
+    ServiceLoader.load(CommandProvider.class)
+        .forEach(provider -> subcommands.addAll(provider.listCommands()));
+    subcommands.add(CommandLine.HelpCommand.class);
+    return subcommands;
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {
@@ -137,6 +130,17 @@ public final class Main {
 
   private static int reportUsageError(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
+    if (command.getParent() == null
+        && arguments.length > 0
+        && HARNESS_COMMAND_NAMES.contains(arguments[0])
+        && !command.getSubcommands().containsKey(arguments[0])) {
+      command
+          .getErr()
+          .printf(
+              "error: '%s' is not in the server archive; use the cedartx-harness archive%n",
+              arguments[0]);
+      return CommandLine.ExitCode.USAGE;
+    }
     command
         .getErr()
         .println(("error: " + exception.getMessage()).replace(AttachedText.ESCAPE_PREFIX, ""));

@@ -45,7 +45,7 @@ class LocalPathsTest {
     Path file =
         Files.writeString(
             directory.resolve("node.toml"), "security-directory = \"s3://bucket/node\"");
-    var command = Main.createJavaCommand(List.of());
+    var command = JavaCommands.createJavaCommand(List.of());
     command.addAll(List.of("node", "start", "--config", file.toString()));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 

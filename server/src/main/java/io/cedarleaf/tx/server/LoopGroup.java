@@ -72,7 +72,7 @@ final class LoopGroup implements Closeable {
   }
 
   /** See {@link LoopThread#setInProcessNetwork}. */
-  void start(@Nullable WarmUpCluster inProcessNetwork) throws IOException {
+  void start(@Nullable InProcessNetwork inProcessNetwork) throws IOException {
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
       threads.add(createThread(loopIndex));
       threads.getLast().setInProcessNetwork(inProcessNetwork);

@@ -87,7 +87,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   private final LongAdder receivedFrameCount = new LongAdder();
   private final LongAdder receivedByteCount = new LongAdder();
   private volatile @Nullable NodeLoop loop;
-  private @Nullable WarmUpCluster inProcessNetwork;
+  private @Nullable InProcessNetwork inProcessNetwork;
   private @Nullable Path loopDirectory;
   private volatile int publishedRequestCount;
   private volatile long publishedStoredBytes;
@@ -120,7 +120,7 @@ final class LoopThread implements LoopEnvironment, StorageEnvironment, PeerServe
   }
 
   /** Makes the loop send its frames through network, and not through sockets. Call before start. */
-  void setInProcessNetwork(@Nullable WarmUpCluster network) {
+  void setInProcessNetwork(@Nullable InProcessNetwork network) {
     inProcessNetwork = network;
   }
 

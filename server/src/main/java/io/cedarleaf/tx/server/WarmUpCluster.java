@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Three temporary nodes inside this process. They use the classes of a real node, so that the
  * compiler's type profiles stay the same, but open no socket and share no state with it.
  */
-final class WarmUpCluster implements Closeable {
+final class WarmUpCluster implements Closeable, InProcessNetwork {
   static final int NODE_COUNT = 3;
   static final int SHARD_COUNT = 12;
 
@@ -77,8 +77,8 @@ final class WarmUpCluster implements Closeable {
     disconnectedId = NO_NODE;
   }
 
-  /** Returns the loop that receives a frame of sourceId for targetId, or null if it is lost. */
-  @Nullable LoopThread findReceiver(int sourceId, int loopIndex, int targetId) {
+  @Override
+  public @Nullable LoopThread findReceiver(int sourceId, int loopIndex, int targetId) {
     return sourceId == disconnectedId || targetId == disconnectedId || targetId >= nodes.size()
         ? null
         : nodes.get(targetId).getThreads().get(loopIndex);

@@ -295,7 +295,7 @@ public final class LocalCluster {
   }
 
   /** Sends SIGKILL to all nodes, and does not wait. */
-  void requestKill() {
+  public void requestKill() {
     nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
   }
 

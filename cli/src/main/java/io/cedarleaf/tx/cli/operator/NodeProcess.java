@@ -6,7 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import io.cedarleaf.tx.cli.CommandException;
-import io.cedarleaf.tx.cli.Main;
+import io.cedarleaf.tx.cli.JavaCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -106,7 +106,7 @@ public final class NodeProcess {
   void start(List<String> jvmOptions, List<String> nodeOptions) throws IOException {
     List<String> allJvmOptions = new ArrayList<>(List.of(getMarkerArgument()));
     allJvmOptions.addAll(jvmOptions);
-    List<String> command = Main.createJavaCommand(allJvmOptions);
+    List<String> command = JavaCommands.createJavaCommand(allJvmOptions);
     command.addAll(List.of("node", "start", "--data-directory=" + dataDirectory));
     if (nodeOptions.stream().noneMatch(option -> option.startsWith("--warm-up"))) {
       // A local cluster should start at once, and its nodes would compete for the same cores.

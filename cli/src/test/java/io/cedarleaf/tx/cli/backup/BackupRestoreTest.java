@@ -14,6 +14,10 @@ import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.cli.backup.BackupFixture.Result;
 import io.cedarleaf.tx.cli.operator.LocalCluster;
+import io.cedarleaf.tx.workload.Profile;
+import io.cedarleaf.tx.workload.Workload;
+import io.cedarleaf.tx.workload.WorkloadOptions;
+import io.cedarleaf.tx.workload.WorkloadReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,20 +122,17 @@ class BackupRestoreTest {
   /** Returns the number of saves that were acknowledged within LOAD_SECONDS. */
   private static long writeBackupUnderFault(LocalCluster cluster, Path backup) throws Exception {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      Future<Result> load =
+      WorkloadOptions options =
+          new WorkloadOptions(Profile.CEDARLEAF)
+              .setUserCount(2_000)
+              .setWarmUp(Duration.ZERO)
+              .setThreadCount(1)
+              .setRunId("run")
+              .setRate(SAVE_RATE)
+              .setDuration(Duration.ofSeconds(LOAD_SECONDS));
+      Future<WorkloadReport> load =
           executor.submit(
-              () ->
-                  runOn(
-                      cluster,
-                      "workload",
-                      "run",
-                      "--profile=cedarleaf",
-                      "--users=2000",
-                      "--warm-up=0s",
-                      "--threads=1",
-                      "--run-id=run",
-                      "--rate=" + SAVE_RATE,
-                      "--duration=" + LOAD_SECONDS + "s"));
+              () -> Workload.runWorkload(cluster.createClientOptions(), options, _ -> {}));
       while (!load.isDone() && readCounter(cluster) < SAVE_RATE * LOAD_SECONDS / 20) {
         Thread.sleep(100);
       }
@@ -152,8 +153,8 @@ class BackupRestoreTest {
       cluster.getNode(0).kill();
       assertThat(backup.resolve("manifest.json")).doesNotExist();
       copy.get().parseJson();
-      assertThat(load.get().parseJson().get("verified").asBoolean()).isTrue();
-      return load.get().parseJson().get("committed").asLong();
+      assertThat(load.get().verified()).isTrue();
+      return load.get().committed();
     }
   }
 

@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.cli.EndpointOptions;
+import io.cedarleaf.tx.cli.JavaCommands;
 import io.cedarleaf.tx.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -196,7 +197,7 @@ class DataCommandTest {
   void printsIdWhenInterruptedAfterReply() throws Exception {
     // The output exceeds the capacity of the pipe, so the command blocks after the reply.
     node.setResponse("outcome { status: COMMITTED message: '" + "x".repeat(2 << 20) + "' }");
-    List<String> command = Main.createJavaCommand(List.of("-Xmx256m"));
+    List<String> command = JavaCommands.createJavaCommand(List.of("-Xmx256m"));
     command.addAll(
         List.of("add", "p", "--delta=1", "--timeout=60s", "--endpoints", node.getEndpoint()));
     Path errorFile = directory.resolve("stderr");

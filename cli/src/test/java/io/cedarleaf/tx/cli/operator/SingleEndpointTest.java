@@ -8,7 +8,7 @@ import io.cedarleaf.tx.api.Headers;
 import io.cedarleaf.tx.api.proto.CedartxAdminGrpc;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.NodeStatusRequest;
-import io.cedarleaf.tx.cli.Main;
+import io.cedarleaf.tx.cli.JavaCommands;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
 import io.cedarleaf.tx.client.Credentials;
 import io.cedarleaf.tx.server.cluster.DataDirectory;
@@ -130,7 +130,8 @@ class SingleEndpointTest {
   @Test
   void printsNoStackTraceForUnresolvedName() throws Exception {
     Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
-    List<String> command = Main.createJavaCommand(List.of("-Djdk.net.hosts.file=" + hostsFile));
+    List<String> command =
+        JavaCommands.createJavaCommand(List.of("-Djdk.net.hosts.file=" + hostsFile));
     command.addAll(createArguments("admin", "status --endpoints=unknown.invalid:7400"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 

@@ -2,7 +2,7 @@ package io.cedarleaf.tx.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cedarleaf.tx.cli.Main;
+import io.cedarleaf.tx.cli.JavaCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ class StopDuringStartTest {
 
   private void startNode(String option) throws IOException {
     int port = Ports.findFreeRange(3);
-    List<String> command = Main.createJavaCommand(List.of("-Xmx512m"));
+    List<String> command = JavaCommands.createJavaCommand(List.of("-Xmx512m"));
     command.addAll(
         List.of(
             "node",

@@ -37,6 +37,7 @@ final class ResumePoint {
         && stagedSteps.get(index).hasStep()) {
       index++;
     }
+    // mutation client-resume-gap: replace condition with `index < stepCount`
     if (index < Math.max(stepCount, stagedSteps.size())) {
       throw new InvalidRequestException(
           RefusalCode.STEP_MISSING,
@@ -84,6 +85,7 @@ final class ResumePoint {
       return createAmbiguityException();
     }
     // A repeat of the handler that staged these steps would have staged after the last of them too.
+    // mutation client-resume-extension: replace condition with `false`
     if (submittedCounts.last() < stagedSteps.size()
         && steps.size() > stagedSteps.size()
         && steps

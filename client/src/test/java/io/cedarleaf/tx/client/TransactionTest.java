@@ -203,6 +203,9 @@ class TransactionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-resume-extension",
+      rule = "A repeated handler adds no step to those of the first.")
   void refusesRepeatThatExtendsTheStepsOfAnEarlierHandler() {
     cluster.getResult(beginSave().stage());
     cluster.getResult(addOne(client.resume(ID, 2), "citation/1").stage());
@@ -278,6 +281,9 @@ class TransactionTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "client-resume-gap",
+      rule = "A retry does not fill the gap of an interrupted staging.")
   void refusesToFillTheGapOfALongerAttempt() {
     cluster.getResult(beginSave().stage());
     cluster.getResult(client.stage(ID, 3, Steps.add(OTHER, 1)));

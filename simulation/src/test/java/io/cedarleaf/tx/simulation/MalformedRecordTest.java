@@ -115,6 +115,9 @@ class MalformedRecordTest extends ScriptedTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transport-invalid-header",
+      rule = "A message is dropped unless its type fits its group and its direction.")
   void dropsAReplyForAGroupThatDoesNotExist() {
     assertDropped(
         isOfType(MessageType.VALIDATED),

@@ -40,6 +40,9 @@ class ResidueStartTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "transaction-residue-start-restart",
+      rule = "The oracle checkpoints the timestamp from which ticks have one residue.")
   void restartAfterUpgradeExemptsNoFurtherSnapshots() {
     long oldCeiling = upgradeOracle();
     restartOracle();

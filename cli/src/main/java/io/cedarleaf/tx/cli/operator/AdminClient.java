@@ -189,6 +189,10 @@ public final class AdminClient {
 
   /** Returns the cause and the remedy, if something answered at a node's advertised address. */
   private Optional<String> explainFailure(RuntimeException failure) {
+    // mutation operator-refused-token: delete `Status.Code.UNAUTHENTICATED,
+    // Status.Code.PERMISSION_DENIED`
+    // mutation operator-rejected-certificate: replace `CertificateException.class::isInstance` with
+    // `_ -> false`
     if (failure instanceof WrongNodeException wrongNode) {
       return Optional.of(ADDRESS_IN_USE.formatted("node " + wrongNode.actualNodeId));
     } else if (ClusterIdHeader.isFromOtherCluster(failure, clusterId)) {

@@ -58,6 +58,7 @@ public final class NodeMaintenance {
     if (unsafeReason.isPresent()) {
       throw new CommandException("refused: " + unsafeReason.get());
     }
+    // mutation operator-drain-silent-node: delete `!node.state().isSilent() &&`
     waitUntil(
         node -> !node.state().isSilent() && node.leaderCount() == 0,
         node ->
@@ -66,6 +67,7 @@ public final class NodeMaintenance {
                 : "leads %d groups".formatted(node.leaderCount()),
         timeout);
     var request = NodeStatusRequest.getDefaultInstance();
+    // mutation operator-drain-restarted-node: replace condition with `false`
     if (!admin.callMember(map, nodeId, stub -> stub.getNodeStatus(request)).getDraining()) {
       throw new CommandException(
           "node %d is no longer draining, after a restart or --cancel; repeat the command"

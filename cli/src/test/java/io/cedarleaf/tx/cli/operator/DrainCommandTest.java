@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.SetDrainingRequest;
 import io.cedarleaf.tx.cli.operator.TestCluster.Reply;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
@@ -28,6 +29,12 @@ class DrainCommandTest {
 
   @ParameterizedTest
   @CsvSource({"false, Node 0 does not answer", "true, node 0 is no longer draining"})
+  @DetectsMutation(
+      name = "operator-drain-restarted-node",
+      rule = "A drain fails if a restart has ended it.")
+  @DetectsMutation(
+      name = "operator-drain-silent-node",
+      rule = "A drain does not end while its node is silent.")
   void failsIfTheNodeStopsAnswering(boolean restartsNode, String expectedMessage) {
     this.restartsNode = restartsNode;
     var service =

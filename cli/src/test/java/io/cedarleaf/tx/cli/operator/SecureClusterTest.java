@@ -282,6 +282,9 @@ class SecureClusterTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-rejected-certificate",
+      rule = "status tells a rejected certificate from silence.")
   void statusNamesNodeWhoseCertificateIsRejected() {
     var map =
         cluster.processes.createAdminClient().fetchClusterMap(cluster.processes.getEndpoints());
@@ -292,6 +295,9 @@ class SecureClusterTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "operator-refused-token",
+      rule = "status distinguishes a refused token from silence.")
   void statusNamesNodeThatRefusesTheToken() throws IOException {
     var map =
         cluster.processes.createAdminClient().fetchClusterMap(cluster.processes.getEndpoints());

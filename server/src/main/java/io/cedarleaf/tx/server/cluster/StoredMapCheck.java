@@ -52,6 +52,8 @@ final class StoredMapCheck {
    * become a voter before a sole voter has recorded a later map.
    */
   static List<String> listPeerAddresses(ClusterMap map, int nodeId) {
+    // mutation founding-growth-record-moves: replace `getReplicaNodes(map, group)` with
+    // `getPlacement(map, group).getNodeIdsList()`
     return ShardMap.of(map)
         .listGroups()
         .boxed()

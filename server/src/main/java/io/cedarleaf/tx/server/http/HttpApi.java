@@ -200,6 +200,7 @@ public final class HttpApi implements HttpService {
       }
     }
     if (body.length > SMALL_BODY_BYTES) {
+      // mutation bound-converter-wait: replace `System.nanoTime() - arrivalNanos` with `0`
       request = shortenTimeout(request, NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
     }
     Request.BodyCase type = request.getBodyCase();

@@ -55,6 +55,9 @@ class GrowthRecordTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "founding-growth-record-moves",
+      rule = "A founder records a node as soon as a move adds it.")
   void oldCopyWaitsOnAnotherVolume() throws Exception {
     growCluster(firstVolume);
 

@@ -113,6 +113,9 @@ class LargeResponseTest {
   }
 
   @Test
+  @DetectsMutation(
+      name = "bound-converter-wait",
+      rule = "The wait for the HTTP converter counts toward a request's timeout.")
   void countsTheWaitForTheConverterTowardTheTimeout() throws Exception {
     byte[] body = ("{\"partition\": \"p\"" + " ".repeat(100_000) + "}").getBytes(UTF_8);
     // The responder of a large body runs on the converter.

@@ -40,6 +40,7 @@ public final class MessageStructure {
   public static void checkMessage(DirectBuffer buffer, ShardMap shardMap) {
     checkArgument(buffer.capacity() >= OFFSET, "the message has no header");
     TransactionMessage message = new TransactionMessage().wrap(buffer);
+    // mutation transport-invalid-header: delete statement
     checkHeader(message, shardMap);
     int endOffset =
         switch (message.getType()) {

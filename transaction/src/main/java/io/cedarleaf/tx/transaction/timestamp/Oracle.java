@@ -108,6 +108,7 @@ public final class Oracle implements GroupReplica {
 
   @Override
   public void writeCheckpoint() {
+    // mutation transaction-residue-start-restart: replace `residueStart` with `0`
     store.putStateRow(
         new StateRow(
             TABLE, ByteString.EMPTY, encodeState(ceiling, residueStart, lossVersion, lossTerm)));

@@ -123,6 +123,7 @@ final class Shard implements GroupReplica {
   /** The replicas that a recovery took for lost may still run, and may be a majority. */
   @Override
   public void followMap() {
+    // mutation loss-stop-leader: replace condition with `false`
     if (leader != null && leader.getTerm() < context.getLossTerm(shard)) {
       stopLeading();
     }
@@ -188,6 +189,7 @@ final class Shard implements GroupReplica {
    * could apply a lost leader's watermark to a new intent, since log indexes repeat.
    */
   private boolean agreesOnLoss(TransactionMessage call, long leaderTerm) {
+    // mutation loss-refuse-validation: replace `== context` with `<= context`
     return call.getType() == MessageType.VALIDATE
         ? call.getTerm() == context.getLossTerm(shard)
         : call.getType() != MessageType.READ || call.getTerm() <= leaderTerm;

@@ -92,6 +92,7 @@ final class ShardLeader {
     // Once the map has the loss, a tick proves that no loop gets a later one without that map.
     needsFloor =
         leadership.context.getLossTerm(leadership.shard) < leadership.log.getLastLoss().getTerm();
+    // mutation loss-wait-for-map: replace condition with `false`
     if (needsFloor) {
       return;
     }

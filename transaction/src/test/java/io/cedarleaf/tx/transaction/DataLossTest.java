@@ -18,6 +18,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.UnresolvedTransaction;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.raft.proto.DataLoss;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
@@ -32,6 +33,9 @@ class DataLossTest extends Scenario {
   private static final long CLEANUP_MILLIS = 4_000;
 
   @Test
+  @DetectsMutation(
+      name = "loss-wait-for-map",
+      rule = "A recovered shard serves only once the map has its loss.")
   void servesOnlyOnceTheMapHasTheLoss() {
     loseCommits(PARTICIPANT);
     cluster.advanceMillis(1_000);
@@ -42,6 +46,12 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-tick-version",
+      rule = "A loop accepts a tick only if its map has every loss.")
+  @DetectsMutation(
+      name = "loss-stop-leader",
+      rule = "A leader from before a loss in the map stops.")
   void lostLeaderCommitsNothingWithOrWithoutTheNewMap() {
     TestReplica lostLeader = loseCommits(PARTICIPANT);
     ClusterMap map = cluster.publishLoss(PARTICIPANT, lostLeader.node);
@@ -60,6 +70,9 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-repeat-attempt",
+      rule = "An attempt from before a loss is repeated.")
   void repeatsAttemptThatLostLeaderHasValidated() {
     TestReplica lostLeader = loseCommits(PARTICIPANT);
     ClusterMap map = cluster.publishLoss(PARTICIPANT, lostLeader.node, home.getLeader().node);
@@ -73,7 +86,13 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-clear-watermark",
+      rule = "A home discards a watermark from before a loss.")
   void discardsWatermarkFromBeforeTheLoss() {
+    // Starts the interval of a second during which the home only collects watermarks.
+    commit(HOME, add(OTHER_KEY, 1));
+    cluster.advanceMillis(20);
     participant.detachFollowers();
     for (int count = 0; count < 20; count++) {
       commit(HOME, add(KEY, 10));
@@ -85,6 +104,7 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(name = "loss-drop-reply", rule = "A reply from before a loss is dropped.")
   void ignoresDelayedWatermarkOfLostLeader() {
     participant.detachFollowers();
     for (int count = 0; count < 20; count++) {
@@ -101,6 +121,9 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-refuse-validation",
+      rule = "A home validates only if it knows of the loss.")
   void refusesValidationByHomeThatDoesNotKnowTheLoss() {
     loseCommits(PARTICIPANT);
     TestNode homeNode = home.getLeader().node;
@@ -114,6 +137,9 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-earlier-abort",
+      rule = "An abort drops no intent of a later generation.")
   void lostAbortDoesNotDropIntentOfLaterCommit() {
     home.detachFollowers();
     Filter replies = holdValidatedReplies(PARTICIPANT);
@@ -133,6 +159,8 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(name = "loss-horizons", rule = "A loss raises both horizons.")
+  @DetectsMutation(name = "loss-pins", rule = "A loss removes all pins.")
   void expiresSnapshotsConditionsAndPinsFromBeforeTheLoss() {
     long snapshot = takeSnapshot();
     Step staged = stage(0, put(KEY, NEW, Version.newBuilder().setAbsentSince(snapshot).build()));
@@ -171,6 +199,7 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(name = "loss-outcome-horizon", rule = "A loss restores the outcome horizon.")
   void adoptsTheOutcomeHorizonOfTheCluster() {
     home.detachFollowers();
     home.recoverWithLoss(DataLoss.newBuilder().setOutcomeHorizonMillis(1_000));
@@ -201,6 +230,9 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-oracle-collected",
+      rule = "A recovered oracle passes every collected timestamp.")
   void oracleStartsAboveTheCollectedTimestampAndKeepsItsResidue() {
     oracle.detachFollowers();
     cluster.advanceMillis(10_000);
@@ -219,6 +251,9 @@ class DataLossTest extends Scenario {
   }
 
   @Test
+  @DetectsMutation(
+      name = "loss-oracle-wall-clock",
+      rule = "A recovered oracle passes the wall clock.")
   void oracleStartsAboveTicksThatOnlyLostNodesKnew() {
     oracle.detachFollowers();
     cluster.advanceMillis(10_000);

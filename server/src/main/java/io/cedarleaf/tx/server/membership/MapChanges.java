@@ -16,6 +16,7 @@ final class MapChanges {
    * data loss, which may not be an ancestor of map.
    */
   static MapChange createChange(ClusterMap map, long baseVersion) {
+    // mutation loss-whole-map: delete `|| baseVersion < map.getLossVersion()`
     if (baseVersion == 0 || baseVersion < map.getLossVersion()) {
       return MapChange.newBuilder().setChanged(map).build();
     }

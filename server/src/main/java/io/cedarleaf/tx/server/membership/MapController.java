@@ -178,6 +178,7 @@ final class MapController {
       // A lost node may have stored another map under the next version.
       return map;
     }
+    // mutation loss-map-skip: replace `LOSS_VERSION_SKIP` with `1`
     var editor = new MapEditor(map, map.getVersion() + (followsLoss ? LOSS_VERSION_SKIP : 1));
     lossReports.values().forEach(editor::putLoss);
     lossReports.clear();

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.MemberState;
 import io.cedarleaf.tx.server.proto.MapChange;
 import io.cedarleaf.tx.server.proto.MembershipMessage;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,10 @@ class MapLossTest {
   private final ClusterMap map = createMap();
 
   @Test
+  @DetectsMutation(
+      name = "loss-map-skip",
+      rule = "A recovered map skips the versions of lost nodes.")
+  @DetectsMutation(name = "loss-whole-map", rule = "A map from before a loss is replaced whole.")
   void replacesTheMapsThatLostNodesHaveMade() {
     ClusterMap.Builder lostMap = map.toBuilder().setVersion(50);
     lostMap.getNodesBuilder(0).setState(MemberState.DECOMMISSIONING).setChangedVersion(49);

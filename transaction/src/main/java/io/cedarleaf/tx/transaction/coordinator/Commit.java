@@ -350,6 +350,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   @Override
   public void onPassed(EffectList effects) {
     homeValidation = null;
+    // mutation loss-repeat-attempt: replace condition with `false`
     if (attemptLossVersion != leadership.context.map.getLossVersion() && firstParticipant != null) {
       // A recovery may have discarded the intents of this attempt.
       startAttempt();

@@ -43,6 +43,7 @@ public final class ParticipantResolver {
 
     /** Log indexes repeat after a data loss. */
     void clearWatermarkAfterLoss() {
+      // mutation loss-clear-watermark: replace condition with `false`
       if (lossTerm != context.getLossTerm(shard)) {
         lossTerm = context.getLossTerm(shard);
         watermark = 0;

@@ -231,6 +231,7 @@ public final class Participant {
       running.cancel();
     }
     Intent intent = validator.claims.findIntent(transactionId.getHigh(), transactionId.getLow());
+    // mutation loss-earlier-abort: replace `homeTerm` with `Long.MAX_VALUE`
     if (intent == null) {
       dropStagedIntents(transactionId);
     } else if (!Generations.isEarlier(homeTerm, intent.attemptTerm)) {

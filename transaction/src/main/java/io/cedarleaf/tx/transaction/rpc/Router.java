@@ -223,6 +223,7 @@ public final class Router {
       receiveRedirect(route, sourceNodeId, reply);
       return;
     }
+    // mutation loss-drop-reply: replace condition with `false`
     if (reply.getTerm() < context.getLossTerm(route.shard)) {
       return;
     }

@@ -204,8 +204,11 @@ public final class ShardState {
 
   private void applyLoss(LossAdoption loss) {
     lossTerm = loss.getLossTerm();
+    // mutation loss-pins: delete statement
     maintenance.removePins();
+    // mutation loss-outcome-horizon: delete statement
     maintenance.advanceOutcomeHorizon(loss.getOutcomeHorizonMillis());
+    // mutation loss-horizons: delete statement
     advanceHorizons(loss.getHorizon(), Steps.NO_SNAPSHOT);
   }
 

@@ -140,7 +140,9 @@ public final class Oracle implements GroupReplica {
     if (loss.getMinTimestamp() > ceiling) {
       residue = Timestamps.getResidue(loss.getMinTimestamp());
     }
+    // mutation loss-oracle-collected: replace `loss.getMinTimestamp()` with `0`
     long knownMicros = Math.max(ceiling, loss.getMinTimestamp()) / Timestamps.TICK_SPACING;
+    // mutation loss-oracle-wall-clock: replace `getWallMicros()` with `0`
     setClock(Math.max(knownMicros, getWallMicros()) + CEILING_INTERVAL / Timestamps.TICK_SPACING);
     lastTick = readClock();
   }

@@ -212,6 +212,7 @@ public final class TickClient {
    * a newer one, the tick may be from such a leader. In both cases the request is resent.
    */
   private boolean matchesKnownLosses(long lossVersion) {
+    // mutation loss-tick-version: replace `==` with `>=`
     return lossVersion == context.map.getLossVersion();
   }
 

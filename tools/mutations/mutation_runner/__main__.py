@@ -12,6 +12,8 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from test_runner.catalog import DETERMINISTIC_MODULES
+
 from .catalog import Catalog, Mutation, TestMethod
 from .execution import Executor, Result, build_modules
 from .selection import list_changed_paths, sort_by_recency
@@ -30,13 +32,41 @@ def create_parser() -> argparse.ArgumentParser:
         prog="tools/mutations/run",
         description="Removes each safety rule in turn, and checks that its test fails.",
     )
-    parser.add_argument("prefixes", nargs="*", metavar="PREFIX", help="of mutation names (default: all)")
-    parser.add_argument("--check", action="store_true", help="only check that all markers apply and have a test")
+    parser.add_argument(
+        "prefixes", nargs="*", metavar="PREFIX", help="of mutation names (default: all)"
+    )
+    parser.add_argument(
+        "--check", action="store_true", help="only check that all markers apply and have a test"
+    )
     parser.add_argument("--diff", action="store_true", help="only print the mutants as patches")
-    parser.add_argument("--no-build", action="store_true", help="use the classes and target/test-classpath files of an earlier run or of bin/test")
-    parser.add_argument("--jobs", type=parse_positive_integer, default=((os.cpu_count() or 1) + 1) // 2, metavar="COUNT", help="mutants to run in parallel (default: half of the processors)")
-    parser.add_argument("--recent", type=parse_positive_integer, metavar="COUNT", help="run the COUNT mutants whose source or test file changed last")
-    parser.add_argument("--time-limit", type=parse_positive_integer, default=math.inf, metavar="SECONDS", help="skip the mutants that have not finished SECONDS after the build")
+    parser.add_argument(
+        "--no-build",
+        action="store_true",
+        help="use the classes and target/test-classpath files of an earlier run or of bin/test",
+    )
+    parser.add_argument(
+        "--jobs",
+        type=parse_positive_integer,
+        default=(len(os.sched_getaffinity(0)) + 1) // 2,
+        metavar="COUNT",
+        help="mutants to run in parallel (default: half of the processors)",
+    )
+    parser.add_argument(
+        "--deterministic", action="store_true", help="omit the mutants whose tests use real time"
+    )
+    parser.add_argument(
+        "--recent",
+        type=parse_positive_integer,
+        metavar="COUNT",
+        help="run the COUNT mutants whose source or test file changed last",
+    )
+    parser.add_argument(
+        "--time-limit",
+        type=parse_positive_integer,
+        default=math.inf,
+        metavar="SECONDS",
+        help="skip the mutants that have not finished SECONDS after the build",
+    )
     return parser
 
 
@@ -44,18 +74,29 @@ def print_diff(mutation: Mutation) -> None:
     for path, source in mutation.mutated_sources.items():
         original_lines = path.read_text("utf-8").splitlines(keepends=True)
         mutated_lines = source.splitlines(keepends=True)
-        sys.stdout.writelines(difflib.unified_diff(original_lines, mutated_lines, f"a/{path}", f"b/{path}"))
+        sys.stdout.writelines(
+            difflib.unified_diff(original_lines, mutated_lines, f"a/{path}", f"b/{path}")
+        )
 
 
-def run_mutations(mutations: list[Mutation], job_count: int, time_limit_seconds: float) -> list[Result]:
+def run_mutations(
+    mutations: list[Mutation], job_count: int, time_limit_seconds: float
+) -> list[Result]:
     mutations_by_test: dict[TestMethod, list[Mutation]] = defaultdict(list)
     for mutation in mutations:
         mutations_by_test[mutation.test].append(mutation)
     results = []
-    with tempfile.TemporaryDirectory(prefix="mutations-") as work_directory, ThreadPoolExecutor(job_count) as pool:
-        executor = Executor(Path(work_directory), mutations[0].test.get_module(), time_limit_seconds)
+    with (
+        tempfile.TemporaryDirectory(prefix="mutations-") as work_directory,
+        ThreadPoolExecutor(job_count) as pool,
+    ):
+        executor = Executor(
+            Path(work_directory), mutations[0].test.get_module(), job_count, time_limit_seconds
+        )
         print("| Mutation | Rule | Test | Result | Seconds |\n|---|---|---|---|---:|")
-        for test_results in pool.map(lambda item: list(executor.run_mutants(*item)), mutations_by_test.items()):
+        for test_results in pool.map(
+            lambda item: list(executor.run_mutants(*item)), mutations_by_test.items()
+        ):
             for result in test_results:
                 print_result(result)
                 results.append(result)
@@ -87,7 +128,17 @@ def main() -> int:
             parser.error(f"no mutation name starts with '{prefix}'")
     if arguments.check:
         return 0
-    mutations = [catalog.mutations[name] for name in sorted(catalog.mutations) if name.startswith(prefixes)]
+    mutations = [
+        catalog.mutations[name] for name in sorted(catalog.mutations) if name.startswith(prefixes)
+    ]
+    if arguments.deterministic:
+        mutations = [
+            mutation
+            for mutation in mutations
+            if mutation.test.get_module() in DETERMINISTIC_MODULES
+        ]
+        if not mutations:
+            parser.error("no selected mutation has a deterministic test")
     if arguments.recent:
         mutations = sort_by_recency(mutations, list_changed_paths())[: arguments.recent]
     if arguments.diff:

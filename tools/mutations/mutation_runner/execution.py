@@ -8,19 +8,18 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from queue import SimpleQueue
+
+from test_runner.catalog import JAVA_OPTIONS
+from test_runner.workers import PORTS
 
 from .catalog import Mutation, TestMethod
 from .java_tokens import list_token_texts
 
 PROCESS_TIMEOUT_SECONDS = 300
 STARTUP_OPTIONS = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData"]
-TEST_OPTIONS = [
-    "-ea",
-    "-Xmx2g",
-    "--enable-native-access=ALL-UNNAMED",
-    "--sun-misc-unsafe-memory-access=allow",
-    "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-]
+TEST_OPTIONS = [*JAVA_OPTIONS, "-Xmx2g"]
+PORT_RANGE_VARIABLE = "CEDARTX_PORT_RANGE"
 CONSTANT_PATTERN = re.compile(r"\bstatic final \w+ \w+ = [^;]*")
 PASSED = "passed"
 SKIPPED = "skipped at the time limit"
@@ -45,7 +44,11 @@ class Result:
 
 
 def build_modules(modules: Iterable[str]) -> None:
-    goals = ["test-compile", "dependency:build-classpath", "-Dmdep.outputFile=target/test-classpath"]
+    goals = [
+        "test-compile",
+        "dependency:build-classpath",
+        "-Dmdep.outputFile=target/test-classpath",
+    ]
     command = ["bin/mvn", "-q", "-pl", ",".join(sorted(modules)), "-am", *goals]
     subprocess.run(command, check=True, stdout=2)
 
@@ -54,6 +57,15 @@ def read_classpath(module: str) -> str:
     target = Path(module, "target").absolute()
     dependencies = (target / "test-classpath").read_text("utf-8").strip()
     return f"{target}/test-classes:{target}/classes:{dependencies}"
+
+
+def split_port_range(part_count: int) -> list[str]:
+    """Divides this process's ports into disjoint ranges, each as FIRST-LAST."""
+    bounds = os.environ.get(PORT_RANGE_VARIABLE, f"{PORTS[0]}-{PORTS[-1]}")
+    first_port, last_port = map(int, bounds.split("-"))
+    size = (last_port + 1 - first_port) // part_count
+    starts = [first_port + index * size for index in range(part_count)]
+    return [f"{start}-{start + size - 1}" for start in starts]
 
 
 def list_constants(source: str) -> list[str]:
@@ -70,13 +82,18 @@ def list_dependent_sources(mutation: Mutation) -> list[Path]:
 
 
 class Executor:
-    """Runs mutants for at most time_limit_seconds. Threads may share it."""
+    """Runs mutants for at most time_limit_seconds. Up to job_count threads may share it."""
 
-    def __init__(self, work_directory: Path, module: str, time_limit_seconds: float) -> None:
+    def __init__(
+        self, work_directory: Path, module: str, job_count: int, time_limit_seconds: float
+    ) -> None:
         """Compiles the test launcher against the JUnit libraries of module."""
         self._work_directory = work_directory
         self._launcher_directory = work_directory / "launcher"
         self._tool_directory = Path(os.environ["JAVA_HOME"], "bin")
+        self._free_port_ranges: SimpleQueue[str] = SimpleQueue()
+        for port_range in split_port_range(job_count):
+            self._free_port_ranges.put(port_range)
         launcher_source = Path(__file__).parent.with_name("RunTests.java")
         command = self._create_compile_command([launcher_source], module, self._launcher_directory)
         subprocess.run(command, check=True)
@@ -141,14 +158,23 @@ class Executor:
         if timeout_seconds <= 0:
             raise TimeLimitError
         with tempfile.TemporaryFile("w+", encoding="utf-8", errors="replace") as log:
+            port_range = self._free_port_ranges.get()
             try:
                 status = subprocess.call(
-                    command, cwd=directory, stdout=log, stderr=log, timeout=timeout_seconds
+                    command,
+                    cwd=directory,
+                    env=os.environ | {PORT_RANGE_VARIABLE: port_range},
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    timeout=timeout_seconds,
                 )
                 error = f"exited with status {status}" if status else None
             except subprocess.TimeoutExpired:
                 if timeout_seconds < PROCESS_TIMEOUT_SECONDS:
                     raise TimeLimitError from None
                 error = f"timed out after {PROCESS_TIMEOUT_SECONDS} s"
+            finally:
+                self._free_port_ranges.put(port_range)
             log.seek(0)
             return error, log.read()

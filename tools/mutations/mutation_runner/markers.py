@@ -97,7 +97,9 @@ def find_target(statement: list[str], target: str) -> tuple[int, int]:
 
 
 def find_occurrences(texts: Sequence[str], expected: Sequence[str]) -> list[int]:
-    return [index for index in range(len(texts)) if texts[index : index + len(expected)] == expected]
+    return [
+        index for index in range(len(texts)) if texts[index : index + len(expected)] == expected
+    ]
 
 
 def apply_edits(source: str, edits: Iterable[Edit]) -> str:

@@ -20,7 +20,7 @@ CLUSTER_MODULES = {"cli", "harness"}
 MAX_CLASSES_PER_JVM = 16
 # These start first, so that no worker ends long after the others.
 SLOW_JOB_PATTERN = re.compile(
-    r"^lint|^simulation|ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RequestLimits|status-page"
+    r"^lint|^mutations|^simulation|ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RequestLimits|status-page"
 )
 JAVA_OPTIONS = [
     "-ea",
@@ -36,6 +36,9 @@ JUNIT_ARGUMENTS = [
     "--disable-ansi-colors",
     "--fail-if-no-tests",
 ]
+MUTATION_COMMAND = (
+    "tools/mutations/run --no-build --deterministic --recent 40 --time-limit 180 --jobs 2"
+)
 BUILD_OUTPUT_NAMES = ("target", "node_modules", ".build", ".git")
 
 
@@ -97,6 +100,7 @@ def list_jobs(name_pattern: str, temporary_directory: Path) -> Catalog:
     for directory in sorted({file.parent for file in ROOT.glob("tools/*/test_*.py")}):
         command = [sys.executable, "-B", "-m", "unittest"]
         catalog.deterministic.append(Job(f"python.{directory.name}", command, directory))
+    catalog.deterministic.append(Job("mutations", MUTATION_COMMAND.split(), ROOT))
     catalog.deterministic.append(Job("lint.typescript", ["npm", "run", "lint"], ROOT))
     for queue in catalog.real_time, catalog.deterministic:
         queue[:] = sorted(

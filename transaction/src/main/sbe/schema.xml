@@ -62,7 +62,7 @@
   <sbe:message name="EffectRecord" id="2" description="A row without its timestamp, or a checked key or range.">
     <field name="operand" id="1" type="int64"/>
     <field name="effectType" id="2" type="EffectType"/>
-    <field name="previousKind" id="3" type="int8" description="For VALUE, the number of the cedartx.v1.RecordKind that it replaces."/>
+    <field name="previousKind" id="3" type="int8" description="For VALUE, the number of the cedartx.v1.RecordKind that it replaces. Plus 64 if the int64 content hash of value follows this record."/>
     <data name="key" id="4" type="ShortBytes"/>
     <data name="value" id="5" type="LongBytes"/>
   </sbe:message>

@@ -175,13 +175,38 @@ class KnownOutagesTest extends ScriptedTest {
     expectRefusedRead("H22", readBesideOutvotedReplica(/* wrongRowIndexes= */ List.of(0, 39)));
   }
 
-  private Response readBesideOutvotedReplica(List<Integer> wrongRowIndexes) {
+  @Test
+  void servesReadsIfVoterStopsBesideReplicaWithAlteredRows() {
+    writeFlushedNotes();
+    // The injection restarts node 2, which counts toward a quorum only once it is readmitted.
+    MessageRule comparisons =
+        cluster.getNetwork().dropMessages(Envelope.matching(ComparisonMessage.class, _ -> true));
+    List.of(0, 39).forEach(index -> StoredRows.alterRow(cluster.getNode(2), index, "wrong"));
+    cluster.waitUntilReady();
+    comparisons.stop();
+    cluster.waitUntil(
+        "an altered row is found",
+        () ->
+            cluster.getEventCounts().get("replica_damaged")
+                    + cluster.getEventCounts().get("replica_mismatch_found")
+                > 0);
+
+    Response response = readWhileSecondNodeIsDown();
+
+    assertThat(response.hasReadResult()).as("%s", response).isTrue();
+  }
+
+  private void writeFlushedNotes() {
     LoopOptions options = LoopOptions.DEFAULT.withScrub(new ScrubOptions(SECOND, 1 << 20, 1 << 10));
     startCluster(ClusterConfig.create(3, 1).withOptions(options));
     for (int index = 0; index < 40; index++) {
       putValue("note-" + index, 10);
     }
     cluster.runFor(options.retention().flushInterval().plus(SECOND));
+  }
+
+  private Response readBesideOutvotedReplica(List<Integer> wrongRowIndexes) {
+    writeFlushedNotes();
     wrongRowIndexes.forEach(index -> StoredRows.overwriteRow(cluster.getNode(2), index, "wrong"));
     // Node 1 stops after node 2 has been outvoted, and before the pass ends.
     MessageRule verdicts =
@@ -193,7 +218,10 @@ class KnownOutagesTest extends ScriptedTest {
                     message -> message.getVerdict().getDivergedIdsCount() > 0));
     assertThat(cluster.runUntil(() -> verdicts.getMatchCount() > 0, MINUTE)).isTrue();
     verdicts.stop();
+    return readWhileSecondNodeIsDown();
+  }
 
+  private Response readWhileSecondNodeIsDown() {
     cluster.getNode(1).kill();
     cluster.runFor(MINUTE);
     Response response = execute(createRead(0));

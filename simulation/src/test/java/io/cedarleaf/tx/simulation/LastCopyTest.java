@@ -131,55 +131,32 @@ class LastCopyTest extends ScriptedTest {
   void salvagesAnIntentWhoseResolutionItsReplicaLacks() throws IOException {
     loseValueExceptInAnIntent(/* hasResolution= */ false);
 
-    expectLostValue();
-  }
-
-  @Test
-  @DetectsMutation(
-      name = "repair-salvage-unresolved",
-      rule = "A replica is not erased while its unresolved intent may hold a lost value.")
-  void keepsAReplicaWithAnUnresolvedIntentUntilTheKeyIsOverwritten() throws IOException {
-    loseValueExceptInAnIntent(/* hasResolution= */ false);
-
-    assertNoRepairUntilOverwrite();
-  }
-
-  private void assertNoRepairUntilOverwrite() {
-    cluster.runFor(SALVAGE_TIME);
-
-    assertThat(cluster.getEventCounts()).containsEntry("snapshot_installed", 0L);
-    writeValue(0, ITEM);
-    cluster.runFor(SALVAGE_TIME);
-    assertThat(cluster.getReplicaStatuses(0)).allMatch(status -> status.getDamage().isEmpty());
-  }
-
-  @Test
-  void salvagesAValueThatAReplicaHasOnlyAsAStagedStep() throws IOException {
-    loseValueExceptInAStagedStep(/* isFlushed= */ false);
-
-    expectLostValue();
+    assertValueReturnsOnAllReplicas();
   }
 
   @ParameterizedTest(name = "isFlushed={0}")
   @ValueSource(booleans = {false, true})
   @DetectsMutation(
       name = "repair-salvage-staged-entry",
-      rule = "A replica is not erased while a staged step in its log may hold a lost value.")
+      rule = "The salvage searches the staged steps in a log.")
   @DetectsMutation(
       name = "repair-salvage-staged-row",
-      rule = "A replica is not erased while a staged step in its store may hold a lost value.")
-  void keepsAReplicaWithAStagedStepUntilTheKeyIsOverwritten(boolean isFlushed) throws IOException {
+      rule = "The salvage searches the staged steps in a store.")
+  void salvagesAValueThatAReplicaHasOnlyAsAStagedStep(boolean isFlushed) throws IOException {
     loseValueExceptInAStagedStep(isFlushed);
 
-    assertNoRepairUntilOverwrite();
+    assertValueReturnsOnAllReplicas();
+  }
+
+  private void assertValueReturnsOnAllReplicas() {
+    assertValueReturns();
+    assertThat(cluster.getReplicaStatuses(0))
+        .hasSize(3)
+        .allMatch(status -> status.getDamage().isEmpty() && status.getLostKeysCount() == 0);
   }
 
   @Test
-  @DetectsMutation(
-      name = "repair-trust-blocked-follower",
-      rule =
-          "A damaged replica accepts a loss although it has a leader, if that leader sends it no snapshot.")
-  void acceptsLossOnFollowersWhoseStagedStepBlocksTheirRepair() throws IOException {
+  void salvagesAValueFromTheStagedStepOfAnotherTransaction() throws IOException {
     startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
     writeValue(0, ITEM);
     // The collector does not rewrite a blob file of mostly live values.
@@ -192,6 +169,33 @@ class LastCopyTest extends ScriptedTest {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       assertThat(damageValue(getBlobFiles(nodeId), ITEM)).isOne();
     }
+    acceptLossOnEachNodeInTurn();
+
+    assertValueReturnsOnAllReplicas();
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "repair-trust-blocked-follower",
+      rule =
+          "A damaged replica accepts a loss although it has a leader, if that leader sends it no snapshot.")
+  void acceptsLossOnFollowersWhoseFailedReadsBlockTheirRepair() throws IOException {
+    startCluster(ClusterConfig.create(3, 1).withOptions(FREQUENT_SCRUB_OPTIONS));
+    writeValue(0, ITEM);
+    cluster.runFor(FLUSH_TIME);
+    List<MemoryDirectory> directories = List.of(getBlobFiles(0), getBlobFiles(1), getBlobFiles(2));
+    for (MemoryDirectory files : directories) {
+      files.listFiles().forEach(name -> files.failReads(name, 0, Long.MAX_VALUE));
+    }
+
+    acceptLossOnEachNodeInTurn();
+
+    assertThat(readValue().getRefusal().getCode()).isEqualTo(RefusalCode.VALUE_LOST);
+    directories.forEach(MemoryDirectory::clearReadFaults);
+    assertValueReturnsOnAllReplicas();
+  }
+
+  private void acceptLossOnEachNodeInTurn() {
     cluster.waitUntil(
         "all replicas are blocked",
         () -> cluster.getReplicaStatuses(0).stream().allMatch(ReplicaStatus::getBlockedByDataLoss));
@@ -200,30 +204,6 @@ class LastCopyTest extends ScriptedTest {
       node.trustDisk(/* acceptDataLoss= */ true);
       cluster.runFor(Duration.ofSeconds(10));
     }
-
-    assertThat(readValue().getRefusal().getCode()).isEqualTo(RefusalCode.VALUE_LOST);
-    assertNoRepairUntilOverwrite();
-  }
-
-  @Test
-  void keepsAnUnresolvedIntentOnceItsReplicaAcceptsTheLoss() throws IOException {
-    loseValueExceptInAnIntent(/* hasResolution= */ false);
-    cluster.runFor(SALVAGE_TIME);
-
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
-
-    assertNoRepairUntilOverwrite();
-  }
-
-  @ParameterizedTest(name = "isFlushed={0}")
-  @ValueSource(booleans = {false, true})
-  void keepsAStagedStepOnceItsReplicaAcceptsTheLoss(boolean isFlushed) throws IOException {
-    loseValueExceptInAStagedStep(isFlushed);
-    cluster.runFor(SALVAGE_TIME);
-
-    cluster.getNode(2).trustDisk(/* acceptDataLoss= */ true);
-
-    assertNoRepairUntilOverwrite();
   }
 
   /** Returns the request that would commit the staged step. */
@@ -311,18 +291,10 @@ class LastCopyTest extends ScriptedTest {
     startLastNodeDamaged();
   }
 
-  private void expectLostValue() {
-    cluster.runFor(SALVAGE_TIME);
-    RefusalCode code = readValue().getRefusal().getCode();
-    writeValue(0, ITEM);
-    KnownBug.expectFailure(
-        "L19", "VALUE_LOST", () -> assertThat(code).isNotEqualTo(RefusalCode.VALUE_LOST));
-  }
-
   @Test
   @DetectsMutation(
-      name = "repair-salvage-writer",
-      rule = "The salvage takes only the write that was committed at the lost row's timestamp.")
+      name = "repair-salvage-content-hash",
+      rule = "The salvage takes only bytes with the lost value's content hash.")
   void takesNoValueOfAnAbortedTransactionWithTheSameChecksum() throws IOException {
     startCluster(3, 3);
     cluster.getNode(2).kill();
@@ -500,10 +472,7 @@ class LastCopyTest extends ScriptedTest {
     cluster.runFor(SALVAGE_TIME);
     cluster.getNode(stoppedNodeId).start();
 
-    assertValueReturns();
-    assertThat(cluster.getReplicaStatuses(0))
-        .hasSize(3)
-        .allMatch(status -> status.getDamage().isEmpty() && status.getLostKeysCount() == 0);
+    assertValueReturnsOnAllReplicas();
   }
 
   /** H97: with each seed, node 1 starts a transfer to node 0 while both stores are Failing. */

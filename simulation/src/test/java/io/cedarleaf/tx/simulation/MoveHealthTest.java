@@ -21,11 +21,11 @@ import io.cedarleaf.tx.storage.proto.SlicePosition;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +38,16 @@ class MoveHealthTest extends ScriptedTest {
   private static final int MAX_LOG_BYTES = 256 << 10;
   private static final ByteString VALUE = ByteString.copyFromUtf8("right");
 
+  private static final Consumer<SimulatedNode> ALTER_ROW =
+      node -> StoredRows.alterRow(node, /* rowIndex= */ 0, "wrong");
+  private static final Consumer<SimulatedNode> REMOVE_ROW =
+      node -> StoredRows.removeRow(node, /* rowIndex= */ 0);
+
   private SimulatedOperator operator;
+
+  /** Makes the leader's row wrong. */
+  private Consumer<SimulatedNode> rowFault =
+      node -> StoredRows.overwriteRow(node, /* rowIndex= */ 0, "wrong");
 
   @BeforeEach
   void writeNoteAndTruncateLogs() {
@@ -199,7 +208,21 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   @Test
-  void finishesOnceTheSurplusVotersWithoutDigestsAreKilled() {
+  void spreadsNoAlteredRowIfTheSurplusVotersAreKilledBeforeAComparison() {
+    rowFault = ALTER_ROW;
+    finishMoveWithoutComparison();
+    assertCorrectRows();
+  }
+
+  /** A limit of the fault model: only a comparison finds a removed row. */
+  @Test
+  void spreadsRemovedRowIfTheSurplusVotersAreKilledBeforeAComparison() {
+    rowFault = REMOVE_ROW;
+    finishMoveWithoutComparison();
+    assertNoteIsAbsent(/* nodeId= */ 0);
+  }
+
+  private void finishMoveWithoutComparison() {
     replaceTwoVotersThatSendNoDigest();
     cluster.runFor(Duration.ofSeconds(150));
 
@@ -209,7 +232,6 @@ class MoveHealthTest extends ScriptedTest {
 
     assertThat(cluster.getMap().getShards(0).hasMove()).isFalse();
     assertThat(cluster.getMap().getShards(0).getNodeIdsList()).containsExactlyInAnyOrder(0, 3, 4);
-    expectWrongRead(/* nodeId= */ 0);
   }
 
   /** Promotes two copies of the wrong leader. Returns the rules that silence nodes 1 and 2. */
@@ -278,7 +300,7 @@ class MoveHealthTest extends ScriptedTest {
   }
 
   private void corruptLeaderRow() {
-    StoredRows.overwriteRow(cluster.getNode(0), /* rowIndex= */ 0, "wrong");
+    rowFault.accept(cluster.getNode(0));
     cluster.waitUntilReady();
     cluster.moveLeader(0, 0);
   }
@@ -379,7 +401,7 @@ class MoveHealthTest extends ScriptedTest {
     cluster.getNode(2).start();
     cluster.runFor(Duration.ofSeconds(70));
 
-    StoredRows.overwriteRow(cluster.getNode(0), /* rowIndex= */ 0, "wrong");
+    rowFault.accept(cluster.getNode(0));
     cluster.waitUntilReady();
     cluster.moveLeader(0, 0);
     cluster.runFor(Duration.ofSeconds(90));
@@ -409,6 +431,20 @@ class MoveHealthTest extends ScriptedTest {
 
   @Test
   void keepsLastCorrectRowOfReplicaThatNeedsSnapshot() {
+    rowFault = ALTER_ROW;
+    replaceLastCorrectReplicaBySnapshot();
+    assertCorrectRows();
+  }
+
+  /** A limit of the fault model: digests at different log indexes cannot be compared. */
+  @Test
+  void spreadsRemovedRowToLastCorrectReplicaOnceThatNeedsSnapshot() {
+    rowFault = REMOVE_ROW;
+    replaceLastCorrectReplicaBySnapshot();
+    assertNoteIsAbsent(/* nodeId= */ 1);
+  }
+
+  private void replaceLastCorrectReplicaBySnapshot() {
     LoopOptions defaults = LoopOptions.DEFAULT;
     Retention retention = defaults.retention();
     writeNoteAndTruncateLogs(
@@ -434,11 +470,9 @@ class MoveHealthTest extends ScriptedTest {
     cluster.runFor(Duration.ofSeconds(40));
     cluster.getNode(1).start();
     cluster.runFor(Duration.ofSeconds(90));
-
-    expectWrongRead(/* nodeId= */ 1);
   }
 
-  private void expectWrongRead(int nodeId) {
+  private void assertNoteIsAbsent(int nodeId) {
     // This read stays out of the history, whose check would fail on it.
     var read = ReadRequest.newBuilder().addKeys(getKey(0, "note"));
     var response = new CompletableFuture<Response>();
@@ -451,14 +485,14 @@ class MoveHealthTest extends ScriptedTest {
             .toList();
 
     assertCommitted(execute(createCommit(0, Steps.put(getKey(0, "note"), VALUE, Versions.ANY))));
-    KnownBug.expectFailure("L25", "wrong", () -> assertThat(values).isSubsetOf("right"));
+    assertThat(values).containsExactly("");
   }
 
   private void rebuildLastNodeFromWrongLeader() {
     cluster.getNode(2).kill();
     cluster.getNode(2).wipeDisk();
     cluster.runFor(Duration.ofSeconds(30));
-    StoredRows.overwriteRow(cluster.getNode(0), /* rowIndex= */ 0, "wrong");
+    rowFault.accept(cluster.getNode(0));
     cluster.moveLeader(0, 0);
     cluster.getNode(2).start();
     cluster.runFor(Duration.ofSeconds(10));

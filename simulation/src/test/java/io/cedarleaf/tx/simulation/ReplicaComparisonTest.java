@@ -20,7 +20,6 @@ import io.cedarleaf.tx.server.proto.ReplicaReport;
 import io.cedarleaf.tx.server.proto.SnapshotMessage;
 import io.cedarleaf.tx.storage.scrub.ScrubOptions;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -322,15 +321,63 @@ class ReplicaComparisonTest extends ScriptedTest {
   }
 
   @Test
-  void servesNoWrongRowBeforeItsComparison() {
+  @DetectsMutation(name = "storage-row-checksum", rule = "A row that fails its checksum is damage.")
+  void servesNoAlteredRowBeforeItsComparison() {
     MessageRule pause = dropRequests();
-    replaceStoredNote(0, 0, "wrong");
+    StoredRows.alterRow(cluster.getNode(0), /* rowIndex= */ 0, "wrong");
+    cluster.waitUntilReady();
+    cluster.moveLeader(0, 0);
 
-    List<ByteString> values = readNoteThrough(0);
+    assertThat(readNoteThrough(0)).containsExactly(VALUE);
 
     pause.stop();
     assertAllReplicasBecomeCorrect();
-    KnownBug.expectFailure("W37", "wrong", () -> assertThat(values).isSubsetOf(VALUE));
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 1L).containsEntry(MISMATCH, 0L);
+  }
+
+  @Test
+  void repairsTwoReplicasWithEquallyAlteredRowsFromTheThird() {
+    MessageRule pause = dropRequests();
+    for (int nodeId : List.of(1, 2)) {
+      StoredRows.alterRow(cluster.getNode(nodeId), /* rowIndex= */ 0, "wrong");
+      cluster.waitUntilReady();
+    }
+    pause.stop();
+
+    assertAllReplicasBecomeCorrect();
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 2L).containsEntry(MISMATCH, 0L);
+  }
+
+  /** A limit of the fault model: no checksum covers a row that is gone. */
+  @Test
+  void servesRemovedRowAsAbsentOnlyUntilItsComparison() {
+    assertThat(readNoteWithoutItsNewestRow()).containsExactly(ByteString.EMPTY);
+
+    assertAllReplicasBecomeCorrect();
+  }
+
+  /** The same limit, for a tombstone. */
+  @Test
+  void servesRevivedRowOnlyUntilItsComparison() {
+    assertCommitted(execute(createCommit(0, Steps.delete(getKey(0, "note-0"), Versions.ANY))));
+    cluster.runFor(cluster.getConfig().options().retention().flushInterval().plus(SECOND));
+
+    assertThat(readNoteWithoutItsNewestRow()).containsExactly(VALUE);
+
+    cluster.runFor(SECOND.multipliedBy(20));
+    cluster.moveLeader(0, 0);
+    assertThat(readNoteThrough(0)).containsExactly(ByteString.EMPTY);
+    assertThat(cluster.getEventCounts()).containsEntry(DAMAGED, 1L);
+  }
+
+  private List<ByteString> readNoteWithoutItsNewestRow() {
+    MessageRule pause = dropRequests();
+    StoredRows.removeRow(cluster.getNode(0), /* rowIndex= */ 0);
+    cluster.waitUntilReady();
+    cluster.moveLeader(0, 0);
+    List<ByteString> values = readNoteThrough(0);
+    pause.stop();
+    return values;
   }
 
   @Test
@@ -662,7 +709,7 @@ class ReplicaComparisonTest extends ScriptedTest {
     cluster.moveLeader(0, 0);
   }
 
-  /** Changes a row while its node is down, as no checksum would notice. */
+  /** Changes a row while its node is down, with a matching checksum. */
   private void overwriteStoredNote(int nodeId, int rowIndex, String value) {
     StoredRows.overwriteRow(cluster.getNode(nodeId), rowIndex, value);
   }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,9 +9,11 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
+import io.cedarleaf.tx.storage.kv.RowFormat;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.util.Random;
+import java.util.function.BiFunction;
 
 /** Alters flushed rows of shard 0. */
 final class StoredRows {
@@ -28,8 +31,38 @@ final class StoredRows {
     assertThat(node.getDisk().getStore(0).damageRow(0, rowSelector)).isTrue();
   }
 
-  /** Restarts node with another value in one row, and with correct checksums. */
+  /** Restarts node with another value and a matching checksum in one row, as after a bug. */
   static void overwriteRow(SimulatedNode node, int rowIndex, String value) {
+    changeRow(
+        node,
+        rowIndex,
+        (key, _) -> {
+          byte[] stored =
+              RowFormat.encodeRow(Table.DATA, key, value.getBytes(UTF_8), /* isReference= */ false);
+          return new WriteBatch().addPut(Table.DATA, key, ByteString.copyFrom(stored));
+        });
+  }
+
+  /** Restarts node with another value under the old checksum, as after a memory error. */
+  static void alterRow(SimulatedNode node, int rowIndex, String value) {
+    changeRow(
+        node,
+        rowIndex,
+        (key, stored) -> {
+          ByteString trailer = stored.substring(stored.size() - RowFormat.TRAILER_BYTES);
+          return new WriteBatch()
+              .addPut(Table.DATA, key, ByteString.copyFromUtf8(value).concat(trailer));
+        });
+  }
+
+  /** Restarts node without one row. */
+  static void removeRow(SimulatedNode node, int rowIndex) {
+    changeRow(node, rowIndex, (key, _) -> new WriteBatch().addDelete(Table.DATA, key));
+  }
+
+  /** change gets the key and the stored value of the data row at rowIndex. */
+  private static void changeRow(
+      SimulatedNode node, int rowIndex, BiFunction<byte[], ByteString, WriteBatch> change) {
     node.kill();
     NodeDisk disk = node.copyDisk();
     MemoryStore store = disk.stores().getFirst();
@@ -39,8 +72,7 @@ final class StoredRows {
       for (int index = 0; index < rowIndex; index++) {
         key = cursor.next();
       }
-      store.write(
-          new WriteBatch().addPut(Table.DATA, requireNonNull(key), ByteString.copyFromUtf8(value)));
+      store.write(change.apply(requireNonNull(key), ByteString.copyFrom(cursor.getValue())));
     }
     store.flush();
     node.replaceDisk(disk);

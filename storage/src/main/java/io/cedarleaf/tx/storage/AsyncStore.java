@@ -96,7 +96,7 @@ final class AsyncStore {
   /** The head is being written. Guarded by itself. */
   private final Queue<Batch> submittedBatches = new ArrayDeque<>();
 
-  private Batch openBatch = new Batch(new WriteBatch());
+  private Batch openBatch = new Batch(writeBatches.acquireBatch());
   private List<Runnable> readyCallbacks = new ArrayList<>();
   private boolean submitRequested;
   private boolean timerStarted;

@@ -3,10 +3,13 @@ package io.cedarleaf.tx.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.cedarleaf.tx.raft.ProtoBuffers;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
@@ -20,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all rows of a group but its checkpoint from a snapshot, table by table. */
@@ -71,7 +75,26 @@ final class GroupExport implements ReplicaStore.Export {
     return RowChunk.newBuilder().setFormatVersion(KeyValueStore.FORMAT_VERSION);
   }
 
-  /** Returns the rows of a chunk from {@link #readChunk}. */
+  /** The checksum protects the rows from their verification here until their install. */
+  private static ByteString serializeWithChecksum(RowChunk rows) {
+    int length = rows.getSerializedSize();
+    var chunk = new UnsafeBuffer(new byte[length + Integer.BYTES]);
+    ProtoBuffers.writeMessage(rows, chunk, 0);
+    chunk.putInt(length, Checksums.computeChecksum(chunk, 0, length), BIG_ENDIAN);
+    return unsafeWrap(chunk.byteArray());
+  }
+
+  /** Returns the serialized RowChunk in a result of readChunk, or null if it was altered. */
+  static @Nullable ByteString removeChecksum(ByteString chunk) {
+    int length = chunk.size() - Integer.BYTES;
+    var bytes = new UnsafeBuffer(chunk.toByteArray());
+    return length >= 0
+            && bytes.getInt(length, BIG_ENDIAN) == Checksums.computeChecksum(bytes, 0, length)
+        ? chunk.substring(0, length)
+        : null;
+  }
+
+  /** Returns the rows of a serialized RowChunk. */
   static List<RowChunk.Row> parseChunk(int group, ByteString chunk) {
     RowChunk rows;
     try {
@@ -113,7 +136,8 @@ final class GroupExport implements ReplicaStore.Export {
       ValueChecksum value = cursor.getValueChecksum();
       return RowChunk.Row.newBuilder()
           .setLostLength(value.length())
-          .setLostChecksum(value.checksum());
+          .setLostChecksum(value.checksum())
+          .setLostContentHash(value.contentHash());
     }
   }
 
@@ -134,6 +158,6 @@ final class GroupExport implements ReplicaStore.Export {
         sizeBytes += key.length + row.getValue().size() + ROW_OVERHEAD_BYTES;
       }
     }
-    return chunk.getRowsCount() == 0 ? ByteString.EMPTY : chunk.build().toByteString();
+    return chunk.getRowsCount() == 0 ? ByteString.EMPTY : serializeWithChecksum(chunk.build());
   }
 }

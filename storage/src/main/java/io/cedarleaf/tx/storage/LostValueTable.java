@@ -6,7 +6,6 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.Key;
-import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.AsyncStore.Query;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
@@ -16,8 +15,6 @@ import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.proto.RowChunk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +23,7 @@ import java.util.function.Consumer;
 
 /**
  * The lost values of one replica: data rows whose damaged blob was given up. Such a row keeps the
- * value's length and checksum, so it has the digest of an intact one, and verifies a peer's copy.
+ * value's {@link ValueChecksum}, so it has the digest of an intact one, and verifies a peer's copy.
  */
 public final class LostValueTable {
   private static final int PAGE_BYTES = 256 << 10;
@@ -35,8 +32,8 @@ public final class LostValueTable {
   /** Each search for missing rows reads the log, so it covers more of them. */
   private static final int MAX_MISSING_BYTES = 4 << 20;
 
-  /** The key of a data row, and the length and CRC-32C of the value that it has lost. */
-  public record LostRow(ByteString key, int length, int checksum) {}
+  /** The key of a data row, and the description of the value that it has lost. */
+  public record LostRow(ByteString key, ValueChecksum value) {}
 
   /** Runs a range load, and drops its callback if the group's rows are deleted meanwhile. */
   interface Loader {
@@ -74,7 +71,8 @@ public final class LostValueTable {
   /** Reads every blob of the group, and durably turns each damaged one into a lost value. */
   public void discardDamagedValues(Runnable callback) {
     changeRows(
-        _ -> store.getBlobs().discardDamagedBlobs(groupKeys.group(), groupKeys::createLostValueKey),
+        () ->
+            store.getBlobs().discardDamagedBlobs(groupKeys.group(), groupKeys::createLostValueKey),
         () -> {},
         () -> store.flush(callback));
   }
@@ -103,7 +101,7 @@ public final class LostValueTable {
               for (TransactionId id : search.getStagedTransactionIds()) {
                 reader
                     .readStagedSteps(id, (_, _) -> true, _ -> {})
-                    .forEach(staged -> search.checkStagedStep(staged.getStep()));
+                    .forEach(staged -> search.checkValue(staged.getStep().getValue()));
               }
             }
           } catch (DamageException damage) {
@@ -114,18 +112,14 @@ public final class LostValueTable {
         callback);
   }
 
-  /** Stores each value of a peer's chunk whose row is lost here, and has the same checksum. */
+  /** Stores each value of a peer's chunk whose row is lost here, and describes these bytes. */
   public void restoreValues(ByteString chunk, Runnable callback) {
     List<RowChunk.Row> rows = GroupExport.parseChunk(groupKeys.group(), chunk);
     // mutation repair-salvage-durable: replace `() -> writtenCount += rows.size()` with `() -> {}`
     changeRows(
-        view -> {
-          for (RowChunk.Row row : rows) {
-            if (!row.hasWriter() || isCommitted(view, row.getWriter())) {
-              store.getBlobs().restoreBlob(checkRowKey(row.getKey()), row.getValue());
-            }
-          }
-        },
+        () ->
+            rows.forEach(
+                row -> store.getBlobs().restoreBlob(checkRowKey(row.getKey()), row.getValue())),
         () -> writtenCount += rows.size(),
         callback);
   }
@@ -176,28 +170,16 @@ public final class LostValueTable {
   }
 
   /** change runs on a background thread, and changeListener before the keys are loaded again. */
-  private void changeRows(Consumer<View> change, Runnable changeListener, Runnable callback) {
+  private void changeRows(Runnable change, Runnable changeListener, Runnable callback) {
     loader.loadRange(
-        view -> {
-          change.accept(view);
+        _ -> {
+          change.run();
           return true;
         },
         _ -> {
           changeListener.run();
           loadKeys(callback);
         });
-  }
-
-  private boolean isCommitted(View view, StoredOutcome writer) {
-    try {
-      return new MetadataReader(groupKeys, view)
-          .readFinalRecord(writer.getId())
-          .filter(stored -> stored.getCommitTimestamp() == writer.getCommitTimestamp())
-          .filter(stored -> stored.getFingerprint() == writer.getFingerprint())
-          .isPresent();
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
   }
 
   private List<LostRow> readRows(View view, ByteString previousRowKey) {
@@ -211,8 +193,7 @@ public final class LostValueTable {
       byte[] rowKey = GroupKeys.decodeLostValueKey(key);
       Cursor data = view.getCursor(Table.DATA);
       if (Arrays.equals(data.seek(rowKey), rowKey)) {
-        ValueChecksum value = data.getValueChecksum();
-        rows.add(new LostRow(unsafeWrap(rowKey), value.length(), value.checksum()));
+        rows.add(new LostRow(unsafeWrap(rowKey), data.getValueChecksum()));
         sizeBytes += key.length;
       }
     }
@@ -232,7 +213,7 @@ public final class LostValueTable {
       }
       if (value == null) {
         search.addMissingRow(row);
-        missingBytes += row.length();
+        missingBytes += row.value().length();
       } else {
         search.addIntactRow(row, value);
         intactBytes += value.length;

@@ -44,8 +44,11 @@ public interface ReplicaStore extends ShardStore {
 
   LostValueTable getLostValues();
 
-  /** Writes a chunk of an export of the same group. Watch {@link LoopStore#getBacklogBytes}. */
-  void installChunk(ByteString chunk);
+  /**
+   * Writes a chunk of an export of the same group. Returns false, and writes nothing, if it fails
+   * its checksum. Watch {@link LoopStore#getBacklogBytes}.
+   */
+  boolean installChunk(ByteString chunk);
 
   /** Writes checkpoint and runs callback once it is durable. Reset the log after that. */
   void finishInstall(SnapshotMetadata checkpoint, Runnable callback);

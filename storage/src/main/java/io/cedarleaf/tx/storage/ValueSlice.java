@@ -2,7 +2,7 @@ package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.util.zip.CRC32C;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -17,6 +17,9 @@ public final class ValueSlice {
   private int offset;
   private int length;
   private long logPosition;
+  private long contentHash;
+  private int checksum;
+  private boolean hasChecksum;
 
   /** Returns a slice that owns its memory. */
   public static ValueSlice copyOf(ByteString value) {
@@ -30,6 +33,8 @@ public final class ValueSlice {
     this.offset = offset;
     this.length = length;
     this.logPosition = logPosition;
+    contentHash = Checksums.NO_CONTENT_HASH;
+    hasChecksum = false;
     return this;
   }
 
@@ -49,15 +54,26 @@ public final class ValueSlice {
     return logPosition;
   }
 
-  /** Returns the CRC-32C of the bytes. */
-  int computeChecksum(CRC32C checksum, byte[] scratch) {
-    checksum.reset();
-    for (int start = 0; start < length; start += scratch.length) {
-      int pieceBytes = Math.min(scratch.length, length - start);
-      buffer.getBytes(offset + start, scratch, 0, pieceBytes);
-      checksum.update(scratch, 0, pieceBytes);
+  /** Returns the CRC-32C of the bytes, which is computed once per wrap. */
+  public int getChecksum() {
+    if (!hasChecksum) {
+      checksum = Checksums.computeChecksum(buffer, offset, length);
+      hasChecksum = true;
     }
-    return (int) checksum.getValue();
+    return checksum;
+  }
+
+  /** Spares getContentHash its computation, unless contentHash is NO_CONTENT_HASH. */
+  public void setContentHash(long contentHash) {
+    this.contentHash = contentHash;
+  }
+
+  /** See {@link Checksums#computeContentHash}. */
+  public long getContentHash() {
+    if (contentHash == Checksums.NO_CONTENT_HASH) {
+      contentHash = Checksums.computeContentHash(buffer, offset, length);
+    }
+    return contentHash;
   }
 
   public ByteString toByteString() {

@@ -39,6 +39,7 @@ import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.LostValueException;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
@@ -53,7 +54,6 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,6 @@ import org.jspecify.annotations.Nullable;
 final class VersionedStore implements ReplicaStore {
   private static final int MAX_POINT_READ_KEY_COUNT = 8;
 
-  private static final int CHECKSUM_SCRATCH_BYTES = 2 << 10;
   private static final int FIXED64_FIELD_BYTES = 1 + Long.BYTES;
 
   private final int group;
@@ -73,8 +72,6 @@ final class VersionedStore implements ReplicaStore {
   private final HeadLoader headLoader;
   private final LostValueTable lostValues;
   private final RowKeyEncoder rowKey;
-  private final CRC32C valueChecksum = new CRC32C();
-  private final byte[] checksumScratch = new byte[CHECKSUM_SCRATCH_BYTES];
   private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[2 * FIXED64_FIELD_BYTES]);
 
   /** Stopped and replaced when the rows are deleted. */
@@ -420,20 +417,28 @@ final class VersionedStore implements ReplicaStore {
   }
 
   @Override
-  public void installChunk(ByteString chunk) {
+  public boolean installChunk(ByteString chunk) {
     if (chunk.isEmpty()) {
-      return;
+      return true;
+    }
+    ByteString rows = GroupExport.removeChecksum(chunk);
+    if (rows == null) {
+      return false;
     }
     // mutation index-install: delete statement
     invalidateHeads();
     Table[] tables = Table.values();
     byte[] filterKey = keys.createFilterKey();
-    for (RowChunk.Row row : GroupExport.parseChunk(group, chunk)) {
+    for (RowChunk.Row row : GroupExport.parseChunk(group, rows)) {
       byte[] key = row.getKey().toByteArray();
       checkArgument(Ints.fromByteArray(key) == group, "chunk has a row outside group=%s", group);
       if (row.hasLostLength()) {
         hasInstalledLostValue = true;
-        BlobStore.addLostValue(store.openWrites(), key, row.getLostLength(), row.getLostChecksum());
+        BlobStore.addLostValue(
+            store.openWrites(),
+            key,
+            new ValueChecksum(
+                row.getLostLength(), row.getLostChecksum(), row.getLostContentHash()));
       } else {
         putRow(tables[row.getTable()], key, row.getValue());
       }
@@ -441,6 +446,7 @@ final class VersionedStore implements ReplicaStore {
         filter.mergeSlots(row.getValue());
       }
     }
+    return true;
   }
 
   @Override
@@ -472,16 +478,23 @@ final class VersionedStore implements ReplicaStore {
         || length < blobs.getBlobOptions().minBlobBytes()) {
       return false;
     }
-    int checksum = value.computeChecksum(valueChecksum, checksumScratch);
+    int checksum = value.getChecksum();
+    long contentHash = value.getContentHash();
     long location =
         blobs.referToLog(
-            rowKey.getArray(), rowKey.getLength(), value.getLogPosition(), length, checksum);
+            rowKey.getArray(),
+            rowKey.getLength(),
+            value.getLogPosition(),
+            length,
+            checksum,
+            contentHash);
     if (location == 0) {
       return false;
     }
     store
         .openWrites()
-        .addReference(rowKey.getArray(), rowKey.getLength(), location, length, checksum);
+        .addReference(
+            rowKey.getArray(), rowKey.getLength(), location, length, checksum, contentHash);
     headLoader.observeWrite(key);
     index.putBlob(key, timestamp, value, location);
     return true;

@@ -14,7 +14,7 @@ final class WriteBatchPool {
 
   synchronized WriteBatch acquireBatch() {
     if (batches.isEmpty()) {
-      return new WriteBatch();
+      return WriteBatch.createChecksummedBatch();
     }
     sizeBytes -= batches.getFirst().getCapacityBytes();
     return batches.pop();

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.blob.BlobStore;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
@@ -75,9 +76,11 @@ abstract class BlobFixture {
     byte[] key = createKey(lastRow);
     byte[] value = createValue(lastRow).toByteArray();
     int checksum = Hashing.crc32c().hashBytes(value).asInt();
-    long location = store.referToLog(key, key.length, logPosition, value.length, checksum);
+    long contentHash = Checksums.computeContentHash(new UnsafeBuffer(value), 0, value.length);
+    long location =
+        store.referToLog(key, key.length, logPosition, value.length, checksum, contentHash);
     if (location != 0) {
-      batch.addReference(key, key.length, location, value.length, checksum);
+      batch.addReference(key, key.length, location, value.length, checksum, contentHash);
     }
     return location != 0;
   }

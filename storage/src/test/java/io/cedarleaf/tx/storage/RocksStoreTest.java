@@ -3,20 +3,17 @@ package io.cedarleaf.tx.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.RocksResources;
 import io.cedarleaf.tx.storage.kv.RocksStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
-import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDB;
 
 class RocksStoreTest extends StoreContractTest {
   private static final RocksResources RESOURCES = new RocksResources(64 << 20);
@@ -50,26 +47,6 @@ class RocksStoreTest extends StoreContractTest {
   }
 
   @Test
-  @DetectsMutation(
-      name = "storage-version-flush",
-      rule = "An upgrade stores the new format version at once.")
-  void storesTheNewFormatVersionBeforeTheFirstFlush(@TempDir Path otherDirectory) throws Exception {
-    byte[] versionKey = {-1, -1, -1, -1, 0, 0, 0, 0};
-    try (var store = RocksStore.open(otherDirectory, RESOURCES)) {
-      store.write(
-          new WriteBatch().addPut(Table.METADATA, versionKey, ByteString.fromHex("00000004")));
-      store.flush();
-    }
-
-    RocksStore.open(otherDirectory, RESOURCES).close();
-
-    try (var database = RocksDB.openReadOnly(otherDirectory.toString())) {
-      assertThat(Ints.fromByteArray(database.get(versionKey)))
-          .isEqualTo(KeyValueStore.FORMAT_VERSION);
-    }
-  }
-
-  @Test
   void refusesOtherFormatVersion(@TempDir Path otherDirectory) throws IOException {
     try (var store = RocksStore.open(otherDirectory, RESOURCES)) {
       byte[] versionKey = {-1, -1, -1, -1, 0, 0, 0, 0};
@@ -78,6 +55,6 @@ class RocksStoreTest extends StoreContractTest {
       store.flush();
     }
     assertThatThrownBy(() -> RocksStore.open(otherDirectory, RESOURCES))
-        .hasMessageContaining("format version is 99; expected 7");
+        .hasMessageContaining("format version is 99; expected 8");
   }
 }

@@ -10,10 +10,12 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.LostValueTable.LostRow;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
+import io.cedarleaf.tx.storage.kv.Checksums;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.proto.RowChunk;
+import io.cedarleaf.tx.testing.DetectsMutation;
 import io.cedarleaf.tx.transaction.proto.Format1;
 import io.cedarleaf.tx.transaction.state.StoredValues;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** Is in the package of {@link ValueSearch}, whose constructor is not public. */
@@ -26,8 +28,7 @@ class Format1ValueSearchTest {
 
   @Test
   void findsALostValueInACheckpointedIntentOfFormat1() {
-    ValueSearch search = createSearch();
-    var values = new StoredValues();
+    ValueSearch search = createSearch(ValueSlice.copyOf(VALUE).getContentHash());
     var stored = Format1.StoredIntent.newBuilder();
     stored
         .getIntentBuilder()
@@ -37,32 +38,39 @@ class Format1ValueSearchTest {
         .setKey(KEY)
         .setKind(RecordKind.VALUE)
         .setValue(VALUE);
-    var command = Format1.ConvertedCommand.newBuilder();
-    command.getResolveBuilder().setId(ID).setCommitTimestamp(TIMESTAMP);
 
-    values.searchStateRow(
+    StoredValues.searchStateRow(
         new StateRow(INTENT_TABLE, ID.toByteString(), stored.build().toByteString()), search);
-    assertThat(values.hasUnresolvedWrites()).isTrue();
-    assertThat(search.hasMissingRows()).isTrue();
-    values.searchEntry(
-        Format1.Entry.newBuilder()
-            .addCommands(command.build().toByteString())
-            .build()
-            .toByteString(),
-        search);
 
+    assertThat(search.hasMissingRows()).isFalse();
     assertThat(GroupExport.parseChunk(0, search.buildChunk()))
         .extracting(RowChunk.Row::getValue)
         .containsExactly(VALUE);
   }
 
-  private static ValueSearch createSearch() {
-    var checksum = new CRC32C();
-    checksum.update(VALUE.toByteArray());
+  @Test
+  @DetectsMutation(
+      name = "repair-salvage-missing-hash",
+      rule = "A replica is not erased while it may hold a lost value that has no content hash.")
+  void keepsButDoesNotTakeACopyOfAValueWithoutAContentHash() {
+    ValueSearch search = createSearch(Checksums.NO_CONTENT_HASH);
+
+    search.checkValue(ByteString.copyFromUtf8("other"));
+    assertThat(search.isConclusive()).isTrue();
+    search.checkValue(VALUE);
+
+    assertThat(search.isConclusive()).isFalse();
+    assertThat(GroupExport.parseChunk(0, search.buildChunk())).isEmpty();
+  }
+
+  private static ValueSearch createSearch(long contentHash) {
+    var value = ValueSlice.copyOf(VALUE);
     byte[] rowKey = RecordKey.encodeKey(0, KEY).createRow(TIMESTAMP, RecordKey.VALUE);
     var search = new ValueSearch();
     search.addMissingRow(
-        new LostRow(ByteString.copyFrom(rowKey), VALUE.size(), (int) checksum.getValue()));
+        new LostRow(
+            ByteString.copyFrom(rowKey),
+            new ValueChecksum(VALUE.size(), value.getChecksum(), contentHash)));
     return search;
   }
 }

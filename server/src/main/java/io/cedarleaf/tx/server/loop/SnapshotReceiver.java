@@ -197,8 +197,8 @@ final class SnapshotReceiver implements LoopComponent {
         } else if (chunk.isEmpty()) {
           finishing = true;
           replica.getStore().finishInstall(metadata, this::finishInstall);
-        } else {
-          replica.getStore().installChunk(chunk);
+        } else if (replica.getStore().installChunk(chunk)) {
+          // An altered chunk counts as lost, so the sender repeats it or abandons the transfer.
           nextSequence++;
         }
       }

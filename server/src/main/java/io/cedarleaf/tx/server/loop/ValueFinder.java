@@ -4,6 +4,7 @@ import io.cedarleaf.tx.server.proto.ValueReply;
 import io.cedarleaf.tx.server.proto.ValueRequest;
 import io.cedarleaf.tx.storage.LostValueTable.LostRow;
 import io.cedarleaf.tx.storage.ValueSearch;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.transaction.state.StoredValues;
 import java.util.List;
@@ -24,21 +25,24 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
           }
           callback.accept(createReply(search));
         };
-    var values = new StoredValues();
     List<LostRow> rows =
         request.getRowsList().stream()
-            .map(row -> new LostRow(row.getKey(), row.getLength(), row.getChecksum()))
+            .map(
+                row ->
+                    new LostRow(
+                        row.getKey(),
+                        new ValueChecksum(
+                            row.getLength(), row.getChecksum(), row.getContentHash())))
             .toList();
-    // mutation repair-salvage-intent: replace `values::searchStateRow` with `(_, _) -> {}`
+    // mutation repair-salvage-intent: replace `StoredValues::searchStateRow` with `(_, _) -> {}`
     replica
         .getStore()
         .getLostValues()
         .loadIntactValues(
-            rows, values::searchStateRow, search -> searchLog(values, search, 1, completion));
+            rows, StoredValues::searchStateRow, search -> searchLog(search, 1, completion));
   }
 
-  private void searchLog(
-      StoredValues values, ValueSearch search, long minIndex, Consumer<ValueSearch> callback) {
+  private void searchLog(ValueSearch search, long minIndex, Consumer<ValueSearch> callback) {
     if (!search.hasMissingRows()) {
       callback.accept(search);
       return;
@@ -54,16 +58,11 @@ record ValueFinder(ReplicaDriver replica, WriteAheadLog log) {
           // mutation repair-salvage-log: replace `!entry.getData().isEmpty()` with `false`
           page.entries().stream()
               .filter(entry -> !entry.getData().isEmpty())
-              .forEach(entry -> values.searchEntry(entry.getData(), search));
+              .forEach(entry -> StoredValues.searchEntry(entry.getData(), search));
           if (page.lastIndex() == 0) {
-            // mutation repair-salvage-unresolved: replace condition with `false`
-            if (values.hasUnresolvedWrites()) {
-              // The home's final record names no attempt, so it cannot prove such a write either.
-              search.reportFailedRead();
-            }
             callback.accept(search);
           } else {
-            searchLog(values, search, page.lastIndex() + 1, callback);
+            searchLog(search, page.lastIndex() + 1, callback);
           }
         });
   }

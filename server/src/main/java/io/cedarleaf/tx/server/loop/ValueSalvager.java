@@ -147,8 +147,9 @@ final class ValueSalvager {
                   request
                       .addRowsBuilder()
                       .setKey(row.key())
-                      .setLength(row.length())
-                      .setChecksum(row.checksum()));
+                      .setLength(row.value().length())
+                      .setChecksum(row.value().checksum())
+                      .setContentHash(row.value().contentHash()));
           sendMessage(peerId, createMessage(pass.id).setValueRequest(request).build());
         });
   }

@@ -34,7 +34,7 @@ record BlobDiscarder(BlobStore store, UnaryOperator<byte[]> indexKeyFunction) {
       if (damage.isReadError()) {
         reference.toUnreadable().addReference(writes, key);
       } else {
-        BlobStore.addLostValue(writes, key, reference.length(), reference.checksum());
+        BlobStore.addLostValue(writes, key, reference.describeValue());
       }
       writes.addPut(Table.METADATA, indexKeyFunction.apply(key), ByteString.EMPTY);
       store.writeIfUnchanged(key, reference, writes);

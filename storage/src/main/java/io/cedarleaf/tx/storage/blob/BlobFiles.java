@@ -61,7 +61,7 @@ final class BlobFiles {
   }
 
   /** Blocks only while too many chunks are pending. */
-  BlobReference appendBlob(byte[] key, ByteString value) throws IOException {
+  BlobReference appendBlob(byte[] key, ByteString value, long contentHash) throws IOException {
     BlobReference reference;
     boolean chunkFilled;
     boolean backlogFull;
@@ -72,8 +72,9 @@ final class BlobFiles {
       value.copyTo(chunk.buffer());
       int checksum = BlobReference.computeChecksum(chunk.buffer().slice(start, value.size()));
       reference =
-          new BlobReference(chunk.file().number, chunk.offset() + start, value.size(), checksum);
-      openIndex.addBlob(key, key.length, reference.offset(), value.size(), checksum);
+          new BlobReference(
+              chunk.file().number, chunk.offset() + start, value.size(), checksum, contentHash);
+      openIndex.addBlob(key, key.length, reference.offset(), value.size(), checksum, contentHash);
       chunk.file().usage.addBlob(reference.offset(), value.size());
       chunkFilled = pendingChunks.size() > pendingCount;
       backlogFull = pendingChunks.size() > MAX_PENDING_CHUNK_COUNT;

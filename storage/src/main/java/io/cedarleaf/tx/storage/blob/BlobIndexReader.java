@@ -7,11 +7,13 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.storage.proto.BlobIndex;
 import io.cedarleaf.tx.storage.wal.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /** Parses a BlobIndex without an object per blob. Reusable. */
 final class BlobIndexReader {
@@ -25,6 +27,7 @@ final class BlobIndexReader {
   private final IntArrayList offsets = new IntArrayList();
   private final IntArrayList lengths = new IntArrayList();
   private final IntArrayList checksums = new IntArrayList();
+  private final LongArrayList contentHashes = new LongArrayList();
   private byte[] bytes = {};
   private int fileNumber;
   private long readBytes;
@@ -99,10 +102,13 @@ final class BlobIndexReader {
 
   IndexedBlob copyBlob(int blobIndex) {
     int checksum = checksums.isEmpty() ? 0 : checksums.getInt(blobIndex);
+    long contentHash =
+        contentHashes.isEmpty() ? Checksums.NO_CONTENT_HASH : contentHashes.getLong(blobIndex);
     return new IndexedBlob(
         copyKey(blobIndex),
         computeKeyChecksum(blobIndex),
-        new BlobReference(fileNumber, getOffset(blobIndex), getLength(blobIndex), checksum));
+        new BlobReference(
+            fileNumber, getOffset(blobIndex), getLength(blobIndex), checksum, contentHash));
   }
 
   long computeGarbageMark(int blobIndex) {
@@ -121,6 +127,7 @@ final class BlobIndexReader {
     offsets.clear();
     lengths.clear();
     checksums.clear();
+    contentHashes.clear();
     int version = 0;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (WireFormat.getTagFieldNumber(tag)) {
@@ -134,6 +141,7 @@ final class BlobIndexReader {
         case BlobIndex.OFFSETS_FIELD_NUMBER -> offsets.addInt(input.readUInt32());
         case BlobIndex.LENGTHS_FIELD_NUMBER -> parseLengths(input, tag);
         case BlobIndex.CHECKSUMS_FIELD_NUMBER -> checksums.addInt(input.readFixed32());
+        case BlobIndex.CONTENT_HASHES_FIELD_NUMBER -> contentHashes.addLong(input.readFixed64());
         default -> input.skipField(tag);
       }
     }

@@ -10,7 +10,7 @@ import org.agrona.io.ExpandableDirectBufferOutputStream;
 
 /** Serializes a BlobIndex as its blobs are added, without an object per blob. Reusable. */
 final class BlobIndexWriter {
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
 
   /** The index's length and checksum. */
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
@@ -25,12 +25,13 @@ final class BlobIndexWriter {
   }
 
   /** The row key is the first keyLength bytes of key. */
-  void addBlob(byte[] key, int keyLength, int offset, int length, int checksum) {
+  void addBlob(byte[] key, int keyLength, int offset, int length, int checksum, long contentHash) {
     try {
       output.writeByteArray(BlobIndex.ROW_KEYS_FIELD_NUMBER, key, 0, keyLength);
       output.writeUInt32(BlobIndex.OFFSETS_FIELD_NUMBER, offset);
       output.writeUInt32(BlobIndex.LENGTHS_FIELD_NUMBER, length);
       output.writeFixed32(BlobIndex.CHECKSUMS_FIELD_NUMBER, checksum);
+      output.writeFixed64(BlobIndex.CONTENT_HASHES_FIELD_NUMBER, contentHash);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

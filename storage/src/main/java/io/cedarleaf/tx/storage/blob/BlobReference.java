@@ -1,27 +1,19 @@
 package io.cedarleaf.tx.storage.blob;
 
-import static java.nio.ByteOrder.BIG_ENDIAN;
-
+import io.cedarleaf.tx.storage.kv.Checksums;
+import io.cedarleaf.tx.storage.kv.RowFormat;
+import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
-import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The row value that stands for a blob. A value of the same size and first byte is always stored as
- * a blob, so the other rows need no tag.
- */
-record BlobReference(int fileNumber, int offset, int length, int checksum) {
-  private static final byte MARKER = (byte) 0xFB;
-  static final int ENCODED_BYTES = 1 + 4 * Integer.BYTES;
-
-  /** That of a lost value, whose reference keeps its length and checksum. No file has number 0. */
+/** The payload of a row that stands for a blob. {@link ValueChecksum} describes the last fields. */
+record BlobReference(int fileNumber, int offset, int length, int checksum, long contentHash) {
+  /** That of a lost value, whose reference keeps its other fields. No file has number 0. */
   static final long LOST_LOCATION = 0;
-
-  static boolean isAmbiguous(byte[] bytes, int valueOffset, int valueLength) {
-    return valueLength == ENCODED_BYTES && bytes[valueOffset] == MARKER;
-  }
 
   /** Returns a nonzero number, whose low 32 bits are offset. */
   static long encodeLocation(int fileNumber, int offset) {
@@ -32,18 +24,22 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
     return (int) (location >>> Integer.SIZE);
   }
 
-  /** Returns null if rowValue is the value itself. */
-  static @Nullable BlobReference decodeRowValue(byte @Nullable [] rowValue) {
-    return rowValue == null ? null : decodeRowValue(rowValue, rowValue.length);
+  /** Verifies the data row of key. Returns null if it is absent, or holds the value itself. */
+  static @Nullable BlobReference decodeRow(byte[] key, byte @Nullable [] storedValue) {
+    return storedValue == null
+        ? null
+        : decodePayload(
+            storedValue, RowFormat.verifyRow(Table.DATA, key, storedValue, storedValue.length));
   }
 
-  /** The row value is the first length bytes of rowValue. */
-  static @Nullable BlobReference decodeRowValue(byte[] rowValue, int length) {
-    if (!isAmbiguous(rowValue, 0, length)) {
+  /** Like decodeRow, for a row that has been verified. */
+  static @Nullable BlobReference decodePayload(byte[] storedValue, int payloadLength) {
+    if (!RowFormat.isReference(storedValue, payloadLength)) {
       return null;
     }
-    ByteBuffer fields = ByteBuffer.wrap(rowValue).position(1);
-    return new BlobReference(fields.getInt(), fields.getInt(), fields.getInt(), fields.getInt());
+    ByteBuffer fields = ByteBuffer.wrap(storedValue);
+    return new BlobReference(
+        fields.getInt(), fields.getInt(), fields.getInt(), fields.getInt(), fields.getLong());
   }
 
   /** Consumes the remainder of bytes. */
@@ -53,11 +49,8 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
     return (int) checksum.getValue();
   }
 
-  static void encodeRowValue(MutableDirectBuffer target, long location, int length, int checksum) {
-    target.putByte(0, MARKER);
-    target.putLong(1, location, BIG_ENDIAN);
-    target.putInt(1 + Long.BYTES, length, BIG_ENDIAN);
-    target.putInt(1 + Long.BYTES + Integer.BYTES, checksum, BIG_ENDIAN);
+  ValueChecksum describeValue() {
+    return new ValueChecksum(length, checksum, contentHash);
   }
 
   boolean isLost() {
@@ -74,12 +67,12 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
 
   /** Returns the reference that replaces this one while its blob is unreadable. */
   BlobReference toUnreadable() {
-    return new BlobReference(-fileNumber, offset, length, checksum);
+    return new BlobReference(-fileNumber, offset, length, checksum, contentHash);
   }
 
   /** The inverse of toUnreadable. Returns an equal reference for any other. */
   BlobReference toOriginal() {
-    return new BlobReference(Math.abs(fileNumber), offset, length, checksum);
+    return new BlobReference(Math.abs(fileNumber), offset, length, checksum, contentHash);
   }
 
   long getLocation() {
@@ -88,7 +81,16 @@ record BlobReference(int fileNumber, int offset, int length, int checksum) {
 
   /** Adds this as the reference of key to batch, and returns batch. */
   WriteBatch addReference(WriteBatch batch, byte[] key) {
-    return batch.addReference(key, key.length, getLocation(), length, checksum);
+    return batch.addReference(key, key.length, getLocation(), length, checksum, contentHash);
+  }
+
+  /** Stricter than checkContent, for bytes that were not read from the blob's location. */
+  boolean matchesContent(byte[] content) {
+    // mutation repair-salvage-content-hash: replace `Checksums.NO_CONTENT_HASH` with `contentHash`
+    return content.length == length
+        && computeChecksum(ByteBuffer.wrap(content)) == checksum
+        && (contentHash == Checksums.NO_CONTENT_HASH
+            || contentHash == Checksums.computeContentHash(new UnsafeBuffer(content), 0, length));
   }
 
   void checkContent(byte[] content) throws CorruptBlobException {

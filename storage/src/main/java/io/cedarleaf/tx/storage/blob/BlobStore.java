@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.blob;
 
+import static com.google.common.base.Verify.verify;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.common.primitives.Ints;
@@ -7,11 +8,14 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.kv.BlobOptions;
 import io.cedarleaf.tx.storage.kv.BufferedStore;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
 import io.cedarleaf.tx.storage.kv.LostValueException;
+import io.cedarleaf.tx.storage.kv.RowFormat;
 import io.cedarleaf.tx.storage.kv.Table;
+import io.cedarleaf.tx.storage.kv.ValueChecksum;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.kv.WriteBatch.Operation;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
@@ -37,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the large values of the data table in blob files, and references to them in the rows of a
  * {@link BufferedStore}. Compactions then never move those values, and a {@link BlobCollector}
  * frees their space. Most blob files are log segments; see {@link SegmentBlobs}. Puts of one data
- * key must all have the same value.
+ * key must all have the same value. Rows of all tables get their {@link RowFormat checksums} here.
  *
  * <p>Two rules keep every reference valid across a crash. Blobs are durable before a drain passes
  * their rows to the base store, and so is their entry in the {@link BlobCatalog}. A file is deleted
@@ -64,7 +68,7 @@ public final class BlobStore implements KeyValueStore {
   private final Object writeLock = new Object();
 
   private WriteBatch rowWrites = new WriteBatch();
-  private final UnsafeBuffer rowValue = new UnsafeBuffer(new byte[BlobReference.ENCODED_BYTES]);
+
   private WriteBatch appendedReferences = new WriteBatch();
 
   /** The size of the appended blobs that are not relocations. */
@@ -121,10 +125,10 @@ public final class BlobStore implements KeyValueStore {
           dataChanged = true;
           addDataWrite(batch, position);
         } else {
-          rowWrites.addWrite(batch, position);
+          addRowWrite(batch, position);
         }
       }
-      writeRows();
+      writeRows(batch);
     }
     if (dataChanged) {
       collector.markRowsChanged();
@@ -160,8 +164,9 @@ public final class BlobStore implements KeyValueStore {
    * Returns the location of the blob at logPosition, or 0 if the value must be written. Each
    * location must then reach write as one PUT_REFERENCE, in call order. Called on the loop.
    */
-  public long referToLog(byte[] key, int keyLength, long logPosition, int length, int checksum) {
-    return segmentBlobs.addReference(key, keyLength, logPosition, length, checksum);
+  public long referToLog(
+      byte[] key, int keyLength, long logPosition, int length, int checksum, long contentHash) {
+    return segmentBlobs.addReference(key, keyLength, logPosition, length, checksum, contentHash);
   }
 
   /** listener runs on the loop when the scrubber has asked the collector to empty a file. */
@@ -194,8 +199,14 @@ public final class BlobStore implements KeyValueStore {
   }
 
   /** Adds a data row whose reads throw {@link LostValueException}. */
-  public static void addLostValue(WriteBatch batch, byte[] key, int length, int checksum) {
-    batch.addReference(key, key.length, BlobReference.LOST_LOCATION, length, checksum);
+  public static void addLostValue(WriteBatch batch, byte[] key, ValueChecksum value) {
+    batch.addReference(
+        key,
+        key.length,
+        BlobReference.LOST_LOCATION,
+        value.length(),
+        value.checksum(),
+        value.contentHash());
   }
 
   /** Blocks. See {@link BlobDiscarder}. Forgets the damage that was reported for group. */
@@ -209,14 +220,10 @@ public final class BlobStore implements KeyValueStore {
     damageByGroup.remove(group);
   }
 
-  /** Blocks. Stores value if the row of key is lost, and has its length and checksum. */
+  /** Blocks. Stores value if the row of key is lost, and describes these bytes. */
   public void restoreBlob(byte[] key, ByteString value) {
-    int checksum = BlobReference.computeChecksum(value.asReadOnlyByteBuffer());
     BlobReference reference = readReference(key);
-    if (reference != null
-        && reference.isLost()
-        && reference.length() == value.size()
-        && reference.checksum() == checksum) {
+    if (reference != null && reference.isLost() && reference.matchesContent(value.toByteArray())) {
       writeIfUnchanged(key, reference, new WriteBatch().addPut(Table.DATA, key, value));
     }
   }
@@ -356,7 +363,7 @@ public final class BlobStore implements KeyValueStore {
 
   private @Nullable BlobReference readReference(byte[] key) {
     try (View view = rows.openPrefixView()) {
-      return BlobReference.decodeRowValue(view.getValue(Table.DATA, key));
+      return BlobReference.decodeRow(key, view.getValue(Table.DATA, key));
     }
   }
 
@@ -381,15 +388,20 @@ public final class BlobStore implements KeyValueStore {
         if (blob == null) {
           continue;
         }
+        verify(
+            computeKeyChecksum(puts, position) == blob.keyChecksum(),
+            "the key of a blob of fileNumber=%s was altered in memory",
+            blob.reference().fileNumber());
         if (needsBlob(puts, position)) {
-          movedBlobs.addMove(blob.reference().getLocation(), appendBlob(puts, position));
+          long location = appendBlob(puts, position, blob.reference().contentHash());
+          movedBlobs.addMove(blob.reference().getLocation(), location);
         } else {
-          rowWrites.addWrite(puts, position);
+          addRowWrite(puts, position);
         }
       }
       unchangedBlobs.clear();
       relocatedKeyChecksums.clear();
-      writeRows();
+      writeRows(puts);
     }
     if (!puts.isEmpty()) {
       collector.markRowsChanged();
@@ -403,9 +415,10 @@ public final class BlobStore implements KeyValueStore {
     }
   }
 
-  /** Writes and clears rowWrites. */
-  private void writeRows() {
+  /** Writes and clears rowWrites, whose checksums were computed from source. */
+  private void writeRows(WriteBatch source) {
     try {
+      source.verifyChecksum();
       rows.write(rowWrites);
     } finally {
       rowWrites.clear();
@@ -470,48 +483,48 @@ public final class BlobStore implements KeyValueStore {
       } else {
         writtenReferenceCount++;
       }
-      addReferenceRow(
-          batch,
-          position,
-          batch.getBlobLocation(position),
-          batch.getBlobLength(position),
-          batch.getBlobChecksum(position));
+      addRowWrite(batch, position);
     } else if (operation == Operation.PUT && needsBlob(batch, position)) {
       // A repeated page of a restore replaces a row, and no deletion names its earlier blob.
       deletionFilter.addKey(computeKeyChecksum(batch, position));
       appendedBytes += batch.getValueLength(position);
-      runUnchecked(() -> appendBlob(batch, position));
+      runUnchecked(() -> appendBlob(batch, position, Checksums.NO_CONTENT_HASH));
     } else {
       if (operation == Operation.DELETE) {
         markGarbage(batch, position);
       }
-      rowWrites.addWrite(batch, position);
+      addRowWrite(batch, position);
     }
   }
 
   private boolean needsBlob(WriteBatch batch, int position) {
-    int length = batch.getValueLength(position);
-    return length >= options.minBlobBytes()
-        || BlobReference.isAmbiguous(batch.getArray(), batch.getValueOffset(position), length);
+    return batch.getValueLength(position) >= options.minBlobBytes();
   }
 
-  /** Adds the row of the put at position to rowWrites, and returns the location of its blob. */
-  private long appendBlob(WriteBatch batch, int position) throws IOException {
+  /**
+   * Adds the row of the put at position to rowWrites, and returns the location of its blob.
+   * knownHash is the value's content hash, or NO_CONTENT_HASH.
+   */
+  private long appendBlob(WriteBatch batch, int position, long knownHash) throws IOException {
     byte[] key = batch.copyKey(position);
+    int offset = batch.getValueOffset(position);
+    int length = batch.getValueLength(position);
+    long contentHash =
+        knownHash != Checksums.NO_CONTENT_HASH
+            ? knownHash
+            : Checksums.computeContentHash(new UnsafeBuffer(batch.getArray()), offset, length);
     BlobReference blob =
-        files.appendBlob(
-            key,
-            unsafeWrap(
-                batch.getArray(), batch.getValueOffset(position), batch.getValueLength(position)));
-    addReferenceRow(batch, position, blob.getLocation(), blob.length(), blob.checksum());
-    blob.addReference(appendedReferences, key);
+        files.appendBlob(key, unsafeWrap(batch.getArray(), offset, length), contentHash);
+    int referencePosition = appendedReferences.getSizeBytes();
+    addRowWrite(blob.addReference(appendedReferences, key), referencePosition);
     return blob.getLocation();
   }
 
-  private void addReferenceRow(
-      WriteBatch batch, int position, long location, int length, int checksum) {
-    BlobReference.encodeRowValue(rowValue, location, length, checksum);
-    rowWrites.addPut(batch, position, rowValue);
+  private void addRowWrite(WriteBatch batch, int position) {
+    switch (batch.getOperation(position)) {
+      case PUT, PUT_REFERENCE -> rowWrites.addStoredRow(batch, position);
+      case DELETE, DELETE_RANGE -> rowWrites.addWrite(batch, position);
+    }
   }
 
   private static int computeKeyChecksum(WriteBatch batch, int position) {

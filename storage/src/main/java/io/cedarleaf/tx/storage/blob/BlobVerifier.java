@@ -97,7 +97,7 @@ final class BlobVerifier implements FileCheck.Verifier {
 
   private void verifyRow(View view, byte[] key) {
     try {
-      BlobReference reference = BlobReference.decodeRowValue(view.getValue(Table.DATA, key));
+      BlobReference reference = BlobReference.decodeRow(key, view.getValue(Table.DATA, key));
       if (reference != null && reference.fileNumber() == file.number) {
         store.readBlob(key, reference);
       }

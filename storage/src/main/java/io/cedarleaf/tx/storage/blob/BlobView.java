@@ -5,16 +5,23 @@ import static java.util.Objects.requireNonNull;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
+import io.cedarleaf.tx.storage.kv.RowFormat;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.ValueChecksum;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a {@link BlobStore}, with blobs in place of references. */
+/**
+ * The rows of a {@link BlobStore}, with blobs in place of references. Verifies each row before it
+ * returns its key or value, since a key alone can answer a read.
+ */
 final class BlobView implements View {
   private final BlobStore store;
   private final RetiredFiles.FilePin pin;
   private final View rowView;
-  private @Nullable Cursor dataCursor;
+  private final Map<Table, Cursor> cursors = new EnumMap<>(Table.class);
 
   /** pin must have been opened before rowView. Closes both. */
   BlobView(BlobStore store, RetiredFiles.FilePin pin, View rowView) {
@@ -25,20 +32,23 @@ final class BlobView implements View {
 
   @Override
   public byte @Nullable [] getValue(Table table, byte[] key) {
-    byte[] value = rowView.getValue(table, key);
-    BlobReference blob = table == Table.DATA ? BlobReference.decodeRowValue(value) : null;
-    return blob == null ? value : store.loadBlob(key, blob);
+    byte[] storedValue = rowView.getValue(table, key);
+    if (storedValue == null) {
+      return null;
+    }
+    int payloadLength = RowFormat.verifyRow(table, key, storedValue, storedValue.length);
+    BlobReference blob = BlobReference.decodePayload(storedValue, payloadLength);
+    return blob == null ? Arrays.copyOf(storedValue, payloadLength) : store.loadBlob(key, blob);
   }
 
   @Override
   public Cursor getCursor(Table table) {
-    if (table != Table.DATA) {
-      return rowView.getCursor(table);
+    Cursor cursor = cursors.get(table);
+    if (cursor == null) {
+      cursor = new BlobCursor(table, rowView.getCursor(table));
+      cursors.put(table, cursor);
     }
-    if (dataCursor == null) {
-      dataCursor = new BlobCursor(rowView.getCursor(table));
-    }
-    return dataCursor;
+    return cursor;
   }
 
   @Override
@@ -48,49 +58,61 @@ final class BlobView implements View {
   }
 
   private final class BlobCursor implements Cursor {
+    private final Table table;
     private final Cursor rowCursor;
-    private final byte[] rowValue =
-        new byte[Math.max(store.getBlobOptions().minBlobBytes(), BlobReference.ENCODED_BYTES)];
-    private byte @Nullable [] rowKey;
+    private final byte[] reusedValue =
+        new byte[store.getBlobOptions().minBlobBytes() + RowFormat.TRAILER_BYTES];
 
-    BlobCursor(Cursor rowCursor) {
+    // The current row.
+    private byte @Nullable [] rowKey;
+    private byte[] storedValue = reusedValue;
+    private int payloadLength;
+
+    BlobCursor(Table table, Cursor rowCursor) {
+      this.table = table;
       this.rowCursor = rowCursor;
     }
 
     @Override
     public byte @Nullable [] seek(byte[] key) {
-      rowKey = rowCursor.seek(key);
-      return rowKey;
+      return loadRow(rowCursor.seek(key));
     }
 
     @Override
     public byte @Nullable [] next() {
-      rowKey = rowCursor.next();
-      return rowKey;
+      return loadRow(rowCursor.next());
     }
 
     @Override
     public byte[] getValue() {
-      byte[] value = rowCursor.getValue();
-      BlobReference blob = BlobReference.decodeRowValue(value);
-      return blob == null ? value : store.readBlob(requireNonNull(rowKey), blob);
+      BlobReference blob = BlobReference.decodePayload(storedValue, payloadLength);
+      return blob == null
+          ? Arrays.copyOf(storedValue, payloadLength)
+          : store.readBlob(requireNonNull(rowKey), blob);
     }
 
     @Override
     public ValueChecksum getValueChecksum() {
-      int length = rowCursor.copyValue(rowValue);
-      if (length > rowValue.length) {
-        return rowCursor.getValueChecksum();
+      BlobReference blob = BlobReference.decodePayload(storedValue, payloadLength);
+      if (blob == null) {
+        return ValueChecksum.computeChecksum(storedValue, payloadLength);
       }
-      BlobReference reference = BlobReference.decodeRowValue(rowValue, length);
       // mutation scrub-missing-blob: replace condition with `false`
-      if (reference != null && !reference.isLost() && !store.hasFile(reference.fileNumber())) {
+      if (!blob.isLost() && !store.hasFile(blob.fileNumber())) {
         throw new DamageException(
-            requireNonNull(rowKey), new CorruptBlobException(reference.fileNumber(), "is missing"));
+            requireNonNull(rowKey), new CorruptBlobException(blob.fileNumber(), "is missing"));
       }
-      return reference == null
-          ? ValueChecksum.computeChecksum(rowValue, length)
-          : new ValueChecksum(reference.length(), reference.checksum());
+      return blob.describeValue();
+    }
+
+    private byte @Nullable [] loadRow(byte @Nullable [] key) {
+      rowKey = key;
+      if (key != null) {
+        int length = rowCursor.copyValue(reusedValue);
+        storedValue = length <= reusedValue.length ? reusedValue : rowCursor.getValue();
+        payloadLength = RowFormat.verifyRow(table, key, storedValue, length);
+      }
+      return key;
     }
   }
 }

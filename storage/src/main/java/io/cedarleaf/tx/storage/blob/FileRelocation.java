@@ -30,7 +30,7 @@ final class FileRelocation {
   private final BlobFile file;
   private final CollectionCounts counts;
   private final BlobRangeReader rangeReader;
-  private final WriteBatch puts = new WriteBatch();
+  private final WriteBatch puts = WriteBatch.createChecksummedBatch();
 
   /** The blobs that may be live, in file order. */
   private final Deque<IndexedBlob> remainingBlobs = new ArrayDeque<>();

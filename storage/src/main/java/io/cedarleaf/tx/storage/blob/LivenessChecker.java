@@ -23,8 +23,8 @@ final class LivenessChecker implements AutoCloseable {
       return blob;
     }
     counts.lookups.increment();
-    BlobReference reference =
-        BlobReference.decodeRowValue(rows.getValue(Table.DATA, blob.key().toByteArray()));
+    byte[] key = blob.key().toByteArray();
+    BlobReference reference = BlobReference.decodeRow(key, rows.getValue(Table.DATA, key));
     // mutation repair-unreadable-blob-file: delete `.toOriginal()`
     return reference != null
             && reference.toOriginal().getLocation() == blob.reference().getLocation()

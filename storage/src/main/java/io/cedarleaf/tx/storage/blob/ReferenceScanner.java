@@ -35,7 +35,7 @@ record ReferenceScanner(BiConsumer<byte[], BlobReference> visitor) {
     for (byte[] key = cursor.seek(Ints.toByteArray(startGroup)); key != null; key = cursor.next()) {
       BlobReference reference;
       try {
-        reference = BlobReference.decodeRowValue(cursor.getValue());
+        reference = BlobReference.decodeRow(key, cursor.getValue());
       } catch (DamageException damage) {
         damageListener.accept(new DamageException(key, new IOException(damage)));
         continue;

@@ -48,7 +48,7 @@ final class SegmentBlobs {
 
   /** See {@link BlobStore#referToLog}. */
   synchronized long addReference(
-      byte[] key, int keyLength, long logPosition, int length, int checksum) {
+      byte[] key, int keyLength, long logPosition, int length, int checksum, long contentHash) {
     OpenFile target = findOpenFile(logPosition, length);
     if (target == null) {
       return 0;
@@ -57,7 +57,7 @@ final class SegmentBlobs {
     if (offset + length >= options.fileBytes()) {
       target.segment().closeSegment();
     }
-    target.index().addBlob(key, keyLength, offset, length, checksum);
+    target.index().addBlob(key, keyLength, offset, length, checksum, contentHash);
     target.file().setSizeBytes(Math.max(target.file().getSizeBytes(), (long) offset + length));
     sharedBytes += target.file().usage.addBlob(offset, length);
     target.file().lastReferenceNumber = ++referenceCount;

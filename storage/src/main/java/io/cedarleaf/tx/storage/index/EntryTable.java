@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * the budget permits neither, each insertion evicts an entry.
  */
 final class EntryTable {
-  private static final int MIN_SLOT_COUNT = 6;
+  private static final int MIN_SLOT_COUNT = 5;
   private static final int GROWTH_FACTOR = 4;
 
   /** Just below 4 MiB, so that G1 gives a segment whole regions and never copies it. */
@@ -59,17 +59,23 @@ final class EntryTable {
   private final IndexEntry movedEntry = new IndexEntry();
   private Segment[] directory = {new Segment(MIN_SLOT_COUNT, 0)};
   private long reservedBytes;
+  private boolean hasAlteredEntry;
 
   EntryTable(MemoryBudget budget, Consumer<IndexEntry> evictionListener) {
     this.budget = budget;
     this.evictionListener = evictionListener;
   }
 
-  /** The result is valid until the next call of any method. */
+  /** Returns whether a call since the last clear has read a slot that fails its checksum. */
+  boolean hasAlteredEntry() {
+    return hasAlteredEntry;
+  }
+
+  /** The result is valid until the next call of any method, and only without an altered entry. */
   @Nullable IndexEntry findEntry(KeyDigest digest) {
     Segment segment = getSegment(digest.getHigh());
     int slot = segment.getHomeSlot(digest.getHigh());
-    while (entry.wrap(segment.words, slot).isOccupied()) {
+    while (wrapOccupiedSlot(entry, segment, slot)) {
       if (entry.matchesDigest(digest)) {
         return entry;
       }
@@ -92,7 +98,14 @@ final class EntryTable {
   void clear() {
     budget.releaseBytes(reservedBytes);
     reservedBytes = 0;
+    hasAlteredEntry = false;
     directory = new Segment[] {new Segment(MIN_SLOT_COUNT, 0)};
+  }
+
+  /** Points view at a slot, verifies it, and returns whether it is occupied. */
+  private boolean wrapOccupiedSlot(IndexEntry view, Segment segment, int slot) {
+    hasAlteredEntry |= !view.wrap(segment.words, slot).isIntact();
+    return view.isOccupied();
   }
 
   private Segment getSegment(long digestHigh) {
@@ -102,7 +115,7 @@ final class EntryTable {
   private IndexEntry selectFreeSlot(long digestHigh) {
     Segment segment = getSegment(digestHigh);
     int slot = segment.getHomeSlot(digestHigh);
-    while (entry.wrap(segment.words, slot).isOccupied()) {
+    while (wrapOccupiedSlot(entry, segment, slot)) {
       slot = segment.getNextSlot(slot);
     }
     segment.entryCount++;
@@ -122,7 +135,7 @@ final class EntryTable {
       directory[0] = new Segment(full.slotCount * GROWTH_FACTOR, 0);
     }
     for (int slot = 0; slot < full.slotCount; slot++) {
-      if (movedEntry.wrap(full.words, slot).isOccupied()) {
+      if (wrapOccupiedSlot(movedEntry, full, slot)) {
         selectFreeSlot(movedEntry.getDigestHigh()).copyFrom(movedEntry);
       }
     }
@@ -147,12 +160,14 @@ final class EntryTable {
   /** Removes the first entry from startSlot on, and moves later ones back to close the gap. */
   private void evictEntry(Segment segment, int startSlot) {
     int gapSlot = startSlot;
-    while (!entry.wrap(segment.words, gapSlot).isOccupied()) {
+    while (!wrapOccupiedSlot(entry, segment, gapSlot)) {
       gapSlot = segment.getNextSlot(gapSlot);
     }
-    evictionListener.accept(entry);
+    if (!hasAlteredEntry) {
+      evictionListener.accept(entry);
+    }
     for (int slot = segment.getNextSlot(gapSlot);
-        movedEntry.wrap(segment.words, slot).isOccupied();
+        wrapOccupiedSlot(movedEntry, segment, slot);
         slot = segment.getNextSlot(slot)) {
       int homeSlot = segment.getHomeSlot(movedEntry.getDigestHigh());
       if (segment.getDistance(homeSlot, slot) >= segment.getDistance(gapSlot, slot)) {

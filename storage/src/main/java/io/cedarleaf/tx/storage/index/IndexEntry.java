@@ -3,9 +3,12 @@ package io.cedarleaf.tx.storage.index;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import java.util.Arrays;
 
-/** A reusable view of one version of a key, as five words of an array. */
+/**
+ * A reusable view of one version of a key, as six words of an array. A change adjusts the checksum
+ * by its difference, so an altered entry stays recognizable.
+ */
 final class IndexEntry {
-  static final int WORD_COUNT = 5;
+  static final int WORD_COUNT = 6;
 
   private static final int DIGEST_HIGH = 0;
 
@@ -19,6 +22,11 @@ final class IndexEntry {
 
   /** A counter's unfolded count, the length of a block, or an address in the value cache. */
   private static final int SIZE = 4;
+
+  /** Low half: the CRC-32C of the block or cached value. High half: the entry's checksum. */
+  private static final int CHECKSUMS = 5;
+
+  private static final long LOW_HALF_MASK = 0xFFFF_FFFFL;
 
   private static final long ATTRIBUTE_MASK = 0xFFFF;
   private static final int KIND_MASK = 3;
@@ -59,18 +67,18 @@ final class IndexEntry {
 
   /** Makes this the entry of a key that has never been written. */
   void setDigest(KeyDigest digest) {
-    words[start + DIGEST_HIGH] = digest.getHigh();
-    words[start + ATTRIBUTES] = digest.getLow();
+    setWord(DIGEST_HIGH, digest.getHigh());
+    setWord(ATTRIBUTES, digest.getLow());
     resetRecord(RecordKind.ABSENT, 0);
   }
 
   /** Clears everything but the digest. */
   void resetRecord(RecordKind kind, long version) {
-    words[start + ATTRIBUTES] =
-        (words[start + ATTRIBUTES] & ~ATTRIBUTE_MASK) | OCCUPIED | kind.getNumber();
-    words[start + VERSION] = version;
-    words[start + CONTENT] = 0;
-    words[start + SIZE] = 0;
+    setWord(
+        ATTRIBUTES, (words[start + ATTRIBUTES] & ~ATTRIBUTE_MASK) | OCCUPIED | kind.getNumber());
+    setWord(VERSION, version);
+    setWord(CONTENT, 0);
+    setWord(SIZE, 0);
   }
 
   void copyFrom(IndexEntry source) {
@@ -134,7 +142,7 @@ final class IndexEntry {
   }
 
   void clearCachedValue() {
-    words[start + ATTRIBUTES] &= ~(HAS_CACHED_VALUE | CACHE_SIZE_CLASS_MASK);
+    setWord(ATTRIBUTES, words[start + ATTRIBUTES] & ~(HAS_CACHED_VALUE | CACHE_SIZE_CLASS_MASK));
   }
 
   boolean hasOlderLogEntry() {
@@ -145,10 +153,45 @@ final class IndexEntry {
     words[start + ATTRIBUTES] |= HAS_OLDER_LOG_ENTRY;
   }
 
+  int getContentChecksum() {
+    return (int) words[start + CHECKSUMS];
+  }
+
+  void setContentChecksum(int checksum) {
+    long oldWord = words[start + CHECKSUMS] & LOW_HALF_MASK;
+    long newWord = checksum & LOW_HALF_MASK;
+    words[start + CHECKSUMS] += newWord - oldWord;
+    adjustChecksum(CHECKSUMS, oldWord, newWord);
+  }
+
+  /** Returns whether the words match their checksum, as those of an unused slot do. */
+  boolean isIntact() {
+    int checksum = hashWord(CHECKSUMS, words[start + CHECKSUMS] & LOW_HALF_MASK);
+    for (int index = 0; index < CHECKSUMS; index++) {
+      checksum += hashWord(index, words[start + index]);
+    }
+    return checksum == (int) (words[start + CHECKSUMS] >>> Integer.SIZE);
+  }
+
+  private void setWord(int index, long word) {
+    adjustChecksum(index, words[start + index], word);
+    words[start + index] = word;
+  }
+
+  private void adjustChecksum(int index, long oldWord, long newWord) {
+    long difference = (long) hashWord(index, newWord) - hashWord(index, oldWord);
+    words[start + CHECKSUMS] += difference << Integer.SIZE;
+  }
+
+  /** Maps 0 to 0. The factor is odd, so every bit of word reaches the result. */
+  private static int hashWord(int index, long word) {
+    return Long.hashCode(word * 0x9E3779B97F4A7C15L * (2 * index + 1));
+  }
+
   private void setContent(int flag, long content, long size) {
-    words[start + ATTRIBUTES] |= flag;
-    words[start + CONTENT] = content;
-    words[start + SIZE] = size;
+    setWord(ATTRIBUTES, words[start + ATTRIBUTES] | flag);
+    setWord(CONTENT, content);
+    setWord(SIZE, size);
   }
 
   private boolean hasFlag(int flag) {

@@ -1,16 +1,16 @@
 package io.cedarleaf.tx.storage.index;
 
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.agrona.ExpandableArrayBuffer;
 
 /** The first 128 bits of the SHA-256 digest of one key at a time. Allocates nothing. */
 final class KeyDigest {
   private static final int DIGEST_BYTES = 32;
 
-  private final MessageDigest digester = createDigester();
+  private final MessageDigest digester = Checksums.createSha256();
   private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
   private long high;
   private long low;
@@ -34,13 +34,5 @@ final class KeyDigest {
 
   long getLow() {
     return low;
-  }
-
-  private static MessageDigest createDigester() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException error) {
-      throw new IllegalStateException("every Java platform must provide SHA-256", error);
-    }
   }
 }

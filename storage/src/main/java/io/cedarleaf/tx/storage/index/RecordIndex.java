@@ -8,12 +8,15 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.Head;
 import io.cedarleaf.tx.storage.ValueSlice;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The newest version of one group's keys, which every replica updates as it applies writes. It may
@@ -23,8 +26,12 @@ import org.jspecify.annotations.Nullable;
  * log's newest entry if that is small. Larger values are in the loop's {@link ValueCache}. The most
  * recently replaced versions stay too, because a read that has waited for a write often has a
  * snapshot just below it.
+ *
+ * <p>Entries and their content have checksums. A mismatch clears the index, and the store answers.
  */
 public final class RecordIndex {
+  private static final Logger logger = LoggerFactory.getLogger(RecordIndex.class);
+
   /** A larger read would hold the loop, and evict the values of others. */
   private static final int MAX_CACHED_LOAD_COUNT = 16;
 
@@ -90,7 +97,9 @@ public final class RecordIndex {
   public void putValue(EncodedKey key, long timestamp, ValueSlice value) {
     IndexEntry entry = replaceRecord(key, RecordKind.VALUE, timestamp);
     copyToBlock(entry, /* headerBytes= */ 0, value);
-    if (!entry.hasBlock()) {
+    if (entry.hasBlock()) {
+      entry.setContentChecksum(value.getChecksum());
+    } else {
       valueCache.putValue(entry, value);
     }
   }
@@ -182,6 +191,7 @@ public final class RecordIndex {
         chunk.putLong(offset + ID_HIGH, idHigh);
         chunk.putLong(offset + ID_LOW, idLow);
         chunk.putInt(offset + STEP_INDEX, stepIndex);
+        entry.setContentChecksum(computeBlockChecksum(entry));
       }
     }
     if (exists) {
@@ -238,6 +248,10 @@ public final class RecordIndex {
     if (row.kind == RecordKind.VALUE && !entry.hasBlock()) {
       boolean isCached = valueCache.readValue(entry, valueView);
       row.value.wrap(valueView, 0, valueView.capacity(), NO_LOG_POSITION);
+      if (isCached && row.value.getChecksum() != entry.getContentChecksum()) {
+        discardAlteredIndex();
+        return false;
+      }
       return isCached;
     }
     if (!entry.hasBlock()) {
@@ -280,10 +294,34 @@ public final class RecordIndex {
         : null;
   }
 
-  /** Also sets digest, which the other private methods use. */
+  /** Also sets digest, which the other private methods use, and verifies both versions. */
   private @Nullable IndexEntry findEntry(EncodedKey key) {
     digest.computeDigest(key);
-    return entries.findEntry(digest);
+    IndexEntry entry = entries.findEntry(digest);
+    IndexEntry previous = selectPreviousVersion();
+    if (entries.hasAlteredEntry()
+        || (entry != null && hasAlteredBlock(entry))
+        || !previous.isIntact()
+        || (previous.matchesDigest(digest) && hasAlteredBlock(previous))) {
+      discardAlteredIndex();
+      return null;
+    }
+    return entry;
+  }
+
+  private boolean hasAlteredBlock(IndexEntry entry) {
+    return entry.hasBlock() && computeBlockChecksum(entry) != entry.getContentChecksum();
+  }
+
+  private int computeBlockChecksum(IndexEntry entry) {
+    long address = entry.getContent();
+    return Checksums.computeChecksum(
+        arena.getChunk(address), ContentArena.getOffset(address), entry.getSize());
+  }
+
+  private void discardAlteredIndex() {
+    logger.warn("A cached record was altered in memory, so its shard's record index is cleared");
+    clear(/* storeIsEmpty= */ false);
   }
 
   /** Returns null if the state that an add or append would change is unknown. */

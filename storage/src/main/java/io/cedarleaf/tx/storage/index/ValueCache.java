@@ -54,6 +54,7 @@ public final class ValueCache {
       wrapSlot(address, length).putLong(0, length);
       slotView.putBytes(HEADER_BYTES, value.getBuffer(), value.getOffset(), length);
       entry.setCachedValue(address, sizeClass);
+      entry.setContentChecksum(value.getChecksum());
     }
   }
 
@@ -74,6 +75,11 @@ public final class ValueCache {
       return false;
     }
     int length = (int) wrapSlot(address, 0).getLong(0);
+    if (length < 0
+        || length > SizeClasses.getCapacityBytes(entry.getCacheSizeClass()) - HEADER_BYTES) {
+      // The header was altered in memory.
+      return false;
+    }
     view.wrap(wrapSlot(address, length), HEADER_BYTES, length);
     return true;
   }

@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
@@ -90,7 +92,11 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
     byte[] lastKey;
     // An open view would keep the deleted files on disk.
     try (View view = source.getRows().openSnapshot(Ints.toByteArray(group + 1))) {
-      lastKey = target.getRows().ingestFile(table, view.getCursor(table), startKey);
+      Cursor cursor = view.getCursor(table);
+      if (source.getRows().hasOldRows()) {
+        cursor = new ConvertingCursor(table, cursor);
+      }
+      lastKey = target.getRows().ingestFile(table, cursor, startKey);
     }
     // mutation repair-copy-frees-files: replace condition with `false`
     if (freesSource && lastKey != null) {
@@ -118,5 +124,34 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
       }
     }
     return lastKeys;
+  }
+
+  /** The rows of an earlier store format, in the {@link RowFormat}. */
+  private static final class ConvertingCursor implements Cursor {
+    private final Table table;
+    private final Cursor oldRows;
+    private byte @Nullable [] rowKey;
+
+    ConvertingCursor(Table table, Cursor oldRows) {
+      this.table = table;
+      this.oldRows = oldRows;
+    }
+
+    @Override
+    public byte @Nullable [] seek(byte[] key) {
+      rowKey = oldRows.seek(key);
+      return rowKey;
+    }
+
+    @Override
+    public byte @Nullable [] next() {
+      rowKey = oldRows.next();
+      return rowKey;
+    }
+
+    @Override
+    public byte[] getValue() {
+      return RowFormat.convertOldRow(table, requireNonNull(rowKey), oldRows.getValue());
+    }
   }
 }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueStore extends AutoCloseable {
   /** The version of the row layout, on disk and in exports. */
-  int FORMAT_VERSION = 7;
+  int FORMAT_VERSION = 8;
 
-  /** Later versions only add rows and fields, so a store of this version needs no conversion. */
+  /** A {@link RepairableStore} converts the rows of earlier versions to the {@link RowFormat}. */
   int MIN_FORMAT_VERSION = 3;
 
   static boolean isReadableVersion(int formatVersion) {

@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link RocksStore} that outlives damage to its files.
@@ -24,9 +26,11 @@ import org.jspecify.annotations.Nullable;
  * <p>RocksDB cannot drop a damaged file, and refuses all writes once a compaction has read it. So
  * the groups that read cleanly are copied to a new {@link StoreGeneration}; blob files stay where
  * they are. Reads of the other groups fail until their rows are deleted, and the old files stay
- * until then.
+ * until then. The same copy converts the rows of an earlier format.
  */
 public final class RepairableStore implements KeyValueStore {
+  private static final Logger logger = LoggerFactory.getLogger(RepairableStore.class);
+
   /** Room for the copy, and for the snapshots and compactions until the old files are gone. */
   private static final int COPY_SPACE_FACTOR = 3;
 
@@ -56,7 +60,18 @@ public final class RepairableStore implements KeyValueStore {
     blobOptions = RocksStore.createBlobOptions(directory);
     number = StoreGeneration.findNewestNumber(directory);
     current = openOrReplaceGeneration();
+    if (current.getRows().hasOldRows()) {
+      logger.info(
+          "Adding checksums to the rows in {}, whose table files have {} bytes",
+          directory,
+          current.getRows().getFileBytes());
+      current.releaseReference();
+      StoreGeneration.createDirectory(directory, ++number, groups);
+      current = openGeneration();
+    }
     if (!current.getMissingGroups().isEmpty()) {
+      // An earlier release must find the format version before any converted row.
+      current.getRows().flush();
       copyPreviousGeneration();
     }
     deleteOlderFiles();

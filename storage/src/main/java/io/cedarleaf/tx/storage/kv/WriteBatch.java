@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.storage.kv;
 
+import static com.google.common.base.Verify.verify;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import com.google.common.primitives.Longs;
@@ -9,8 +10,10 @@ import com.google.protobuf.MessageLite;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes of a key-value store, in one reusable array. Each write is addressed by its position: the
@@ -37,7 +40,18 @@ public final class WriteBatch {
   private static final int VALUE_LENGTH = 4;
   private static final int HEADER_BYTES = 8;
 
+  // The big-endian fields of a blob reference, which is the value of a PUT_REFERENCE.
+  private static final int BLOB_LOCATION = 0;
+  private static final int BLOB_LENGTH = 8;
+  private static final int BLOB_CHECKSUM = 12;
+  private static final int BLOB_CONTENT_HASH = 16;
+  static final int REFERENCE_BYTES = 24;
+
   private final ExpandableArrayBuffer buffer;
+
+  /** Of all writes as they were added. */
+  private @Nullable CRC32C checksum;
+
   private int sizeBytes;
   private boolean hasRangeDeletion;
 
@@ -47,6 +61,22 @@ public final class WriteBatch {
 
   WriteBatch(int initialCapacityBytes) {
     buffer = new ExpandableArrayBuffer(initialCapacityBytes);
+  }
+
+  /** Returns a batch for writes that wait in memory before their rows get checksums. */
+  public static WriteBatch createChecksummedBatch() {
+    var batch = new WriteBatch();
+    batch.checksum = new CRC32C();
+    return batch;
+  }
+
+  /** Throws if this batch is from createChecksummedBatch, and a write has changed in memory. */
+  public void verifyChecksum() {
+    verify(
+        checksum == null
+            || (int) checksum.getValue() == Checksums.computeChecksum(buffer, 0, sizeBytes),
+        "a write batch of sizeBytes=%s was altered in memory",
+        sizeBytes);
   }
 
   /** Returns deletions of two keys that no row has, below and above all rows of each table. */
@@ -62,64 +92,79 @@ public final class WriteBatch {
   /** The key is the first keyLength bytes of key. */
   public WriteBatch addPut(
       Table table, byte[] key, int keyLength, DirectBuffer value, int offset, int length) {
+    int position = sizeBytes;
     buffer.putBytes(addKey(Operation.PUT, table, key, 0, keyLength, length), value, offset, length);
-    return this;
+    return finishWrite(position);
   }
 
   public void addPut(Table table, byte[] key, MessageLite value) {
+    int position = sizeBytes;
     int valueOffset = addKey(Operation.PUT, table, key, 0, key.length, value.getSerializedSize());
     ProtoBuffers.writeMessage(value, buffer, valueOffset);
+    finishWrite(position);
   }
 
   public WriteBatch addPut(Table table, byte[] key, ByteString value) {
+    int position = sizeBytes;
     int valueOffset = addKey(Operation.PUT, table, key, 0, key.length, value.size());
     value.copyTo(getArray(), valueOffset);
-    return this;
+    return finishWrite(position);
   }
 
-  /** Puts value under the table and key of the write at position of source. */
-  public void addPut(WriteBatch source, int position, DirectBuffer value) {
-    int valueOffset =
-        addKey(
-            Operation.PUT,
-            source.getTable(position),
-            source.getArray(),
-            source.getKeyOffset(position),
-            source.getKeyLength(position),
-            value.capacity());
-    buffer.putBytes(valueOffset, value, 0, value.capacity());
+  /** Adds the PUT or PUT_REFERENCE at sourcePosition, as a PUT in the {@link RowFormat}. */
+  public void addStoredRow(WriteBatch source, int sourcePosition) {
+    int position = sizeBytes;
+    Table table = source.getTable(sourcePosition);
+    byte[] bytes = source.getArray();
+    int keyOffset = source.getKeyOffset(sourcePosition);
+    int keyLength = source.getKeyLength(sourcePosition);
+    int length = source.getValueLength(sourcePosition);
+    boolean isReference = source.getOperation(sourcePosition) == Operation.PUT_REFERENCE;
+    int trailer =
+        RowFormat.computeTrailer(
+            table, bytes, keyOffset, keyLength, bytes, keyOffset + keyLength, length, isReference);
+    int offset =
+        addKey(Operation.PUT, table, bytes, keyOffset, keyLength, length + RowFormat.TRAILER_BYTES);
+    buffer.putBytes(offset, bytes, keyOffset + keyLength, length);
+    buffer.putInt(offset + length, trailer, BIG_ENDIAN);
+    finishWrite(position);
   }
 
-  /** location, length and checksum are those of the blob. */
+  /** location, length, checksum and contentHash are those of the blob. */
   public WriteBatch addReference(
-      byte[] key, int keyLength, long location, int length, int checksum) {
-    int offset = addKey(Operation.PUT_REFERENCE, Table.DATA, key, 0, keyLength, 2 * Long.BYTES);
-    buffer.putLong(offset, location);
-    buffer.putInt(offset + Long.BYTES, length);
-    buffer.putInt(offset + Long.BYTES + Integer.BYTES, checksum);
-    return this;
+      byte[] key, int keyLength, long location, int length, int checksum, long contentHash) {
+    int position = sizeBytes;
+    int offset = addKey(Operation.PUT_REFERENCE, Table.DATA, key, 0, keyLength, REFERENCE_BYTES);
+    buffer.putLong(offset + BLOB_LOCATION, location, BIG_ENDIAN);
+    buffer.putInt(offset + BLOB_LENGTH, length, BIG_ENDIAN);
+    buffer.putInt(offset + BLOB_CHECKSUM, checksum, BIG_ENDIAN);
+    buffer.putLong(offset + BLOB_CONTENT_HASH, contentHash, BIG_ENDIAN);
+    return finishWrite(position);
   }
 
   public WriteBatch addDelete(Table table, byte[] key) {
+    int position = sizeBytes;
     addKey(Operation.DELETE, table, key, 0, key.length, 0);
-    return this;
+    return finishWrite(position);
   }
 
   /**
    * Deletes a data row that refers, or once referred, to the blob at blobLocation; 0 if unknown.
    */
   public WriteBatch addDataDelete(byte[] bytes, int keyOffset, int keyLength, long blobLocation) {
+    int position = sizeBytes;
     int offset = addKey(Operation.DELETE, Table.DATA, bytes, keyOffset, keyLength, Long.BYTES);
-    buffer.putLong(offset, blobLocation);
-    return this;
+    buffer.putLong(offset + BLOB_LOCATION, blobLocation, BIG_ENDIAN);
+    return finishWrite(position);
   }
 
   /** Deletes from startKey up to, but excluding, endKey. */
   public WriteBatch addRangeDeletion(Table table, byte[] startKey, byte[] endKey) {
+    int position = sizeBytes;
     hasRangeDeletion = true;
     buffer.putBytes(
         addKey(Operation.DELETE_RANGE, table, startKey, 0, startKey.length, endKey.length), endKey);
-    return this;
+    return finishWrite(position);
   }
 
   /** Copies the write at position of source. */
@@ -136,6 +181,9 @@ public final class WriteBatch {
   public void clear() {
     sizeBytes = 0;
     hasRangeDeletion = false;
+    if (checksum != null) {
+      checksum.reset();
+    }
   }
 
   public boolean isEmpty() {
@@ -189,15 +237,9 @@ public final class WriteBatch {
 
   /** For PUT_REFERENCE and DELETE. Returns 0 if the write names no blob. */
   public long getBlobLocation(int position) {
-    return getValueLength(position) == 0 ? 0 : buffer.getLong(getValueOffset(position));
-  }
-
-  public int getBlobLength(int position) {
-    return buffer.getInt(getValueOffset(position) + Long.BYTES);
-  }
-
-  public int getBlobChecksum(int position) {
-    return buffer.getInt(getValueOffset(position) + Long.BYTES + Integer.BYTES);
+    return getValueLength(position) == 0
+        ? 0
+        : buffer.getLong(getValueOffset(position) + BLOB_LOCATION, BIG_ENDIAN);
   }
 
   public byte[] copyKey(int position) {
@@ -235,7 +277,17 @@ public final class WriteBatch {
   }
 
   private void addBytes(WriteBatch source, int start, int end) {
+    int position = sizeBytes;
     buffer.putBytes(sizeBytes, source.getArray(), start, end - start);
     sizeBytes += end - start;
+    finishWrite(position);
+  }
+
+  /** Follows the addition of the bytes from position on. */
+  private WriteBatch finishWrite(int position) {
+    if (checksum != null) {
+      checksum.update(getArray(), position, sizeBytes - position);
+    }
+    return this;
   }
 }

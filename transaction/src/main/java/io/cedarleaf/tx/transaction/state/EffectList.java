@@ -1,14 +1,13 @@
 package io.cedarleaf.tx.transaction.state;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSearch;
-import io.cedarleaf.tx.storage.ValueSearch.Write;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordDecoder;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
@@ -16,6 +15,9 @@ import org.agrona.DirectBuffer;
  * and checked keys and ranges.
  */
 public final class EffectList {
+  /** Set in previousKind if the content hash of the value follows the effect. */
+  static final int CONTENT_HASH_FLAG = 0x40;
+
   private final EffectRecordDecoder decoder = new EffectRecordDecoder();
   private final EncodedKey key = new EncodedKey();
   private final ValueSlice value = new ValueSlice();
@@ -56,7 +58,7 @@ public final class EffectList {
     int keyLength = decoder.skipKey();
     key.wrap(getBuffer(), decoder.limit() - keyLength, keyLength);
     valueLength = decoder.skipValue();
-    nextOffset = decoder.limit();
+    nextOffset = decoder.limit() + (hasContentHash() ? Long.BYTES : 0);
     return true;
   }
 
@@ -81,28 +83,28 @@ public final class EffectList {
 
   /** Returns the kind of the record that a VALUE replaces. */
   RecordKind getPreviousKind() {
-    return RecordKind.forNumber(decoder.previousKind());
+    return RecordKind.forNumber(decoder.previousKind() & ~CONTENT_HASH_FLAG);
   }
 
-  /** Returns copies of the remaining values and log entries that search may be missing. */
-  List<Write> copyMissingWrites(ValueSearch search) {
-    var writes = new ArrayList<Write>();
+  /** Passes the values of the remaining effects to search. */
+  void searchValues(ValueSearch search) {
     while (next()) {
-      boolean isEntry = getType() == EffectType.LOG_ENTRY;
-      ValueSlice slice = wrapValue(ValueSlice.NO_LOG_POSITION);
-      if ((isEntry || getType() == EffectType.VALUE) && search.mayBeMissing(key, slice)) {
-        int stepIndex = isEntry ? (int) decoder.operand() : Write.NO_STEP_INDEX;
-        writes.add(new Write(key.copy(), stepIndex, slice.toByteString()));
-      }
+      search.checkValue(wrapValue(ValueSlice.NO_LOG_POSITION));
     }
-    return writes;
+  }
+
+  private boolean hasContentHash() {
+    return (decoder.previousKind() & CONTENT_HASH_FLAG) != 0;
   }
 
   /** logPosition is that of the list's first byte, or 0. */
   ValueSlice wrapValue(long logPosition) {
-    int offset = nextOffset - valueLength;
+    int offset = decoder.limit() - valueLength;
     value.wrap(
         getBuffer(), offset, valueLength, advancePosition(logPosition, offset - startOffset));
+    if (hasContentHash()) {
+      value.setContentHash(getBuffer().getLong(decoder.limit(), LITTLE_ENDIAN));
+    }
     return value;
   }
 

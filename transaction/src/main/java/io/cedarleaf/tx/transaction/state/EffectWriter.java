@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.transaction.state;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSlice;
@@ -10,6 +12,9 @@ import org.agrona.DirectBuffer;
 /** Builds an {@link EffectList}. */
 public final class EffectWriter extends AppendBuffer {
   private static final int MAX_RETAINED_BYTES = 64 << 10;
+
+  /** A value of this size becomes a blob. Its effect spares each replica the content hash. */
+  private static final int MIN_HASHED_VALUE_BYTES = 256;
 
   private final EffectRecordEncoder encoder = new EffectRecordEncoder();
   private final EffectList effects = new EffectList();
@@ -22,8 +27,14 @@ public final class EffectWriter extends AppendBuffer {
   public void writeValue(
       EncodedKey key, RecordKind previousKind, long previousVersion, ValueSlice value) {
     beginEffect(EffectType.VALUE, key, previousVersion);
-    encoder.previousKind((byte) previousKind.getNumber());
+    boolean isHashed = value.getLength() >= MIN_HASHED_VALUE_BYTES;
+    encoder.previousKind(
+        (byte) (previousKind.getNumber() | (isHashed ? EffectList.CONTENT_HASH_FLAG : 0)));
     finishEffect(value.getBuffer(), value.getOffset(), value.getLength());
+    if (isHashed) {
+      buffer.putLong(length, value.getContentHash(), LITTLE_ENDIAN);
+      length += Long.BYTES;
+    }
   }
 
   public void writeLogEntry(EncodedKey key, int stepIndex, ValueSlice value) {

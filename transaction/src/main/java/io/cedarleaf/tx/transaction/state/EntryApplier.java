@@ -51,7 +51,8 @@ public final class EntryApplier {
     buffer.wrap(source, offset, length);
     int formatVersion = buffer.getByte(0);
     verify(
-        formatVersion == EntryWriter.FORMAT_VERSION,
+        formatVersion >= EntryWriter.MIN_FORMAT_VERSION
+            && formatVersion <= EntryWriter.FORMAT_VERSION,
         "the entry at index=%s has the unknown formatVersion=%s",
         index,
         formatVersion);

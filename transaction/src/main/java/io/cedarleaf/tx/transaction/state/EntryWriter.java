@@ -20,7 +20,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Encodes the commands of one log entry. schema.xml describes them. */
 public final class EntryWriter extends AppendBuffer {
   /** The first byte of an entry. */
-  static final byte FORMAT_VERSION = 2;
+  static final byte FORMAT_VERSION = 3;
+
+  /** Later versions only add to this one, so its entries need no conversion. */
+  static final byte MIN_FORMAT_VERSION = 2;
 
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 

@@ -2,18 +2,11 @@ package io.cedarleaf.tx.transaction.state;
 
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.KeyRecord;
-import io.cedarleaf.tx.api.proto.LogEntry;
-import io.cedarleaf.tx.api.proto.RecordKind;
-import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.raft.ProtoBuffers;
-import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.ValueSearch;
-import io.cedarleaf.tx.storage.ValueSearch.Write;
-import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.sbe.CommandHeaderDecoder;
@@ -24,33 +17,20 @@ import io.cedarleaf.tx.transaction.sbe.ProtobufCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ResolveCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
 import io.cedarleaf.tx.transaction.sbe.WatermarkCommandDecoder;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/**
- * Finds the missing rows of one search in a shard's intents and log entries, which must be passed
- * in their order. A value counts only with the command that commits it at the row's timestamp,
- * since other transactions can write one with the same key, length and checksum. Applies nothing.
- */
+/** Passes every value in a shard's intents and log entries to a search. Applies nothing. */
 public final class StoredValues {
-  private record Attempt(long idHigh, long idLow, long term, long sequence) {
-    TransactionId getId() {
-      return TransactionIds.createId(idHigh, idLow);
-    }
-  }
-
-  private final Map<Attempt, List<Write>> unresolvedWrites = new HashMap<>();
+  private StoredValues() {}
 
   /** Ignores a row that is no intent. */
-  public void searchStateRow(StateRow row, ValueSearch search) {
+  public static void searchStateRow(StateRow row, ValueSearch search) {
     ValidateCommandDecoder intent = IntentTable.decodeStoredRow(row);
     // mutation repair-salvage-staged-row: replace `row.table() == ShardState.STAGED_INTENT_TABLE`
     // with `false`
     if (intent != null) {
-      addIntent(intent, search);
+      searchIntent(intent, search);
     } else if (row.table() == ShardState.STAGED_INTENT_TABLE) {
       search.addStagedTransaction(Protos.parse(TransactionId.parser(), row.key()));
     }
@@ -61,7 +41,7 @@ public final class StoredValues {
     }
   }
 
-  public void searchEntry(ByteString data, ValueSearch search) {
+  public static void searchEntry(ByteString data, ValueSearch search) {
     DirectBuffer entry = new UnsafeBuffer(data.toByteArray());
     if (entry.getByte(0) == Format1Migration.FIRST_ENTRY_BYTE) {
       entry = new Format1Migration().convertEntry(entry, 0, entry.capacity());
@@ -69,7 +49,7 @@ public final class StoredValues {
     searchCommands(entry, search);
   }
 
-  private void searchCommands(DirectBuffer entry, ValueSearch search) {
+  private static void searchCommands(DirectBuffer entry, ValueSearch search) {
     var header = new CommandHeaderDecoder();
     for (int offset = 1; offset < entry.capacity(); ) {
       CommandType type =
@@ -78,24 +58,16 @@ public final class StoredValues {
     }
   }
 
-  /** Returns whether an intent without a resolution may hold a missing row. */
-  public boolean hasUnresolvedWrites() {
-    return !unresolvedWrites.isEmpty();
-  }
-
   /** Returns the end of the command at offset. */
-  private int searchCommand(CommandType type, DirectBuffer entry, int offset, ValueSearch search) {
+  private static int searchCommand(
+      CommandType type, DirectBuffer entry, int offset, ValueSearch search) {
     return switch (type) {
       case VALIDATE ->
-          addIntent(
+          searchIntent(
               new ValidateCommandDecoder()
                   .wrap(entry, offset, ValidateCommandDecoder.BLOCK_LENGTH, 0),
               search);
-      case RESOLVE ->
-          resolveIntent(
-              new ResolveCommandDecoder()
-                  .wrap(entry, offset, ResolveCommandDecoder.BLOCK_LENGTH, 0),
-              search);
+      case RESOLVE -> offset + ResolveCommandDecoder.BLOCK_LENGTH;
       case COMMIT ->
           searchCommit(
               new CommitCommandDecoder().wrap(entry, offset, CommitCommandDecoder.BLOCK_LENGTH, 0),
@@ -122,86 +94,25 @@ public final class StoredValues {
         ProtoBuffers.parseMessage(
             Command.parser(), decoder.buffer(), decoder.limit() - length, length);
     // mutation repair-salvage-staged-entry: delete statement
-    search.checkStagedStep(command.getStage().getStep().getStep());
-    // A page holds committed values with their timestamps, so it needs no other proof.
+    search.checkValue(command.getStage().getStep().getStep().getValue());
     for (KeyRecord keyRecord : command.getRestore().getLoad().getRecordsList()) {
-      var key = EncodedKey.encodeKey(keyRecord.getKey());
-      if (keyRecord.getKind() == RecordKind.VALUE) {
-        addRestoredWrite(
-            new Write(key, Write.NO_STEP_INDEX, keyRecord.getValue()),
-            TransactionId.getDefaultInstance(),
-            keyRecord.getVersion().getTimestamp(),
-            search);
-      }
-      for (LogEntry logEntry : keyRecord.getEntriesList()) {
-        addRestoredWrite(
-            new Write(key, logEntry.getStepIndex(), logEntry.getValue()),
-            logEntry.getTransactionId(),
-            logEntry.getCommitTimestamp(),
-            search);
-      }
+      // mutation repair-salvage-restored-page: delete statement
+      search.checkValue(keyRecord.getValue());
+      keyRecord.getEntriesList().forEach(logEntry -> search.checkValue(logEntry.getValue()));
     }
     return decoder.limit();
   }
 
-  private static void addRestoredWrite(
-      Write write, TransactionId id, long timestamp, ValueSearch search) {
-    if (search.mayBeMissing(write.key(), ValueSlice.copyOf(write.value()))) {
-      // mutation repair-salvage-restored-page: delete statement
-      search.addCommittedWrite(write, id, timestamp);
-    }
-  }
-
-  private int addIntent(ValidateCommandDecoder intent, ValueSearch search) {
+  private static int searchIntent(ValidateCommandDecoder intent, ValueSearch search) {
     int length = intent.skipEffects();
-    List<Write> writes =
-        new EffectList()
-            .wrap(intent.buffer(), intent.limit() - length, length)
-            .copyMissingWrites(search);
-    // A shard holds one validated intent per transaction.
-    unresolvedWrites
-        .keySet()
-        .removeIf(old -> old.idHigh() == intent.idHigh() && old.idLow() == intent.idLow());
-    if (!writes.isEmpty()) {
-      unresolvedWrites.put(
-          new Attempt(
-              intent.idHigh(), intent.idLow(), intent.attemptTerm(), intent.attemptSequence()),
-          writes);
-    }
+    new EffectList().wrap(intent.buffer(), intent.limit() - length, length).searchValues(search);
     return intent.limit();
   }
 
-  /** A resolution repeats the home shard's decision, so it holds even in an uncommitted entry. */
-  private int resolveIntent(ResolveCommandDecoder resolution, ValueSearch search) {
-    var attempt =
-        new Attempt(
-            resolution.idHigh(),
-            resolution.idLow(),
-            resolution.attemptTerm(),
-            resolution.attemptSequence());
-    List<Write> writes = unresolvedWrites.remove(attempt);
-    // mutation repair-salvage-writer: replace condition with `writes != null`
-    if (writes != null && resolution.commitTimestamp() != 0) {
-      TransactionId id = attempt.getId();
-      writes.forEach(write -> search.addCommittedWrite(write, id, resolution.commitTimestamp()));
-    }
-    return resolution.limit();
-  }
-
-  /** A commit record is the decision itself, and may be that of a deposed leader. */
   private static int searchCommit(CommitCommandDecoder commit, ValueSearch search) {
     commit.participants().forEach(_ -> {});
     int length = commit.skipEffects();
-    var effects = new EffectList().wrap(commit.buffer(), commit.limit() - length, length);
-    for (Write write : effects.copyMissingWrites(search)) {
-      search.addProposedWrite(
-          write,
-          StoredOutcome.newBuilder()
-              .setId(TransactionIds.createId(commit.idHigh(), commit.idLow()))
-              .setFingerprint(commit.fingerprint())
-              .setCommitTimestamp(commit.commitTimestamp())
-              .build());
-    }
+    new EffectList().wrap(commit.buffer(), commit.limit() - length, length).searchValues(search);
     return commit.limit();
   }
 }

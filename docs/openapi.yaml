@@ -173,7 +173,7 @@ components:
       additionalProperties: false
       required: [op, partition]
       properties:
-        op: {enum: [put, delete, add, append, check, check_range]}
+        op: {enum: [put, delete, add, append, trim, check, check_range]}
         partition: {$ref: '#/components/schemas/Partition'}
         item: {type: string, description: All operations but check_range. Empty if omitted.}
         value: {type: string, description: put and append need this or value_base64.}
@@ -182,6 +182,8 @@ components:
           type: [string, integer]
           description: Required for put, delete and check. A version that a read returned, "absent" or "any". A token absent@SNAPSHOT without its cluster ID needs the header cedartx-cluster-id.
         delta: {$ref: '#/components/schemas/Int64', description: Required for add.}
+        through: {$ref: '#/components/schemas/Entry', description: trim needs this or keep_newest.}
+        keep_newest: {type: integer, minimum: 0, maximum: 100000}
         prefix: {type: string, description: For check_range. Empty if omitted.}
         snapshot: {$ref: '#/components/schemas/Int64', description: 'Required for check_range, which also needs the header cedartx-cluster-id.'}
     Commit:
@@ -217,6 +219,9 @@ components:
         entry_limit: {$ref: '#/components/schemas/PageSize'}
         cursor: {type: string, description: A log record's cursor. Needs exactly one key.}
         allow_stale: {type: boolean}
+        after:
+          description: Reads the oldest entries of one log after this one.
+          oneOf: [{const: start}, {$ref: '#/components/schemas/Entry'}]
     Scan:
       type: object
       additionalProperties: false
@@ -267,17 +272,20 @@ components:
         version: {type: string, description: 'A commit timestamp, or absent@SNAPSHOT:CLUSTER_ID for an absent key.'}
         value: {type: string, description: 'Text, or the decimal value of a counter.'}
         value_base64: {type: string, contentEncoding: base64}
-        entries:
-          type: array
-          items:
-            type: object
-            properties:
-              value: {type: string}
-              value_base64: {type: string, contentEncoding: base64}
-              commit_timestamp: {$ref: '#/components/schemas/Decimal'}
-              transaction_id: {type: string, format: uuid}
-              step_index: {type: integer}
+        entries: {type: array, items: {$ref: '#/components/schemas/Entry'}}
         cursor: {type: string, description: Set if the log has older entries.}
+        has_newer_entries: {type: boolean, description: For a read with after.}
+        truncated: {type: boolean, description: Entries that followed after may have been removed.}
+    Entry:
+      type: object
+      description: A log entry. As a position in a request, it needs no value.
+      required: [commit_timestamp, transaction_id, step_index]
+      properties:
+        value: {type: string}
+        value_base64: {type: string, contentEncoding: base64}
+        commit_timestamp: {$ref: '#/components/schemas/Decimal'}
+        transaction_id: {type: string, format: uuid}
+        step_index: {type: integer}
     ClusterMap:
       type: object
       required: [cluster_id, version, nodes, shards, metadata]

@@ -13,6 +13,7 @@ import {
 import { HotSlots } from "./hot-slots.js";
 import { fetchOverHttp1 } from "./http1-fetch.js";
 import { generateId } from "./ids.js";
+import { copyPosition } from "./entry-position.js";
 import { resolveCursor } from "./paged-read.js";
 import { ResumePoint } from "./resume-point.js";
 import { Transaction } from "./transaction.js";
@@ -239,6 +240,10 @@ export class CedartxClient {
   async read(keys: readonly Key[], options: ReadOptions = {}): Promise<ReadResult> {
     const body = {
       ...resolveCursor(keys, options),
+      after:
+        options.after && typeof options.after === "object"
+          ? copyPosition(options.after)
+          : options.after,
       keys: keys.map(({ partition, item }) => ({ partition, item })),
     };
     return this.#dispatcher.executeRequest({ method: "POST", path: "/v1/read", body });

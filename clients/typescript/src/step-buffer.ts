@@ -1,4 +1,5 @@
 import { RefusalError } from "./errors.js";
+import { isCommittedThrough } from "./entry-position.js";
 import type {
   Key,
   KeyRecord,
@@ -166,9 +167,25 @@ function applyStep(record: KeyRecord, step: KeyStep): KeyRecord {
       return record.kind === "log"
         ? { ...record, entries: [...record.entries, extractValue(step)] }
         : { ...base, kind: "log", entries: [extractValue(step)] };
+    case "trim":
+      return record.kind === "log" ? applyTrim(record, step) : record;
     case "check":
       return record;
   }
+}
+
+function applyTrim(
+  log: KeyRecord & { kind: "log" },
+  { through, keep_newest }: KeyStep & { op: "trim" },
+): KeyRecord {
+  const { partition, item, version, entries } = log;
+  const removedCount =
+    through === undefined
+      ? entries.length - keep_newest
+      : entries.filter((entry) => isCommittedThrough(entry, through)).length;
+  // Without a removed entry here, the older entries behind the cursor may remain too.
+  if (removedCount < 0 || (removedCount === 0 && through !== undefined)) return log;
+  return { partition, item, version, kind: "log", entries: entries.slice(removedCount) };
 }
 
 function extractValue(source: Value): Value {

@@ -7,6 +7,7 @@ import {
   CedartxError,
   RefusalError,
 } from "./errors.js";
+import { copyPosition } from "./entry-position.js";
 import { readKeys, scanRange, trimLog } from "./paged-read.js";
 import type { ResumePoint } from "./resume-point.js";
 import { StepBuffer } from "./step-buffer.js";
@@ -17,6 +18,7 @@ import type {
   Int64,
   Key,
   KeyRecord,
+  EntryPosition,
   RangeStep,
   ReadResult,
   Step,
@@ -150,6 +152,16 @@ export class Transaction {
   /** Appends value to a log. Concurrent appends do not conflict. */
   append(key: Key, value: string | Uint8Array): void {
     this.#addStep({ op: "append", ...copyKey(key), ...encodeValue(value) });
+  }
+
+  /** Removes the committed entries of a log up to and including position. It never conflicts. */
+  trimThrough(key: Key, position: EntryPosition): void {
+    this.#addStep({ op: "trim", ...copyKey(key), through: copyPosition(position) });
+  }
+
+  /** Removes all but the newest entryCount entries of a log. It never conflicts. */
+  trimToNewest(key: Key, entryCount: number): void {
+    this.#addStep({ op: "trim", ...copyKey(key), keep_newest: entryCount });
   }
 
   check(key: Key, expectedVersion: Version): void {

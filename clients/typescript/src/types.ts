@@ -23,6 +23,8 @@ export type KeyStep = Key &
     | { op: "delete" | "check"; expected_version: Version }
     | { op: "add"; delta: Int64 }
     | ({ op: "append" } & Value)
+    | { op: "trim"; through: EntryPosition; keep_newest?: never }
+    | { op: "trim"; keep_newest: number; through?: never }
   );
 
 export interface RangeStep {
@@ -37,18 +39,25 @@ export type Step = KeyStep | RangeStep;
 /** A step, or the digest of the step that was staged at the same index. */
 export type CommitStep = Step | { staged: string };
 
-/** A transaction's own appends have only a value. */
-export type LogEntry = Value & {
+/** Identifies a committed log entry. A node needs all three fields. */
+export interface EntryPosition {
   commit_timestamp?: string;
   transaction_id?: string;
   step_index?: number;
-};
+}
 
-export type KeyRecord = Required<Key> & { version: Version } & (
+/** An entry is also its position. A transaction's own appends have only a value. */
+export type LogEntry = Value & EntryPosition;
+
+export type KeyRecord = Required<Key> & {
+  version: Version;
+  /** For a read with after: a trim or a deletion may have removed entries that followed it. */
+  truncated?: true;
+} & (
     | { kind: "absent" }
     | ({ kind: "value" } & Value)
     | { kind: "counter"; value: string }
-    | { kind: "log"; entries: LogEntry[]; cursor?: string }
+    | { kind: "log"; entries: LogEntry[]; cursor?: string; has_newer_entries?: true }
   );
 
 export interface ReadOptions {
@@ -56,6 +65,8 @@ export interface ReadOptions {
   entry_limit?: number;
   cursor?: string;
   allow_stale?: boolean;
+  /** Reads the oldest entries of one log after this position, instead of the newest. */
+  after?: EntryPosition | "start";
 }
 
 export interface ScanOptions {

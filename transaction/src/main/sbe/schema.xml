@@ -30,6 +30,7 @@
     <field name="operation" id="4" type="int8" description="The number of a cedartx.v1.Operation."/>
     <field name="conditionKind" id="5" type="int8" description="The number of the field that is set in the expected cedartx.v1.Version, or 0."/>
     <data name="key" id="6" type="ShortBytes" description="An EncodedKey."/>
+    <data name="parameters" id="20" type="ShortBytes" description="A cedartx.v1.Step with only the fields after digest. Empty for the steps of a save."/>
     <data name="value" id="7" type="LongBytes" description="For STAGED, the digest."/>
   </sbe:message>
 
@@ -53,6 +54,7 @@
       <validValue name="LOG_ENTRY" description="operand is the step index.">4</validValue>
       <validValue name="CHECK" description="A condition on a key that no other effect holds exclusively.">5</validValue>
       <validValue name="CHECK_RANGE" description="The key's item is the prefix.">6</validValue>
+      <validValue name="TRIM" description="value is the cedartx.v1.EntryPosition of the last removed entry. Without a commit_timestamp, that is an entry of this transaction.">7</validValue>
     </enum>
     <set name="ResolveFlags" encodingType="uint8">
       <choice name="isFinal" description="The status record is final, so the staged intents go too.">0</choice>
@@ -62,7 +64,7 @@
   <sbe:message name="EffectRecord" id="2" description="A row without its timestamp, or a checked key or range.">
     <field name="operand" id="1" type="int64"/>
     <field name="effectType" id="2" type="EffectType"/>
-    <field name="previousKind" id="3" type="int8" description="For VALUE, the number of the cedartx.v1.RecordKind that it replaces. Plus 64 if the int64 content hash of value follows this record."/>
+    <field name="previousKind" id="3" type="int8" description="For VALUE and TOMBSTONE, the number of the cedartx.v1.RecordKind that it replaces; before 0.8.0, 0 for every TOMBSTONE. Plus 64 if the int64 content hash of value follows this record."/>
     <data name="key" id="4" type="ShortBytes"/>
     <data name="value" id="5" type="LongBytes"/>
   </sbe:message>
@@ -144,6 +146,7 @@
   <types>
     <set name="ReadFlags" encodingType="uint8">
       <choice name="allowStale">0</choice>
+      <choice name="isForward">1</choice>
     </set>
   </types>
 
@@ -155,6 +158,7 @@
     <field name="flags" id="5" type="ReadFlags"/>
     <data name="keys" id="6" type="LongBytes" description="As in EncodedRead."/>
     <data name="cursor" id="7" type="ShortBytes"/>
+    <data name="after" id="8" type="ShortBytes" description="With isForward, a cedartx.v1.EntryPosition."/>
   </sbe:message>
 
   <sbe:message name="TickCall" id="64">

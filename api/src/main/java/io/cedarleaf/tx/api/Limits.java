@@ -33,6 +33,10 @@ public final class Limits {
   public static final int DEFAULT_PAGE_SIZE = 1_000;
 
   public static final int MAX_PAGE_SIZE = 10_000;
+
+  /** A trim counts the entries that it keeps, while appends to the log wait. */
+  public static final int MAX_KEPT_ENTRY_COUNT = 100_000;
+
   public static final int MAX_CURSOR_BYTES = 2 * MAX_KEY_BYTES;
   public static final int DEFAULT_TIMEOUT_MILLIS = 5_000;
   public static final int MAX_TIMEOUT_MILLIS = 60_000;

@@ -126,6 +126,13 @@ public final class MaintenanceValidator {
     long version = keyRecord.getVersion().getTimestamp();
     checkPositive("version", version);
     checkLimit("value size in bytes", keyRecord.getValue().size(), Limits.MAX_VALUE_BYTES);
+    if (keyRecord.hasTrimmedThrough()) {
+      RequestValidator.validatePosition("trimmed_through", keyRecord.getTrimmedThrough());
+      checkLimit(
+          "trimmed_through.commit_timestamp",
+          keyRecord.getTrimmedThrough().getCommitTimestamp(),
+          version);
+    }
     for (LogEntry entry : keyRecord.getEntriesList()) {
       checkPositive("entries: commit_timestamp", entry.getCommitTimestamp());
       checkLimit("entries: commit_timestamp", entry.getCommitTimestamp(), version);

@@ -7,6 +7,7 @@ import static java.lang.Integer.toUnsignedLong;
 
 import com.google.protobuf.Message;
 import io.cedarleaf.tx.api.StepType.Field;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
@@ -18,6 +19,7 @@ import io.cedarleaf.tx.api.wire.CommitView;
 import io.cedarleaf.tx.api.wire.IdView;
 import io.cedarleaf.tx.api.wire.KeyView;
 import io.cedarleaf.tx.api.wire.MessageView;
+import io.cedarleaf.tx.api.wire.PositionView;
 import io.cedarleaf.tx.api.wire.ReadView;
 import io.cedarleaf.tx.api.wire.RequestView;
 import io.cedarleaf.tx.api.wire.StageView;
@@ -150,6 +152,9 @@ public final class RequestValidator {
     checkNotNegative("snapshot", read.getSnapshot());
     checkLimit("entry_limit", toUnsignedLong(read.getEntryLimit()), Limits.MAX_PAGE_SIZE);
     checkLimit("cursor size in bytes", read.getCursor().getLength(), Limits.MAX_CURSOR_BYTES);
+    if (read.getAfter().isPresent()) {
+      validateForwardRead(read);
+    }
     if (!read.getCursor().isEmpty() && read.getKeys().size() > 1) {
       throw createInvalid(
           "cursor needs exactly one key, but keys has %d".formatted(read.getKeys().size()));
@@ -187,6 +192,7 @@ public final class RequestValidator {
         throw StepType.createUnknownOperation(Integer.toString(step.getOperationValue()));
       }
       checkFieldsOfType(type, step);
+      validateParameters(type, step);
       if (type.hasField(Field.DIGEST)) {
         if (step.getDigest().getLength() != Limits.DIGEST_BYTES) {
           throw createInvalid(
@@ -219,6 +225,49 @@ public final class RequestValidator {
         type, "expected_version", step.getExpectedVersion().isPresent(), Field.EXPECTED_VERSION);
     checkAllowed(type, "snapshot", step.getSnapshot() != 0, Field.SNAPSHOT);
     checkAllowed(type, "digest", !step.getDigest().isEmpty(), Field.DIGEST);
+  }
+
+  private static void validateParameters(StepType type, StepView step) {
+    Step parameters = step.decodeParameters();
+    checkAllowed(type, "through", parameters.hasThrough(), Field.TRIM_LIMIT);
+    checkAllowed(type, "keep_newest", parameters.hasKeepNewest(), Field.TRIM_LIMIT);
+    if (type.hasField(Field.TRIM_LIMIT) && parameters.hasThrough() == parameters.hasKeepNewest()) {
+      throw createInvalid("through or keep_newest is required, but not both");
+    }
+    if (parameters.hasThrough()) {
+      checkKnownPositionFields("through", step.getThrough());
+      validatePosition("through", parameters.getThrough());
+    }
+    checkLimit(
+        "keep_newest", toUnsignedLong(parameters.getKeepNewest()), Limits.MAX_KEPT_ENTRY_COUNT);
+  }
+
+  private static void validateForwardRead(ReadView read) {
+    checkKnownPositionFields("after", read.getAfter());
+    EntryPosition after = read.getAfter().decodePosition();
+    if (!after.equals(EntryPositions.START)) {
+      validatePosition("after", after);
+    }
+    if (read.getKeys().size() > 1) {
+      throw createInvalid(
+          "after needs exactly one key, but keys has %d".formatted(read.getKeys().size()));
+    }
+    if (!read.getCursor().isEmpty() || read.getAllowStale()) {
+      throw createInvalid("after cannot be combined with cursor or allow_stale");
+    }
+  }
+
+  private static void checkKnownPositionFields(String name, PositionView position) {
+    checkKnownFields(name, position);
+    checkKnownFields(name, position.getTransactionId());
+  }
+
+  /** Throws {@link InvalidRequestException} unless a log entry could have position. */
+  static void validatePosition(String name, EntryPosition position) {
+    checkPositive(name + ".commit_timestamp", position.getCommitTimestamp());
+    checkPresent(name + ".transaction_id", position.hasTransactionId());
+    checkLimit(
+        name + ".step_index", toUnsignedLong(position.getStepIndex()), Limits.MAX_STEP_COUNT - 1);
   }
 
   private static void validateCondition(VersionView version) {

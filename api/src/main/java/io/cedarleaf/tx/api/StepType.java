@@ -27,6 +27,8 @@ public enum StepType {
       Access.EXCLUSIVE, RecordKind.ABSENT, DiskEffect.DELETES, Field.ITEM, Field.EXPECTED_VERSION),
   ADD(Access.ADD, RecordKind.COUNTER, DiskEffect.GROWS_UNTIL_FOLD, Field.ITEM, Field.DELTA),
   APPEND(Access.APPEND, RecordKind.LOG, DiskEffect.GROWS, Field.ITEM, Field.VALUE),
+  /** Writes nothing if it removes no entry. */
+  TRIM(Access.EXCLUSIVE, RecordKind.LOG, DiskEffect.DELETES, Field.ITEM, Field.TRIM_LIMIT),
   CHECK(Access.CHECK, null, DiskEffect.NONE, Field.ITEM, Field.EXPECTED_VERSION),
   CHECK_RANGE(Access.CHECK, null, DiskEffect.NONE, Field.RANGE, Field.SNAPSHOT),
   /** Replaced by the step that it refers to before it is evaluated. */
@@ -42,7 +44,9 @@ public enum StepType {
     DELTA,
     EXPECTED_VERSION,
     SNAPSHOT,
-    DIGEST
+    DIGEST,
+    /** through or keep_newest. */
+    TRIM_LIMIT
   }
 
   /** What a committed step does to the size of the stored records. */
@@ -76,6 +80,7 @@ public enum StepType {
       case DELETE -> DELETE;
       case ADD -> ADD;
       case APPEND -> APPEND;
+      case TRIM -> TRIM;
       case CHECK -> CHECK;
       case CHECK_RANGE -> CHECK_RANGE;
       case STAGED -> STAGED;

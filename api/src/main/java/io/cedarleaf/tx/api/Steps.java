@@ -2,6 +2,7 @@ package io.cedarleaf.tx.api;
 
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.StageRequest;
@@ -39,6 +40,16 @@ public final class Steps {
 
   public static Step append(Key key, ByteString value) {
     return createStep(Operation.APPEND, key).setValue(value).build();
+  }
+
+  /** Removes the committed entries of a log up to and including position. */
+  public static Step trimThrough(Key key, EntryPosition position) {
+    return createStep(Operation.TRIM, key).setThrough(position).build();
+  }
+
+  /** Removes all but the newest entryCount entries of a log. */
+  public static Step trimToNewest(Key key, int entryCount) {
+    return createStep(Operation.TRIM, key).setKeepNewest(entryCount).build();
   }
 
   public static Step check(Key key, Version expectedVersion) {

@@ -59,6 +59,7 @@ public final class Main {
           WriteCommand.Delete.class,
           WriteCommand.Add.class,
           WriteCommand.Append.class,
+          WriteCommand.Trim.class,
           ScanCommand.class,
           TransactionCommand.class,
           BackupCommand.class,

@@ -2,7 +2,9 @@ package io.cedarleaf.tx.client;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.proto.ClusterMap;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -80,6 +82,10 @@ public final class BlockingClient implements AutoCloseable {
 
   public ReadResult read(ReadRequest request) {
     return waitFor(() -> client.read(request));
+  }
+
+  public KeyRecord readLogAfter(Key key, EntryPosition position) {
+    return waitFor(() -> client.readLogAfter(key, position));
   }
 
   public ReadResult scan(ScanRequest request) {

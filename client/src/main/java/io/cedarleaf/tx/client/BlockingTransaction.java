@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.client;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -77,6 +78,14 @@ public final class BlockingTransaction {
 
   public void append(Key key, ByteString value) {
     transaction.append(key, value);
+  }
+
+  public void trimThrough(Key key, EntryPosition position) {
+    transaction.trimThrough(key, position);
+  }
+
+  public void trimToNewest(Key key, int entryCount) {
+    transaction.trimToNewest(key, entryCount);
   }
 
   public void check(Key key, Version expectedVersion) {

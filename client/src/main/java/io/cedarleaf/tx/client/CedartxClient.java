@@ -3,14 +3,17 @@ package io.cedarleaf.tx.client;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.ClusterMapRequest;
 import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.InspectRequest;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.NodeStatus;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -212,6 +215,15 @@ public final class CedartxClient implements AutoCloseable {
     }
     return executeOrThrow(Request.newBuilder().setRead(resolved))
         .thenApply(Response::getReadResult);
+  }
+
+  /**
+   * Reads one page of a log's oldest entries after position, which may be {@link
+   * EntryPositions#START}.
+   */
+  public CompletableFuture<KeyRecord> readLogAfter(Key key, EntryPosition position) {
+    return read(ReadRequest.newBuilder().addKeys(key).setAfter(position).build())
+        .thenApply(result -> result.getRecords(0));
   }
 
   /** Returns one page of a partition's items. Only the last page can be empty. */

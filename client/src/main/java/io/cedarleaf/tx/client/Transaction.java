@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -144,6 +145,16 @@ public final class Transaction {
   /** Appends value to a log. Concurrent appends do not conflict. */
   public void append(Key key, ByteString value) {
     addStep(Steps.append(key, value));
+  }
+
+  /** Removes the committed entries of a log up to and including position. It never conflicts. */
+  public void trimThrough(Key key, EntryPosition position) {
+    addStep(Steps.trimThrough(key, position));
+  }
+
+  /** Removes all but the newest entryCount entries of a log. It never conflicts. */
+  public void trimToNewest(Key key, int entryCount) {
+    addStep(Steps.trimToNewest(key, entryCount));
   }
 
   /** Makes the commit conditional on key having expectedVersion. */

@@ -1,7 +1,9 @@
 package io.cedarleaf.tx.client;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -39,9 +41,34 @@ final class WriteOverlay {
                 result
                     .setKind(RecordKind.LOG)
                     .addEntries(LogEntry.newBuilder().setValue(step.getValue()));
+            case TRIM -> applyTrim(result, step);
             case CHECK, CHECK_RANGE, STAGED -> result;
           };
     }
     return result.build();
+  }
+
+  private static KeyRecord.Builder applyTrim(KeyRecord.Builder log, Step trim) {
+    List<LogEntry> entries = List.copyOf(log.getEntriesList());
+    int removedCount =
+        trim.hasKeepNewest()
+            ? entries.size() - trim.getKeepNewest()
+            : countCommittedEntries(entries, trim.getThrough());
+    // Without a removed entry here, the older entries behind the cursor may remain too.
+    if (removedCount < 0 || (removedCount == 0 && trim.hasThrough())) {
+      return log;
+    }
+    return log.clearCursor()
+        .clearEntries()
+        .addAllEntries(entries.subList(Math.min(removedCount, entries.size()), entries.size()));
+  }
+
+  /** Counts the entries up to position, except for own appends, which have no commit timestamp. */
+  private static int countCommittedEntries(List<LogEntry> entries, EntryPosition position) {
+    return (int)
+        entries.stream()
+            .filter(entry -> entry.getCommitTimestamp() != 0)
+            .filter(entry -> EntryPositions.ORDER.compare(EntryPositions.of(entry), position) <= 0)
+            .count();
   }
 }

@@ -101,7 +101,10 @@ final class RestoreRun {
   private void compareRecord(KeyRecord expected) {
     var request = Request.newBuilder();
     request.getReadBuilder().addKeys(expected.getKey()).setEntryLimit(Limits.MAX_PAGE_SIZE);
-    requireEqual(List.of(expected), executeRequest(request).getReadResult().getRecordsList());
+    // Only a backup has trimmed_through, so compareSecondBackup checks that.
+    requireEqual(
+        List.of(expected.toBuilder().clearTrimmedThrough().build()),
+        executeRequest(request).getReadResult().getRecordsList());
   }
 
   private void compareStatus(StoredOutcome expected) {

@@ -11,8 +11,10 @@ import io.cedarleaf.tx.storage.proto.GarbageList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class GarbageCollector {
   private WriteBatch stepWrites = new WriteBatch();
 
   private LoadEpoch loadEpoch = new LoadEpoch();
+  private long collectedHorizon;
   private boolean collecting;
   private boolean stopped;
 
@@ -62,6 +65,19 @@ final class GarbageCollector {
   /** Marks all older rows of row's key, and row itself if it is a tombstone. */
   void addCoveringRow(RowKeyEncoder row, long timestamp) {
     selectList().addCoveringRow(row, timestamp);
+  }
+
+  /** Marks the entries that a trim's start row removes, and the rows of the previous trim. */
+  void addTrimStartRow(RowKeyEncoder row, long timestamp) {
+    selectList().addCoveringRow(row, timestamp);
+  }
+
+  /**
+   * Marks a deletion's start row and the older ones. It must follow the deletion's covering row,
+   * whose list it shares: lists are not collected in the order of their rows.
+   */
+  void addDeletionStartRow(RowKeyEncoder row, long timestamp) {
+    pendingLists.getLast().addCoveringRow(row, timestamp);
   }
 
   /** Writes what was marked since the last checkpoint. After a crash, replay marks it again. */
@@ -95,6 +111,11 @@ final class GarbageCollector {
       loadEpoch = new LoadEpoch();
       runStep(new Sweep(horizon, tombstoneHorizon), earlierLoads);
     }
+  }
+
+  /** Returns the horizon of the last complete pass. */
+  long getCollectedHorizon() {
+    return collectedHorizon;
   }
 
   void stop() {
@@ -135,6 +156,7 @@ final class GarbageCollector {
         sweep::findDeletes,
         deletes -> {
           collecting = !stopped && !deletes.isEmpty();
+          collectedHorizon = deletes.isEmpty() ? sweep.horizon : collectedHorizon;
           if (collecting) {
             store.openWrites().addWrites(deletes);
             boolean isDiskFull = DiskReserve.isInUse(store.getBlobs().getBlobOptions().directory());
@@ -243,11 +265,70 @@ final class GarbageCollector {
       return RecordKey.extractFromRow(row).getType(row) == RecordKey.TOMBSTONE;
     }
 
+    /** Like findCoveredRows, for startRow and the older start rows. The oldest goes first. */
+    private byte @Nullable [] findStartRows(
+        Cursor cursor, RecordKey recordKey, byte[] startRow, WriteBatch deletes) {
+      return findRowsBackward(
+          cursor, startRow, recordKey.createBound(RecordKey.NEWEST), _ -> true, deletes);
+    }
+
+    /**
+     * Like findCoveredRows, for the entries between the previous start and startRow. A search from
+     * the newest one would step over the deletion markers of every earlier trim.
+     */
+    private byte @Nullable [] findTrimmedRows(
+        Cursor cursor, RecordKey recordKey, byte[] startRow, WriteBatch deletes) {
+      byte[] nextRow = cursor.seek(Arrays.copyOf(startRow, startRow.length + 1));
+      byte[] previousStartRow = recordKey.isStartRow(nextRow) ? nextRow : null;
+      byte[] resumeRow =
+          findRowsBackward(
+              cursor,
+              recordKey.getRemovedBound(startRow),
+              previousStartRow == null
+                  ? recordKey.createEnd()
+                  : recordKey.getRemovedBound(previousStartRow),
+              row -> recordKey.getType(row) == RecordKey.LOG_ENTRY,
+              deletes);
+      if (resumeRow == null && previousStartRow != null) {
+        long previousTimestamp = recordKey.getStartTimestamp(previousStartRow);
+        if (previousTimestamp < recordKey.getStartTimestamp(startRow)) {
+          deletes.addDelete(Table.DATA, recordKey.createRow(previousTimestamp, RecordKey.TRIM));
+        }
+        deletes.addDelete(Table.DATA, previousStartRow);
+      }
+      return resumeRow;
+    }
+
+    /** Deletes rows from below endKey down to firstKey. Returns the next step's endKey, or null. */
+    private byte @Nullable [] findRowsBackward(
+        Cursor cursor,
+        byte[] firstKey,
+        byte[] endKey,
+        Predicate<byte[]> filter,
+        WriteBatch deletes) {
+      for (byte[] row = cursor.seekBefore(resumeKey != null ? resumeKey : endKey);
+          row != null && Arrays.compareUnsigned(row, firstKey) >= 0;
+          row = cursor.previous()) {
+        if (filter.test(row)) {
+          deletes.addDelete(Table.DATA, row);
+        }
+        if (deletes.getSizeBytes() >= MAX_STEP_BYTES) {
+          return row;
+        }
+      }
+      return null;
+    }
+
     /** Returns the row at which the next step must continue, or null if none remains. */
     private byte @Nullable [] findCoveredRows(
         Cursor cursor, byte[] coveringRow, WriteBatch deletes) {
       var recordKey = RecordKey.extractFromRow(coveringRow);
       byte type = recordKey.getType(coveringRow);
+      if (type == RecordKey.LOG_START) {
+        return recordKey.isDeletionStart(coveringRow)
+            ? findStartRows(cursor, recordKey, coveringRow, deletes)
+            : findTrimmedRows(cursor, recordKey, coveringRow, deletes);
+      }
       byte[] firstKey = recordKey.createRow(recordKey.getTimestamp(coveringRow), (byte) (type + 1));
       byte[] row = cursor.seek(resumeKey != null ? resumeKey : firstKey);
       for (; row != null && recordKey.containsRow(row); row = cursor.next()) {

@@ -29,7 +29,7 @@ final class GarbageListEncoder {
   }
 
   boolean isFull() {
-    return keyCount == MAX_KEY_COUNT || sizeBytes >= MAX_LIST_BYTES;
+    return keyCount >= MAX_KEY_COUNT || sizeBytes >= MAX_LIST_BYTES;
   }
 
   long getCapacityBytes() {

@@ -62,6 +62,18 @@ final class LoadProgress {
     }
 
     @Override
+    public byte @Nullable [] seekBefore(byte[] key) {
+      recordProgress();
+      return cursor.seekBefore(key);
+    }
+
+    @Override
+    public byte @Nullable [] previous() {
+      recordProgress();
+      return cursor.previous();
+    }
+
+    @Override
     public byte[] getValue() {
       recordProgress();
       return cursor.getValue();

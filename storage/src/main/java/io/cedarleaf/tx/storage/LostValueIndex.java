@@ -45,13 +45,7 @@ record LostValueIndex(List<Key> keys, List<byte[]> obsoleteRows) {
   }
 
   private static boolean isVisibleAndLost(Cursor cursor, RecordKey recordKey, byte[] lostRow) {
-    byte[] row = cursor.seek(recordKey.getStart());
-    while (row != null
-        && Arrays.compareUnsigned(row, lostRow) < 0
-        && recordKey.getType(row) == RecordKey.LOG_ENTRY) {
-      row = cursor.next();
-    }
-    if (!Arrays.equals(row, lostRow)) {
+    if (!trySeekVisibleRow(cursor, recordKey, lostRow)) {
       return false;
     }
     try {
@@ -61,5 +55,18 @@ record LostValueIndex(List<Key> keys, List<byte[]> obsoleteRows) {
     } catch (LostValueException lost) {
       return true;
     }
+  }
+
+  /** Returns false unless targetRow belongs to the newest state of its key. */
+  private static boolean trySeekVisibleRow(Cursor cursor, RecordKey recordKey, byte[] targetRow) {
+    if (recordKey.getType(targetRow) != RecordKey.LOG_ENTRY) {
+      return Arrays.equals(cursor.seek(recordKey.createBound(RecordKey.NEWEST)), targetRow);
+    }
+    var log = new LogCursor(cursor, recordKey, RecordKey.NEWEST);
+    byte[] row = log.seekNewest();
+    while (row != null && Arrays.compareUnsigned(row, targetRow) < 0) {
+      row = log.moveToOlder();
+    }
+    return Arrays.equals(row, targetRow);
   }
 }

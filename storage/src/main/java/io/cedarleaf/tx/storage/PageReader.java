@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.StoredOutcome;
@@ -48,10 +49,9 @@ final class PageReader {
         row = cursor.seek(recordKey.createBound(snapshot));
       } else if (type == RecordKey.TOMBSTONE) {
         row = cursor.seek(recordKey.createEnd());
-      } else if (type == RecordKey.LOG_ENTRY) {
-        row =
-            readLog(
-                reader.readContent(recordKey.decodeKey(), recordKey, row), cursor, recordKey, row);
+      } else if (type == RecordKey.LOG_ENTRY || type == RecordKey.TRIM) {
+        KeyRecord.Builder record = reader.readContent(recordKey.decodeKey(), recordKey, row);
+        row = readLog(record, cursor, recordKey, row, snapshot);
       } else {
         addRecord(reader, recordKey, row);
         row = reader.skipKey(recordKey, row);
@@ -104,11 +104,15 @@ final class PageReader {
 
   /** Adds the entries that fit, and returns the row at which the page continues. */
   private byte @Nullable [] readLog(
-      KeyRecord.Builder record, Cursor cursor, RecordKey recordKey, byte[] newestRow) {
+      KeyRecord.Builder record,
+      Cursor cursor,
+      RecordKey recordKey,
+      byte[] newestRow,
+      long snapshot) {
     var entries = new ArrayList<LogEntry>();
-    byte[] row = newestRow;
-    boolean hasOlderEntry;
-    do {
+    var log = new LogCursor(cursor, recordKey, snapshot);
+    byte[] row = log.seekAtOrOlder(newestRow);
+    for (boolean isFirst = true; row != null && (isFirst || remainingBytes > 0); isFirst = false) {
       try {
         entries.add(RecordReader.createLogEntry(recordKey, row, cursor.getValue()));
         remainingBytes -= ROW_OVERHEAD_BYTES + entries.getLast().getValue().size();
@@ -116,22 +120,20 @@ final class PageReader {
         page.addLostKeys(record.getKey());
         remainingBytes -= ROW_OVERHEAD_BYTES + row.length;
       }
-      row = cursor.next();
-      hasOlderEntry =
-          row != null
-              && recordKey.containsRow(row)
-              && recordKey.getType(row) == RecordKey.LOG_ENTRY;
-    } while (row != null && hasOlderEntry && remainingBytes > 0);
+      row = log.moveToOlder();
+    }
     record.addAllEntries(entries.reversed());
-    if (row != null && hasOlderEntry) {
+    if (row != null) {
       record.setCursor(encodeCursor(row));
     }
-    if (!entries.isEmpty()) {
+    EntryPosition trimmedThrough = log.getTrimmedThrough();
+    if (trimmedThrough != null) {
+      record.setTrimmedThrough(trimmedThrough);
+    }
+    if (!entries.isEmpty() || trimmedThrough != null) {
       page.addRecords(record);
     }
-    return !hasOlderEntry && row != null && recordKey.containsRow(row)
-        ? cursor.seek(recordKey.createEnd())
-        : row;
+    return row == null ? cursor.seek(recordKey.createEnd()) : row;
   }
 
   private BackupPage finishPage(byte @Nullable [] nextRow) {

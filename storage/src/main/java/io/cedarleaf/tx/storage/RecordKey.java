@@ -1,28 +1,45 @@
 package io.cedarleaf.tx.storage;
 
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.kv.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The common prefix of all data rows of one key: the group and the {@link EncodedKey}.
  *
  * <p>A row's key continues with the inverted timestamp and the row type, and for deltas and log
  * entries with the inverted transaction ID and step index.
+ *
+ * <p>The start rows of a log precede these versions, as if they had the highest timestamp. Each
+ * continues with the inverted timestamp of its trim or deletion, and the key suffix of the last
+ * removed entry.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer owns its whole array.
 final class RecordKey {
   // Row types, in their order at one timestamp: a base covers the deltas of its own timestamp, and
   // a tombstone is older than the deltas and log entries of its own transaction.
+  static final byte TRIM = 0;
   static final byte VALUE = 1;
   static final byte COUNTER_BASE = 2;
   static final byte DELTA = 3;
   static final byte LOG_ENTRY = 4;
   static final byte TOMBSTONE = 5;
+  static final byte LOG_START = 6;
+
+  /** A snapshot that includes every version, and no start row. */
+  static final long NEWEST = Long.MAX_VALUE - 1;
+
+  private static final long START_ROW_TIMESTAMP = Long.MAX_VALUE;
+
+  /** In a start row, marks a deletion. It exceeds every step index. */
+  private static final int DELETION_STEP_INDEX = -1;
 
   private static final int VERSION_BYTES = Long.BYTES + 1;
   private static final int ID_BYTES = 2 * Long.BYTES;
@@ -77,11 +94,64 @@ final class RecordKey {
 
   /** Returns the lower bound of this key's rows at or below timestamp. */
   byte[] createBound(long timestamp) {
-    return createRow(timestamp, (byte) 0);
+    return createRow(Math.min(timestamp, NEWEST), (byte) 0);
   }
 
   byte[] createRow(long timestamp, byte type) {
     return extendKey(VERSION_BYTES).putLong(~timestamp).put(type).array();
+  }
+
+  byte[] createEntryRow(EntryPosition position) {
+    return putEntrySuffix(extendKey(STEP_SUFFIX_BYTES), position).array();
+  }
+
+  /** Returns the start row of a trim at timestamp, whose last removed entry is at position. */
+  byte[] createTrimStartRow(long timestamp, EntryPosition position) {
+    return putEntrySuffix(beginStartRow(timestamp, STEP_SUFFIX_BYTES), position).array();
+  }
+
+  /** Returns a start row that removes every entry below timestamp. */
+  byte[] createDeletionStartRow(long timestamp) {
+    return createTrimStartRow(
+        timestamp,
+        EntryPositions.of(timestamp - 1, TransactionIds.createId(-1, -1), DELETION_STEP_INDEX));
+  }
+
+  /** Returns the lower bound of this key's start rows at or below timestamp. */
+  byte[] createStartRowBound(long timestamp) {
+    return beginStartRow(timestamp, 0).array();
+  }
+
+  boolean isStartRow(byte @Nullable [] row) {
+    return row != null && containsRow(row) && getType(row) == LOG_START;
+  }
+
+  long getStartTimestamp(byte[] startRow) {
+    return ~ByteBuffer.wrap(startRow).getLong(keyLength + VERSION_BYTES);
+  }
+
+  /** Returns the lower bound of the rows that startRow removes. */
+  byte[] getRemovedBound(byte[] startRow) {
+    return extendKey(STEP_SUFFIX_BYTES)
+        .put(startRow, startRow.length - STEP_SUFFIX_BYTES, STEP_SUFFIX_BYTES)
+        .array();
+  }
+
+  boolean isDeletionStart(byte[] startRow) {
+    return getStepIndex(getRemovedBound(startRow)) == DELETION_STEP_INDEX;
+  }
+
+  private ByteBuffer beginStartRow(long timestamp, int suffixBytes) {
+    return extendKey(VERSION_BYTES + Long.BYTES + suffixBytes)
+        .putLong(~START_ROW_TIMESTAMP)
+        .put(LOG_START)
+        .putLong(~timestamp);
+  }
+
+  private static ByteBuffer putEntrySuffix(ByteBuffer row, EntryPosition position) {
+    TransactionId id = position.getTransactionId();
+    row.putLong(~position.getCommitTimestamp()).put(LOG_ENTRY);
+    return row.putLong(~id.getHigh()).putLong(~id.getLow()).putInt(~position.getStepIndex());
   }
 
   /** Returns a buffer that holds this key and has room for suffixBytes more. */
@@ -113,6 +183,10 @@ final class RecordKey {
 
   int getStepIndex(byte[] row) {
     return ~ByteBuffer.wrap(row).getInt(keyLength + VERSION_BYTES + ID_BYTES);
+  }
+
+  EntryPosition getPosition(byte[] row) {
+    return EntryPositions.of(getTimestamp(row), getTransactionId(row), getStepIndex(row));
   }
 
   private boolean matchesPrefix(byte[] row, int length) {

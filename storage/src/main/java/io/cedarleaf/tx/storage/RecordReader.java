@@ -3,9 +3,11 @@ package io.cedarleaf.tx.storage;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
@@ -23,6 +25,7 @@ import io.cedarleaf.tx.storage.kv.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +69,7 @@ final class RecordReader {
   }
 
   Head readHead(RecordKey recordKey) {
-    byte[] row = filterRow(recordKey, getCursor().seek(recordKey.getStart()));
+    byte[] row = filterRow(recordKey, getCursor().seek(recordKey.createBound(RecordKey.NEWEST)));
     if (row == null) {
       return Head.NEVER_WRITTEN;
     }
@@ -84,6 +87,10 @@ final class RecordReader {
       var recordKey = RecordKey.extractFromRow(row);
       if (skippedCount == MAX_SKIPPED_KEY_COUNT) {
         return new RangeProgress(Optional.empty(), ByteString.copyFrom(recordKey.getStart()));
+      }
+      if (recordKey.isStartRow(row)) {
+        row = getCursor().seek(recordKey.createBound(RecordKey.NEWEST));
+        continue;
       }
       if (recordKey.getTimestamp(row) > snapshot) {
         KeyRecord write = describeRow(recordKey.decodeKey(), recordKey, row).build();
@@ -120,14 +127,8 @@ final class RecordReader {
     long snapshot = request.getSnapshot();
     var result = ReadResult.newBuilder().setSnapshot(snapshot);
     var records = new ArrayList<KeyRecord.Builder>(request.getKeysCount());
-    byte[] row = null;
     for (Key key : request.getKeysList()) {
-      var recordKey = RecordKey.encodeKey(group, key);
-      row = seekSnapshot(recordKey, snapshot);
-      records.add(
-          row == null
-              ? KeyRecord.newBuilder().setKey(key).setVersion(Versions.ofAbsentSince(snapshot))
-              : readContent(key, recordKey, row));
+      records.add(readRecord(key, RecordKey.encodeKey(group, key), snapshot));
       addResultBytes(Steps.getSizeBytes(key));
       if (remainingBytes < 0) {
         return createRefusal(
@@ -139,13 +140,36 @@ final class RecordReader {
     for (KeyRecord.Builder record : records) {
       if (record.getKind() == RecordKind.LOG) {
         var recordKey = RecordKey.encodeKey(group, record.getKey());
-        if (records.size() > 1 || !logCursor.isEmpty()) {
-          row = seekLogEntry(recordKey, snapshot, logCursor);
-        }
-        readLog(record, recordKey, row, snapshot, getPageSize(request.getEntryLimit()));
+        readLog(record, recordKey, logCursor, snapshot, getPageSize(request.getEntryLimit()));
       }
       result.addRecords(record);
     }
+    return Response.newBuilder().setReadResult(result).build();
+  }
+
+  /** Deletions at or below unindexedTimestamp may lack start rows. */
+  Response readLogForward(ReadRequest request, long unindexedTimestamp) {
+    Key key = request.getKeys(0);
+    var recordKey = RecordKey.encodeKey(group, key);
+    long snapshot = request.getSnapshot();
+    EntryPosition after = request.getAfter();
+    KeyRecord.Builder record = readRecord(key, recordKey, snapshot);
+    addResultBytes(Steps.getSizeBytes(key));
+    boolean isComplete = after.equals(EntryPositions.START);
+    if (record.getKind() == RecordKind.LOG) {
+      var log = new LogCursor(getCursor(), recordKey, snapshot);
+      log.excludeUnindexedDeletion(unindexedTimestamp, after);
+      isComplete = isComplete || log.isCompleteAfter(after);
+      var entries = new ArrayList<LogEntry>();
+      byte[] row = log.seekNewer(after);
+      while (row != null
+          && tryAddEntry(entries, recordKey, row, getPageSize(request.getEntryLimit()))) {
+        row = log.moveToNewer();
+      }
+      record.addAllEntries(entries).setHasNewerEntries(row != null);
+    }
+    var result =
+        ReadResult.newBuilder().setSnapshot(snapshot).addRecords(record.setTruncated(!isComplete));
     return Response.newBuilder().setReadResult(result).build();
   }
 
@@ -188,7 +212,7 @@ final class RecordReader {
         addResultBytes(Steps.getSizeBytes(key));
         KeyRecord.Builder record = readContent(key, recordKey, row);
         if (record.getKind() == RecordKind.LOG) {
-          readLog(record, recordKey, row, snapshot, Limits.DEFAULT_PAGE_SIZE);
+          readLog(record, recordKey, ByteString.EMPTY, snapshot, Limits.DEFAULT_PAGE_SIZE);
         }
         if (result.getRecordsCount() > 0 && exceedsScanPage()) {
           result.setCursor(encodeScanCursor(request, key));
@@ -229,6 +253,14 @@ final class RecordReader {
     return row == null || recordKey.getType(row) == RecordKey.TOMBSTONE ? null : row;
   }
 
+  /** Reads a key at snapshot, except for a log's entries. */
+  private KeyRecord.Builder readRecord(Key key, RecordKey recordKey, long snapshot) {
+    byte[] row = seekSnapshot(recordKey, snapshot);
+    return row == null
+        ? KeyRecord.newBuilder().setKey(key).setVersion(Versions.ofAbsentSince(snapshot))
+        : readContent(key, recordKey, row);
+  }
+
   /** Reads the record whose newest row is at the cursor, except for a log's entries. */
   KeyRecord.Builder readContent(Key key, RecordKey recordKey, byte[] row) {
     KeyRecord.Builder record = describeRow(key, recordKey, row);
@@ -256,8 +288,9 @@ final class RecordReader {
   }
 
   /** Moves to the newest entry to return. Returns null if logCursor's log has been deleted. */
-  private byte @Nullable [] seekLogEntry(RecordKey recordKey, long snapshot, ByteString logCursor) {
-    byte[] row = seekSnapshot(recordKey, snapshot);
+  private static byte @Nullable [] seekLogEntry(
+      LogCursor log, RecordKey recordKey, ByteString logCursor) {
+    byte[] row = log.seekNewest();
     if (logCursor.isEmpty()) {
       return row;
     }
@@ -265,11 +298,8 @@ final class RecordReader {
     long cursorSnapshot = position.getLong();
     byte[] nextRow = recordKey.extendKey(position.remaining()).put(position).array();
     while (row != null && Arrays.compareUnsigned(row, nextRow) < 0) {
-      if (recordKey.getType(row) != RecordKey.LOG_ENTRY) {
-        return null;
-      }
       boolean coveredByCursor = recordKey.getTimestamp(row) <= cursorSnapshot;
-      row = filterRow(recordKey, coveredByCursor ? getCursor().seek(nextRow) : getCursor().next());
+      row = coveredByCursor ? log.seekAtOrOlder(nextRow) : log.moveToOlder();
     }
     return row;
   }
@@ -277,30 +307,39 @@ final class RecordReader {
   private void readLog(
       KeyRecord.Builder record,
       RecordKey recordKey,
-      byte @Nullable [] newestRow,
+      ByteString logCursor,
       long snapshot,
       int entryLimit) {
     var entries = new ArrayList<LogEntry>();
-    byte[] row = newestRow;
-    while (row != null && recordKey.getType(row) == RecordKey.LOG_ENTRY) {
-      byte[] value =
-          entries.size() < entryLimit && discardedBytes < Limits.MAX_RESULT_BYTES
-              ? getCursor().getValue()
-              : null;
-      if (value == null || value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
-        discardedBytes += value == null ? 0 : value.length;
-        var logCursor = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
-        logCursor.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
-        record.setCursor(
-            CursorScope.ofLog(EncodedKey.encodeKey(record.getKey()))
-                .encodeCursor(ByteString.copyFrom(logCursor.array())));
-        break;
-      }
-      addResultBytes(value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES);
-      entries.add(createLogEntry(recordKey, row, value));
-      row = filterRow(recordKey, getCursor().next());
+    var log = new LogCursor(getCursor(), recordKey, snapshot);
+    byte[] row = seekLogEntry(log, recordKey, logCursor);
+    while (row != null && tryAddEntry(entries, recordKey, row, entryLimit)) {
+      row = log.moveToOlder();
+    }
+    if (row != null) {
+      var position = ByteBuffer.allocate(LOG_CURSOR_BYTES).putLong(snapshot);
+      position.put(row, recordKey.getStart().length, RecordKey.STEP_SUFFIX_BYTES);
+      record.setCursor(
+          CursorScope.ofLog(EncodedKey.encodeKey(record.getKey()))
+              .encodeCursor(ByteString.copyFrom(position.array())));
     }
     record.addAllEntries(entries.reversed());
+  }
+
+  /** Adds the entry at the cursor, unless it exceeds entryLimit or the size limit. */
+  private boolean tryAddEntry(
+      List<LogEntry> entries, RecordKey recordKey, byte[] row, int entryLimit) {
+    if (entries.size() >= entryLimit || discardedBytes >= Limits.MAX_RESULT_BYTES) {
+      return false;
+    }
+    byte[] value = getCursor().getValue();
+    if (value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES > remainingBytes) {
+      discardedBytes += value.length;
+      return false;
+    }
+    addResultBytes(value.length + Limits.LOG_ENTRY_OVERHEAD_BYTES);
+    entries.add(createLogEntry(recordKey, row, value));
+    return true;
   }
 
   static LogEntry createLogEntry(RecordKey recordKey, byte[] row, byte[] value) {
@@ -345,7 +384,7 @@ final class RecordReader {
     return switch (type) {
       case RecordKey.VALUE -> RecordKind.VALUE;
       case RecordKey.COUNTER_BASE, RecordKey.DELTA -> RecordKind.COUNTER;
-      case RecordKey.LOG_ENTRY -> RecordKind.LOG;
+      case RecordKey.LOG_ENTRY, RecordKey.TRIM -> RecordKind.LOG;
       case RecordKey.TOMBSTONE -> RecordKind.ABSENT;
       default -> throw new IllegalStateException("unknown row type " + type);
     };

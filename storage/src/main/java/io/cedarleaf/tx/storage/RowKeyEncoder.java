@@ -27,6 +27,13 @@ final class RowKeyEncoder {
     return this;
   }
 
+  /** row must have this encoder's group. */
+  RowKeyEncoder copyRow(byte[] row) {
+    buffer.putBytes(0, row);
+    length = row.length;
+    return this;
+  }
+
   /** Completes the row of a delta or a log entry. */
   RowKeyEncoder appendStep(long idHigh, long idLow, int stepIndex) {
     appendLong(~idHigh).appendLong(~idLow);

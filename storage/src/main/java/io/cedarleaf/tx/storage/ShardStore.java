@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
@@ -17,6 +18,7 @@ import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,19 @@ public interface ShardStore {
 
   /** Deletes the key. Adds or appends of the same transaction may follow. */
   void putTombstone(EncodedKey key, long timestamp);
+
+  /** Like putTombstone, for a key that may hold a log. */
+  void putLogTombstone(EncodedKey key, long timestamp);
+
+  /** Removes a log's entries up to the one at position, which no earlier trim has removed. */
+  void putTrim(EncodedKey key, long timestamp, EntryPosition position);
+
+  /** Finds the newest entry of a log that is at or before through, or has keptCount newer ones. */
+  void findTrimPosition(
+      EncodedKey key,
+      EntryPosition through,
+      OptionalInt keptCount,
+      Consumer<Optional<EntryPosition>> callback);
 
   /** Adds of one counter may arrive out of timestamp order. */
   void putDelta(EncodedKey key, long timestamp, long idHigh, long idLow, long amount);

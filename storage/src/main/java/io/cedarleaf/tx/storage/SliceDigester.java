@@ -51,7 +51,7 @@ final class SliceDigester {
       }
       byte[] row = resumes ? resumeRecord(cursor, start) : cursor.seek(keys.createStart());
       while (row != null) {
-        row = addRecord(cursor, row, row);
+        row = addNewestState(cursor, row);
       }
     }
     return digest.setHash(ByteString.copyFrom(hasher.hash().asBytes())).build();
@@ -65,12 +65,24 @@ final class SliceDigester {
     }
   }
 
+  /** Like addRecord, for the key whose first row is at cursor. */
+  private byte @Nullable [] addNewestState(Cursor cursor, byte[] firstRow) {
+    var recordKey = RecordKey.extractFromRow(firstRow);
+    if (!recordKey.isStartRow(firstRow)) {
+      return addRecord(cursor, firstRow, firstRow, null);
+    }
+    var log = new LogCursor(cursor, recordKey, RecordKey.NEWEST);
+    byte[] row = cursor.seek(recordKey.createBound(RecordKey.NEWEST));
+    return row != null && recordKey.containsRow(row) ? addRecord(cursor, row, row, log) : row;
+  }
+
   /** Like addRecord, from start. A write since the previous slice may have made that garbage. */
   private byte @Nullable [] resumeRecord(Cursor cursor, SlicePosition start) {
     byte[] startRow = start.getKey().toByteArray();
     byte[] logStartRow = start.getLogStartKey().toByteArray();
     var recordKey = RecordKey.extractFromRow(startRow);
-    byte[] newestRow = cursor.seek(recordKey.getStart());
+    var log = new LogCursor(cursor, recordKey, RecordKey.NEWEST);
+    byte[] newestRow = cursor.seek(recordKey.createBound(RecordKey.NEWEST));
     byte[] row = newestRow;
     while (row != null && Arrays.compareUnsigned(row, startRow) < 0) {
       // mutation scrub-digest-resume: replace condition with `false`
@@ -80,20 +92,26 @@ final class SliceDigester {
       row = Arrays.equals(row, logStartRow) ? cursor.seek(startRow) : cursor.next();
     }
     return row != null && recordKey.containsRow(row)
-        ? addRecord(cursor, requireNonNull(newestRow), row)
+        ? addRecord(cursor, requireNonNull(newestRow), row, log)
         : row;
   }
 
   /**
    * Adds a key's newest state from firstRow, at which cursor is. Returns the next key's newest row,
-   * or null at the end of the table or the slice.
+   * or null at the end of the table or the slice. log is null if the key has no start row.
    */
-  private byte @Nullable [] addRecord(Cursor cursor, byte[] newestRow, byte[] firstRow) {
+  private byte @Nullable [] addRecord(
+      Cursor cursor, byte[] newestRow, byte[] firstRow, @Nullable LogCursor log) {
     var recordKey = RecordKey.extractFromRow(firstRow);
     byte[] row = firstRow;
     for (; row != null && recordKey.containsRow(row); row = cursor.next()) {
+      if (log != null && log.isRemoved(row)) {
+        return skipRecord(cursor, recordKey);
+      }
       byte type = recordKey.getType(row);
-      if (type != RecordKey.TOMBSTONE && !addRow(Table.DATA, cursor, row)) {
+      boolean isCollectable =
+          type == RecordKey.TOMBSTONE || (type == RecordKey.TRIM && !Arrays.equals(row, newestRow));
+      if (!isCollectable && !addRow(Table.DATA, cursor, row)) {
         // A fold can put a base between two deltas, but nothing divides a log's existing entries.
         if (type == RecordKey.LOG_ENTRY) {
           digest.getNextBuilder().setLogStartKey(ByteString.copyFrom(newestRow));
@@ -122,7 +140,7 @@ final class SliceDigester {
   }
 
   private static boolean coversOlderRows(byte type) {
-    return type != RecordKey.DELTA && type != RecordKey.LOG_ENTRY;
+    return type != RecordKey.DELTA && type != RecordKey.LOG_ENTRY && type != RecordKey.TRIM;
   }
 
   private static byte @Nullable [] skipRecord(Cursor cursor, RecordKey recordKey) {

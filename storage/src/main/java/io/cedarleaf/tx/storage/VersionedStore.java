@@ -13,6 +13,7 @@ import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.LostValues;
 import io.cedarleaf.tx.api.proto.BackupPage;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -50,6 +51,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -79,6 +81,9 @@ final class VersionedStore implements ReplicaStore {
 
   /** Stored with each checkpoint. Replay adds the IDs of later final records again. */
   private FinalRecordFilter filter = new FinalRecordFilter();
+
+  /** Releases before 0.8.0, which wrote no start rows, may have deleted logs up to here. */
+  private long openedTimestamp;
 
   private boolean hasInstalledLostValue;
   private boolean filterLoaded;
@@ -120,6 +125,9 @@ final class VersionedStore implements ReplicaStore {
     } else if (previousKind != RecordKind.ABSENT) {
       collector.addCoveringRow(rowKey, timestamp);
     }
+    if (previousKind == RecordKind.LOG) {
+      putDeletionStartRow(key, timestamp);
+    }
     lostValues.reportOverwrite(key);
   }
 
@@ -129,6 +137,37 @@ final class VersionedStore implements ReplicaStore {
     putDataRow(key, rowValue, 0, 0);
     index.putTombstone(key, timestamp);
     lostValues.reportOverwrite(key);
+  }
+
+  @Override
+  public void putLogTombstone(EncodedKey key, long timestamp) {
+    putTombstone(key, timestamp);
+    putDeletionStartRow(key, timestamp);
+  }
+
+  @Override
+  public void putTrim(EncodedKey key, long timestamp, EntryPosition position) {
+    rowKey.encodeRow(key, timestamp, RecordKey.TRIM);
+    putDataRow(key, rowValue, 0, 0);
+    rowKey.copyRow(RecordKey.prependGroup(group, key).createTrimStartRow(timestamp, position));
+    collector.addTrimStartRow(rowKey, timestamp);
+    putDataRow(key, rowValue, 0, 0);
+    index.putTrim(key, timestamp);
+    lostValues.reportOverwrite(key);
+  }
+
+  @Override
+  public void findTrimPosition(
+      EncodedKey key,
+      EntryPosition through,
+      OptionalInt keptCount,
+      Consumer<Optional<EntryPosition>> callback) {
+    var recordKey = RecordKey.prependGroup(group, key);
+    loadRange(
+        view ->
+            new LogCursor(view.getCursor(Table.DATA), recordKey, RecordKey.NEWEST)
+                .findTrimPosition(through, keptCount),
+        callback);
   }
 
   @Override
@@ -161,6 +200,7 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void setNewestCommitTimestamp(long timestamp) {
     index.setMaxMissingVersion(timestamp);
+    openedTimestamp = timestamp;
   }
 
   @Override
@@ -197,6 +237,16 @@ final class VersionedStore implements ReplicaStore {
   @Override
   public void readRecords(
       ReadRequest request, long reservedBytes, int timeoutMillis, Consumer<Response> callback) {
+    if (request.hasAfter()) {
+      long unindexedTimestamp =
+          collector.getCollectedHorizon() < openedTimestamp ? openedTimestamp : 0;
+      loadResult(
+          /* isPoint= */ true,
+          timeoutMillis,
+          reader -> reader.readLogForward(request, unindexedTimestamp),
+          callback);
+      return;
+    }
     if (request.getKeysCount() == 1
         && reservedBytes <= Limits.MAX_VALUE_BYTES
         && request.getCursor().isEmpty()) {
@@ -506,6 +556,12 @@ final class VersionedStore implements ReplicaStore {
         .openWrites()
         .addPut(Table.DATA, rowKey.getArray(), rowKey.getLength(), value, offset, length);
     headLoader.observeWrite(key);
+  }
+
+  private void putDeletionStartRow(EncodedKey key, long timestamp) {
+    rowKey.copyRow(RecordKey.prependGroup(group, key).createDeletionStartRow(timestamp));
+    collector.addDeletionStartRow(rowKey, timestamp);
+    putDataRow(key, rowValue, 0, 0);
   }
 
   private void putNumberRow(EncodedKey key, long number) {

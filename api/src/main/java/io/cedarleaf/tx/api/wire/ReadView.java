@@ -8,6 +8,7 @@ import java.io.IOException;
 public final class ReadView extends MessageView {
   private final ViewList<KeyView> keys;
   private final ByteRange cursor = new ByteRange();
+  private final PositionView after = new PositionView();
   private long snapshot;
   private int entryLimit;
   private boolean allowStale;
@@ -22,6 +23,10 @@ public final class ReadView extends MessageView {
 
   public ByteRange getCursor() {
     return cursor;
+  }
+
+  public PositionView getAfter() {
+    return after;
   }
 
   public long getSnapshot() {
@@ -44,6 +49,7 @@ public final class ReadView extends MessageView {
       case ReadRequest.SNAPSHOT_FIELD_NUMBER << 3 | VARINT -> snapshot = input.readInt64();
       case ReadRequest.ENTRY_LIMIT_FIELD_NUMBER << 3 | VARINT -> entryLimit = input.readUInt32();
       case ReadRequest.ALLOW_STALE_FIELD_NUMBER << 3 | VARINT -> allowStale = input.readBool();
+      case ReadRequest.AFTER_FIELD_NUMBER << 3 | DELIMITED -> after.mergeMessage(input, source);
       default -> {
         return false;
       }
@@ -55,6 +61,7 @@ public final class ReadView extends MessageView {
   void clearFields() {
     keys.clear();
     cursor.clear();
+    after.clear();
     snapshot = 0;
     entryLimit = 0;
     allowStale = false;

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.proto.Step;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A view of a serialized {@link Step}. */
 public final class StepView extends MessageView {
@@ -16,6 +17,10 @@ public final class StepView extends MessageView {
   private int operationValue;
   private long delta;
   private long snapshot;
+  private final PositionView through = new PositionView();
+
+  /** The scalar fields that a save lacks, or null if the step has none. */
+  private Step.@Nullable Builder scalarParameters;
 
   StepView() {}
 
@@ -58,6 +63,18 @@ public final class StepView extends MessageView {
     return snapshot;
   }
 
+  public PositionView getThrough() {
+    return through;
+  }
+
+  /** Returns a step with only the fields after digest. Allocates nothing if it has none. */
+  public Step decodeParameters() {
+    Step scalars = scalarParameters == null ? Step.getDefaultInstance() : scalarParameters.build();
+    return through.isPresent()
+        ? scalars.toBuilder().setThrough(through.decodePosition()).build()
+        : scalars;
+  }
+
   public Operation getOperation() {
     return Objects.requireNonNullElse(Operation.forNumber(operationValue), Operation.UNRECOGNIZED);
   }
@@ -81,6 +98,9 @@ public final class StepView extends MessageView {
       case Step.OPERATION_FIELD_NUMBER << 3 | VARINT -> operationValue = input.readEnum();
       case Step.DELTA_FIELD_NUMBER << 3 | VARINT -> delta = input.readSInt64();
       case Step.SNAPSHOT_FIELD_NUMBER << 3 | VARINT -> snapshot = input.readInt64();
+      case Step.THROUGH_FIELD_NUMBER << 3 | DELIMITED -> through.mergeMessage(input, source);
+      case Step.KEEP_NEWEST_FIELD_NUMBER << 3 | VARINT ->
+          getScalarParameters().setKeepNewest(input.readUInt32());
       default -> {
         return false;
       }
@@ -97,5 +117,14 @@ public final class StepView extends MessageView {
     operationValue = 0;
     delta = 0;
     snapshot = 0;
+    through.clear();
+    scalarParameters = null;
+  }
+
+  private Step.Builder getScalarParameters() {
+    if (scalarParameters == null) {
+      scalarParameters = Step.newBuilder();
+    }
+    return scalarParameters;
   }
 }

@@ -76,7 +76,7 @@ public final class BackupCommand implements Callable<Integer> {
       SkippedValues.Summary skipped = skippedValues.createSummary();
       var manifest =
           new Manifest(
-              skipped == null ? Manifest.FORMAT_VERSION : Manifest.SKIPPED_VALUES_FORMAT_VERSION,
+              Manifest.FORMAT_VERSION,
               connection.map.getClusterId(),
               startTime.toString(),
               Long.toString(snapshot.getTimestamp()),

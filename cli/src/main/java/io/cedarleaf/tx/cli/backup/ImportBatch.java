@@ -91,6 +91,11 @@ final class ImportBatch {
                 .subList(firstEntryIndex, findEndIndex())
                 .forEach(entry -> commit.addSteps(Steps.append(getKey(), entry.getValue())));
       }
+      if (content.getKind() == RecordKind.LOG && content.getEntriesCount() == 0) {
+        commit
+            .addSteps(Steps.append(getKey(), ByteString.EMPTY))
+            .addSteps(Steps.trimToNewest(getKey(), 0));
+      }
     }
   }
 

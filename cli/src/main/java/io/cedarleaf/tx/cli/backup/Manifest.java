@@ -39,10 +39,8 @@ record Manifest(
     long outcomeHorizonMillis,
     List<PageFile.Summary> files,
     @JsonInclude(JsonInclude.Include.NON_NULL) SkippedValues.@Nullable Summary skippedValues) {
-  static final int FORMAT_VERSION = 1;
-
-  /** The version of a manifest that has skippedValues. */
-  static final int SKIPPED_VALUES_FORMAT_VERSION = 2;
+  /** Version 2 added skippedValues, and version 3 trimmed logs. */
+  static final int FORMAT_VERSION = 3;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String ID_FIELD = "backup_id";
@@ -71,10 +69,10 @@ record Manifest(
       if (!(tree instanceof ObjectNode object) || !version.isInt()) {
         throw new CommandException(file + " is damaged: it has no format_version");
       }
-      if (version.asInt() != FORMAT_VERSION && version.asInt() != SKIPPED_VALUES_FORMAT_VERSION) {
+      if (version.asInt() < 1 || version.asInt() > FORMAT_VERSION) {
         throw new CommandException(
-            "%s has format_version %s; this program reads versions %d and %d"
-                .formatted(file, version, FORMAT_VERSION, SKIPPED_VALUES_FORMAT_VERSION));
+            "%s has format_version %s; this program reads versions 1 to %d"
+                .formatted(file, version, FORMAT_VERSION));
       }
       String backupId = object.path(ID_FIELD).asString("");
       object.remove(ID_FIELD);

@@ -2,6 +2,7 @@ package io.cedarleaf.tx.cli.data;
 
 import static io.cedarleaf.tx.api.InvalidRequestException.createInvalid;
 
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -36,11 +37,15 @@ public final class GetCommand extends DataCommand {
 
   @Mixin private PageOptions page;
 
-  @Option(
-      names = "--entry-limit",
-      paramLabel = "N",
-      description = "Newest entries to read per log.")
+  @Option(names = "--entry-limit", paramLabel = "N", description = "Entries to read per log.")
   private int entryLimit = Limits.DEFAULT_PAGE_SIZE;
+
+  @Option(
+      names = "--after",
+      paramLabel = "POSITION|start",
+      description =
+          "Read the oldest entries of one log after this position, instead of the newest.")
+  private @Nullable String afterPosition;
 
   @Option(
       names = "--allow-stale",
@@ -64,6 +69,9 @@ public final class GetCommand extends DataCommand {
             .setCursor(page.parseCursor())
             .setEntryLimit(entryLimit)
             .setAllowStale(allowStale);
+    if (afterPosition != null) {
+      read.setAfter(EntryPositions.parsePosition("--after", afterPosition));
+    }
     items.forEach(item -> read.addKeys(Steps.key(partition, item)));
     return Request.newBuilder().setRead(read);
   }

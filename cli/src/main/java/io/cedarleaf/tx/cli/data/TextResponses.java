@@ -5,6 +5,7 @@ import static io.cedarleaf.tx.cli.data.TerminalText.escapeText;
 import static io.cedarleaf.tx.cli.data.TerminalText.quoteText;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.AbortReason;
@@ -92,10 +93,14 @@ final class TextResponses {
       case LOG -> text.append(formatCursor(record.getCursor()));
       case ABSENT, UNRECOGNIZED -> {}
     }
+    text.append(record.getHasNewerEntries() ? " has_newer_entries=true" : "")
+        .append(record.getTruncated() ? " truncated=true" : "");
     for (LogEntry entry : record.getEntriesList()) {
       text.append("\n  commit_timestamp=")
           .append(entry.getCommitTimestamp())
-          .append(formatValue(entry.getValue()));
+          .append(formatValue(entry.getValue()))
+          .append(" position=")
+          .append(EntryPositions.formatPosition(EntryPositions.of(entry)));
     }
   }
 
@@ -121,6 +126,10 @@ final class TextResponses {
         switch (StepType.of(step)) {
           case PUT, APPEND -> formatValue(step.getValue());
           case ADD -> " delta=" + step.getDelta();
+          case TRIM ->
+              step.hasThrough()
+                  ? " through=" + EntryPositions.formatPosition(step.getThrough())
+                  : " keep_newest=" + step.getKeepNewest();
           case CHECK_RANGE -> " snapshot=" + step.getSnapshot();
           case DELETE, CHECK, STAGED -> "";
         };

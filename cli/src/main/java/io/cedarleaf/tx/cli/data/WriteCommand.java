@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.data;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -103,6 +104,34 @@ public abstract class WriteCommand extends DataCommand {
     Step buildStep(Key key, SnapshotGuard guard) throws IOException {
       return Steps.append(key, value.readValue());
     }
+  }
+
+  @Command(name = "trim", description = "Remove the oldest entries of a log.")
+  public static final class Trim extends WriteCommand {
+    @ArgGroup(multiplicity = "1")
+    private TrimOptions limit;
+
+    @Override
+    Step buildStep(Key key, SnapshotGuard guard) {
+      return limit.position == null
+          ? Steps.trimToNewest(key, limit.keptCount)
+          : Steps.trimThrough(key, EntryPositions.parsePosition("--through", limit.position));
+    }
+  }
+
+  private static final class TrimOptions {
+    @Option(
+        names = "--through",
+        paramLabel = "POSITION",
+        description = "Remove the entries up to this position, as get printed it.")
+    private @Nullable String position;
+
+    @Option(
+        names = "--keep-newest",
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description = "Remove all but this many entries.")
+    private int keptCount;
   }
 
   private static final class ValueOptions {

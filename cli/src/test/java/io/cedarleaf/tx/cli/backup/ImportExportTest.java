@@ -144,7 +144,7 @@ class ImportExportTest {
           {'partition':'p','kind':'counter','value':1.5}    | line 3: value is "1.5"
           {'partition':'p','kind':'absent'}                 | line 3: kind is "absent"
           {'partition':'p','entries':[{'value':'x'},{}]}    | line 3: entries[1].value or value_base64
-          {'partition':'p','entries':[]}                    | line 3: entries is missing or empty
+          {'partition':'p','kind':'log'}                    | line 3: entries is missing
           {'partition':'p','value':'x'                      | line 3 is not valid JSON
           [{'partition':'p','value':'x'}]                   | line 3: the record is an array
           """)

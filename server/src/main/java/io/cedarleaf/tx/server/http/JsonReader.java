@@ -113,6 +113,10 @@ final class JsonReader {
     return parser.getString();
   }
 
+  boolean isString(String text) {
+    return parser.hasToken(JsonToken.VALUE_STRING) && parser.getString().equals(text);
+  }
+
   ByteString readUtf8() {
     String text = readString();
     ByteString bytes = ByteString.copyFromUtf8(text);

@@ -112,8 +112,8 @@ public final class JsonRecords implements AutoCloseable {
     switch (content.getKind()) {
       case LOG -> {
         checkAbsent(names, "a log", "value", "value_base64");
-        if (content.getEntriesCount() == 0) {
-          throw createInvalid("entries is missing or empty; a log has at least one entry");
+        if (!names.contains("entries")) {
+          throw createInvalid("entries is missing; a log needs an array of them");
         }
       }
       case COUNTER -> {

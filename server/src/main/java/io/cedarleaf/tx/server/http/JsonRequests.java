@@ -1,17 +1,21 @@
 package io.cedarleaf.tx.server.http;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
 import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.api.proto.Step;
+import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -38,13 +42,21 @@ public final class JsonRequests {
           "delta",
           "prefix",
           "snapshot",
+          "through",
+          "keep_newest",
           "staged");
+
+  /** Those of a log entry, so that an entry can be passed as it is. */
+  private static final List<String> POSITION_FIELDS =
+      List.of("commit_timestamp", "transaction_id", "step_index", "value", "value_base64");
+
   private static final List<String> KEY_FIELDS = List.of("partition", "item");
   private static final List<String> READ_FIELDS =
-      List.of("keys", "snapshot", "entry_limit", "cursor", "allow_stale");
+      List.of("keys", "snapshot", "entry_limit", "cursor", "allow_stale", "after");
   private static final List<String> SCAN_FIELDS =
       List.of("partition", "prefix", "limit", "cursor", "snapshot");
-  private static final String OPERATION_NAMES = "put, delete, add, append, check or check_range";
+  private static final String OPERATION_NAMES =
+      "put, delete, add, append, trim, check or check_range";
 
   private JsonRequests() {}
 
@@ -150,6 +162,9 @@ public final class JsonRequests {
                 case "expected_version" -> step.setExpectedVersion(reader.readVersion(guard));
                 case "delta" -> step.setDelta(reader.readLong());
                 case "snapshot" -> step.setSnapshot(reader.readLong());
+                case "through" -> step.setThrough(readPosition(reader));
+                case "keep_newest" ->
+                    step.setKeepNewest(reader.readCount(Limits.MAX_KEPT_ENTRY_COUNT));
                 case "staged" ->
                     step.setDigest(
                         reader.readBytes(
@@ -212,11 +227,45 @@ public final class JsonRequests {
             case "snapshot" -> read.setSnapshot(reader.readLong());
             case "entry_limit" -> read.setEntryLimit(reader.readCount(Limits.MAX_PAGE_SIZE));
             case "cursor" -> read.setCursor(parseCursor(reader.readString()));
+            case "after" ->
+                read.setAfter(
+                    reader.isString("start") ? EntryPositions.START : readPosition(reader));
             case "allow_stale" -> read.setAllowStale(reader.readBoolean());
             default -> throw new IllegalStateException(name);
           }
         });
     return read.build();
+  }
+
+  private static EntryPosition readPosition(JsonReader reader) {
+    var position = EntryPosition.newBuilder();
+    List<String> names =
+        reader.readObject(
+            POSITION_FIELDS,
+            name -> {
+              switch (name) {
+                case "commit_timestamp" -> position.setCommitTimestamp(reader.readLong());
+                case "transaction_id" -> position.setTransactionId(readEntryId(reader));
+                case "step_index" ->
+                    position.setStepIndex(reader.readCount(Limits.MAX_STEP_COUNT - 1));
+                case "value", "value_base64" -> reader.readString();
+                default -> throw new IllegalStateException(name);
+              }
+            });
+    for (String name : List.of("commit_timestamp", "transaction_id", "step_index")) {
+      if (!names.contains(name)) {
+        throw reader.createFieldError(name, "is required; copy it from the log entry");
+      }
+    }
+    return position.build();
+  }
+
+  private static TransactionId readEntryId(JsonReader reader) {
+    try {
+      return TransactionIds.parseId(reader.readString());
+    } catch (InvalidRequestException exception) {
+      throw reader.createValueError("the transaction_id of a log entry");
+    }
   }
 
   private static Key readKey(JsonReader reader) {

@@ -1,12 +1,14 @@
 package io.cedarleaf.tx.server.http;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.GroupPlacement;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -165,9 +167,7 @@ public final class JsonResponses {
     json.writeNumberProperty("step_index", staged.getStepIndex());
     json.writeStringProperty("digest", formatDigest(staged.getDigest()));
     writeKey(staged.hasKey() ? staged.getKey() : staged.getStep().getKey());
-    if (staged.getIndexInferred()) {
-      json.writeBooleanProperty("index_inferred", true);
-    }
+    writeFlag("index_inferred", staged.getIndexInferred());
     if (staged.hasStep()) {
       json.writeObjectPropertyStart("step");
       writeStep(staged.getStep());
@@ -187,6 +187,19 @@ public final class JsonResponses {
         case "value_base64" -> {} // writeValue chooses between the two fields.
         case "expected_version" ->
             json.writeStringProperty(name, formatVersion(step.getExpectedVersion()));
+
+        case "through" -> {
+          if (step.hasThrough()) {
+            json.writeObjectPropertyStart(name);
+            writePosition(step.getThrough());
+            json.writeEndObject();
+          }
+        }
+        case "keep_newest" -> {
+          if (step.hasKeepNewest()) {
+            json.writeNumberProperty(name, step.getKeepNewest());
+          }
+        }
         case "delta" -> writeDecimal(name, step.getDelta());
         case "snapshot" -> writeDecimal(name, step.getSnapshot());
         default -> throw new IllegalStateException(name);
@@ -213,13 +226,27 @@ public final class JsonResponses {
       }
       case ABSENT, UNRECOGNIZED -> {}
     }
+    writeFlag("has_newer_entries", record.getHasNewerEntries());
+    writeFlag("truncated", record.getTruncated());
   }
 
   private void writeEntry(LogEntry entry) {
     writeValue(entry.getValue());
-    writeDecimal("commit_timestamp", entry.getCommitTimestamp());
-    json.writeStringProperty("transaction_id", TransactionIds.formatId(entry.getTransactionId()));
-    json.writeNumberProperty("step_index", entry.getStepIndex());
+    writePosition(EntryPositions.of(entry));
+  }
+
+  private void writePosition(EntryPosition position) {
+    writeDecimal("commit_timestamp", position.getCommitTimestamp());
+    json.writeStringProperty(
+        "transaction_id", TransactionIds.formatId(position.getTransactionId()));
+    json.writeNumberProperty("step_index", position.getStepIndex());
+  }
+
+  /** Omits a flag that is false. */
+  private void writeFlag(String name, boolean isSet) {
+    if (isSet) {
+      json.writeBooleanProperty(name, true);
+    }
   }
 
   private void writeClusterMap(ClusterMap map) {

@@ -12,6 +12,7 @@ enum StepForm {
   DELETE(Operation.DELETE, "partition", "item", "expected_version"),
   ADD(Operation.ADD, "partition", "item", "delta"),
   APPEND(Operation.APPEND, "partition", "item", "value", "value_base64"),
+  TRIM(Operation.TRIM, "partition", "item", "through", "keep_newest"),
   CHECK(Operation.CHECK, "partition", "item", "expected_version"),
   CHECK_RANGE(Operation.CHECK_RANGE, "partition", "prefix", "snapshot");
 
@@ -42,6 +43,7 @@ enum StepForm {
       case DELETE -> DELETE;
       case ADD -> ADD;
       case APPEND -> APPEND;
+      case TRIM -> TRIM;
       case CHECK -> CHECK;
       case CHECK_RANGE -> CHECK_RANGE;
       case STAGED -> throw new IllegalArgumentException("operation=STAGED has no op in JSON");

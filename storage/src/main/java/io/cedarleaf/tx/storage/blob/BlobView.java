@@ -84,6 +84,16 @@ final class BlobView implements View {
     }
 
     @Override
+    public byte @Nullable [] seekBefore(byte[] key) {
+      return loadRow(rowCursor.seekBefore(key));
+    }
+
+    @Override
+    public byte @Nullable [] previous() {
+      return loadRow(rowCursor.previous());
+    }
+
+    @Override
     public byte[] getValue() {
       BlobReference blob = BlobReference.decodePayload(storedValue, payloadLength);
       return blob == null

@@ -142,6 +142,11 @@ public final class RecordIndex {
     replaceRecord(key, RecordKind.ABSENT, timestamp);
   }
 
+  /** The next append reports an older entry, even if the trim has left none. */
+  public void putTrim(EncodedKey key, long timestamp) {
+    replaceRecord(key, RecordKind.LOG, timestamp);
+  }
+
   public void putDelta(EncodedKey key, long timestamp, long amount) {
     IndexEntry entry = findEntryForUpdate(key);
     if (entry == null) {

@@ -150,6 +150,18 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
     }
 
     @Override
+    public byte @Nullable [] seekBefore(byte[] key) {
+      rowKey = oldRows.seekBefore(key);
+      return rowKey;
+    }
+
+    @Override
+    public byte @Nullable [] previous() {
+      rowKey = oldRows.previous();
+      return rowKey;
+    }
+
+    @Override
     public byte[] getValue() {
       return RowFormat.convertOldRow(table, requireNonNull(rowKey), oldRows.getValue());
     }

@@ -41,6 +41,14 @@ public interface KeyValueStore extends AutoCloseable {
     /** Moves to the next row and returns its key, or null at the end. */
     byte @Nullable [] next();
 
+    /**
+     * Moves to the last row before key, or returns null. Needs a prefix view, and precludes next.
+     */
+    byte @Nullable [] seekBefore(byte[] key);
+
+    /** Moves to the previous row, or returns null. The last seek must have been a seekBefore. */
+    byte @Nullable [] previous();
+
     byte[] getValue();
 
     /** Copies as much of the value as fits to buffer, and returns its whole length. */

@@ -260,6 +260,17 @@ public final class MemoryStore implements KeyValueStore {
         }
 
         @Override
+        public byte @Nullable [] seekBefore(byte[] key) {
+          seekKey = key;
+          return moveTo(rows.lowerEntry(key));
+        }
+
+        @Override
+        public byte @Nullable [] previous() {
+          return moveTo(rows.lowerEntry(Objects.requireNonNull(row).getKey()));
+        }
+
+        @Override
         public byte[] getValue() {
           return readValue(seekKey, Objects.requireNonNull(row).getValue());
         }

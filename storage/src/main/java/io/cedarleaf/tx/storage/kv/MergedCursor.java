@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.storage.kv;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ final class MergedCursor implements Cursor {
   /** False if the current row is that of older. */
   private boolean newerSelected;
 
+  private boolean isBackward;
+
   /** older must itself end at endKey, if there is one. */
   MergedCursor(WriteBuffer.Cursor newer, Cursor older, byte @Nullable [] endKey) {
     this.newer = newer;
@@ -24,6 +28,7 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte @Nullable [] seek(byte[] key) {
+    isBackward = false;
     newerKey = newer.seek(key);
     olderKey = older.seek(key);
     return selectRow();
@@ -31,12 +36,20 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte @Nullable [] next() {
-    if (newerSelected) {
-      newerKey = newer.next();
-    } else {
-      olderKey = older.next();
-    }
+    return advance();
+  }
+
+  @Override
+  public byte @Nullable [] seekBefore(byte[] key) {
+    isBackward = true;
+    newerKey = newer.seekBefore(key);
+    olderKey = older.seekBefore(key);
     return selectRow();
+  }
+
+  @Override
+  public byte @Nullable [] previous() {
+    return advance();
   }
 
   @Override
@@ -49,21 +62,41 @@ final class MergedCursor implements Cursor {
     return newerSelected ? Cursor.super.copyValue(buffer) : older.copyValue(buffer);
   }
 
+  private byte @Nullable [] advance() {
+    if (newerSelected) {
+      advanceNewer();
+    } else {
+      advanceOlder();
+    }
+    return selectRow();
+  }
+
+  private void advanceNewer() {
+    newerKey = isBackward ? newer.seekBefore(requireNonNull(newerKey)) : newer.next();
+  }
+
+  private void advanceOlder() {
+    olderKey = isBackward ? older.previous() : older.next();
+  }
+
   private byte @Nullable [] selectRow() {
     newerSelected = false;
     while (newerKey != null && (endKey == null || Arrays.compareUnsigned(newerKey, endKey) < 0)) {
-      int order = olderKey == null ? -1 : Arrays.compareUnsigned(newerKey, olderKey);
+      int order =
+          olderKey == null
+              ? -1
+              : Arrays.compareUnsigned(newerKey, olderKey) * (isBackward ? -1 : 1);
       if (order > 0) {
         break;
       }
       if (order == 0) {
-        olderKey = older.next();
+        advanceOlder();
       }
       newerSelected = !newer.isDelete();
       if (newerSelected) {
         return newerKey;
       }
-      newerKey = newer.next();
+      advanceNewer();
     }
     return olderKey;
   }

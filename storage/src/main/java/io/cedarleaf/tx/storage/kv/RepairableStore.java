@@ -414,6 +414,17 @@ public final class RepairableStore implements KeyValueStore {
       }
 
       @Override
+      public byte @Nullable [] seekBefore(byte[] key) {
+        generation.checkGroups(key, Ints.fromByteArray(key) + 1);
+        return cursor.seekBefore(key);
+      }
+
+      @Override
+      public byte @Nullable [] previous() {
+        return cursor.previous();
+      }
+
+      @Override
       public byte[] getValue() {
         return cursor.getValue();
       }

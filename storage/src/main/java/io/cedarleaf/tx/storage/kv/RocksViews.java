@@ -179,6 +179,20 @@ final class RocksViews {
     }
 
     @Override
+    public byte @Nullable [] seekBefore(byte[] key) {
+      seekKey = key;
+      iterator.seekForPrev(key);
+      byte[] row = readKey();
+      return Arrays.equals(row, key) ? previous() : row;
+    }
+
+    @Override
+    public byte @Nullable [] previous() {
+      iterator.prev();
+      return readKey();
+    }
+
+    @Override
     public byte[] getValue() {
       return iterator.value();
     }

@@ -60,11 +60,18 @@ final class SectionIndex {
     if (value == 0 || (getStackSize(value) == 1 && nodes[node] == 0)) {
       return isBelow(node, key, 0, key.length) ? 0 : node;
     }
-    node = moveStackToList(prefix);
-    for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
-      node = findLastBelow(node, level, key, 0, key.length);
-    }
+    node = findLastBelow(moveStackToList(prefix), key);
     return nodes[node];
+  }
+
+  /** Returns the last node of prefix whose key is below key, or 0. */
+  int findNodeBefore(int prefix, byte[] key) {
+    if (prefixes.findValue(prefix) == 0) {
+      return 0;
+    }
+    int head = moveStackToList(prefix);
+    int node = findLastBelow(head, key);
+    return node == head ? 0 : node;
   }
 
   /** node is a result of findNode or of this method. Returns 0 at the end of its prefix. */
@@ -165,6 +172,15 @@ final class SectionIndex {
       nodes[finger[level] + level] = node;
       finger[level] = node;
     }
+  }
+
+  /** Returns the last node below key in the list of head, or head. */
+  private int findLastBelow(int head, byte[] key) {
+    int node = head;
+    for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
+      node = findLastBelow(node, level, key, 0, key.length);
+    }
+    return node;
   }
 
   /** Follows the links of level from firstNode to the last node below the key in bytes. */

@@ -207,6 +207,34 @@ public final class WriteBuffer {
       return key;
     }
 
+    /** Moves to the last key before seekKey that has its prefix, and returns it or null. */
+    byte @Nullable [] seekBefore(byte[] seekKey) {
+      byte[] candidate = findKeyBefore(seekKey);
+      // All writes of a candidate may be at or above limit.
+      while (candidate != null && !Arrays.equals(seek(candidate), candidate)) {
+        candidate = findKeyBefore(candidate);
+      }
+      return candidate;
+    }
+
+    private byte @Nullable [] findKeyBefore(byte[] endKey) {
+      long prefix = Longs.fromByteArray(endKey);
+      synchronized (WriteBuffer.this) {
+        SectionIndex index = findSection(getSectionId(table, prefix));
+        if (index == null) {
+          return null;
+        }
+        indexBytes -= index.getGrownBytes();
+        int node = index.findNodeBefore((int) prefix, endKey);
+        indexBytes += index.getGrownBytes();
+        if (node == 0) {
+          return null;
+        }
+        int foundAddress = index.getAddress(node);
+        return writes.getChunk(foundAddress).copyKey(WriteArena.getPosition(foundAddress));
+      }
+    }
+
     boolean isDelete() {
       return deleted;
     }

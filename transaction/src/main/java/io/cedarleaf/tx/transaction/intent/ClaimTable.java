@@ -202,7 +202,7 @@ public final class ClaimTable {
       case VALUE -> RecordKind.VALUE;
       case TOMBSTONE -> RecordKind.ABSENT;
       case DELTA -> RecordKind.COUNTER;
-      case LOG_ENTRY -> RecordKind.LOG;
+      case LOG_ENTRY, TRIM -> RecordKind.LOG;
       case CHECK, CHECK_RANGE -> null;
       case NULL_VAL -> throw new VerifyException("an effect has no type");
     };
@@ -210,7 +210,7 @@ public final class ClaimTable {
 
   private static Access getAccess(EffectType type) {
     return switch (type) {
-      case VALUE, TOMBSTONE -> Access.EXCLUSIVE;
+      case VALUE, TOMBSTONE, TRIM -> Access.EXCLUSIVE;
       case DELTA -> Access.ADD;
       case LOG_ENTRY -> Access.APPEND;
       case CHECK, CHECK_RANGE -> Access.CHECK;

@@ -34,6 +34,9 @@ public final class KeyState {
   /** The highest snapshot at which the key was read while this object served it. */
   public long readTimestamp;
 
+  /** Changes with each applied write, which an append below the version does too. */
+  public long writeCount;
+
   /** The adds that the store holds one by one. */
   int unfoldedCount;
 
@@ -168,6 +171,7 @@ public final class KeyState {
 
   /** A load in progress includes the write. */
   void applyWrite(RecordKind writtenKind, long delta, long commitTimestamp) {
+    writeCount++;
     if (!loaded) {
       return;
     }

@@ -7,6 +7,7 @@ import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -33,6 +34,10 @@ final class KeySteps {
   private long deltaSum;
   private boolean hasCondition;
   private long oldestSnapshot;
+  private boolean hasTrim;
+
+  /** Created when it is first needed, after the last step. */
+  private @Nullable LogTrim trim;
 
   KeySteps(Validator validator, ValidationRequest request, KeyState key) {
     this.validator = validator;
@@ -46,6 +51,8 @@ final class KeySteps {
     stepCount = 0;
     deltaSum = 0;
     hasCondition = false;
+    hasTrim = false;
+    trim = null;
     oldestSnapshot = Steps.NO_SNAPSHOT;
   }
 
@@ -53,6 +60,7 @@ final class KeySteps {
     Access stepAccess = step.getType().getAccess();
     access = stepCount == 0 || access == stepAccess ? stepAccess : Access.EXCLUSIVE;
     deltaSum += step.getDelta();
+    hasTrim |= step.getType() == StepType.TRIM;
     hasCondition |=
         step.getConditionKind() != Version.KindCase.KIND_NOT_SET
             && step.getConditionKind() != Version.KindCase.ANY;
@@ -66,6 +74,17 @@ final class KeySteps {
     StepReader step = validator.scratch.stepReader;
     step.wrap(request.steps, request.stepsOffset + offset, request.stepsLength - offset).next();
     return step;
+  }
+
+  /** Returns null if no step is a trim. */
+  @Nullable LogTrim getTrim() {
+    if (hasTrim && trim == null) {
+      trim = new LogTrim();
+      for (int index = 0; index < stepCount; index++) {
+        trim.addStep(readStep(index));
+      }
+    }
+    return trim;
   }
 
   /** Returns whether another write of the key can make these steps conflict. */
@@ -131,6 +150,12 @@ final class KeySteps {
       if (stepKind != RecordKind.ABSENT && kind != RecordKind.ABSENT && kind != stepKind) {
         return createWrongKind(step.getStepIndex(), stepKind, kind);
       }
+      if (type == StepType.TRIM) {
+        // A trim that removes nothing must still be ordered against appends.
+        // mutation trim-check-intent: delete statement
+        checks = true;
+        continue;
+      }
       kind = stepKind;
       if (replacesRecord(type)) {
         replacementIndex = index;
@@ -158,7 +183,7 @@ final class KeySteps {
     if (kind == RecordKind.VALUE) {
       effects.writeValue(key.key, key.kind, key.version, readStep(replacementIndex).getValue());
     } else if (replacementIndex >= 0) {
-      effects.writeKey(EffectType.TOMBSTONE, key.key);
+      effects.writeTombstone(key.key, key.kind);
     }
     if (kind == RecordKind.COUNTER) {
       effects.writeDelta(key.key, delta);
@@ -168,6 +193,10 @@ final class KeySteps {
       if (step.getOperation() == Operation.APPEND) {
         effects.writeLogEntry(key.key, step.getStepIndex(), step.getValue());
       }
+    }
+    EntryPosition lastRemovedEntry = trim == null ? null : trim.getLastRemovedEntry(key);
+    if (lastRemovedEntry != null) {
+      effects.writeTrim(key.key, lastRemovedEntry);
     }
   }
 
@@ -196,7 +225,7 @@ final class KeySteps {
   private static boolean replacesRecord(StepType type) {
     return switch (type) {
       case PUT, DELETE -> true;
-      case ADD, APPEND, CHECK, CHECK_RANGE, STAGED -> false;
+      case ADD, APPEND, TRIM, CHECK, CHECK_RANGE, STAGED -> false;
     };
   }
 

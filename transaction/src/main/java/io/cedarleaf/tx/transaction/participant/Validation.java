@@ -277,7 +277,7 @@ public final class Validation implements Waiter {
         foreignSnapshot = snapshot;
       }
       switch (step.getType()) {
-        case PUT, DELETE, ADD, APPEND, CHECK ->
+        case PUT, DELETE, ADD, APPEND, TRIM, CHECK ->
             loadKey(validator.keys.getKey(step.getKey())).addStep(step);
         case CHECK_RANGE -> {
           checks = checks == null ? new ArrayList<>() : checks;
@@ -358,7 +358,7 @@ public final class Validation implements Waiter {
       return;
     }
     // mutation transaction-condition-horizon: delete `|| failOnExpiredSnapshot()`
-    if (failOnConflicts(true) || failOnExpiredSnapshot()) {
+    if (failOnConflicts(true) || failOnExpiredSnapshot() || waitForTrimPositions()) {
       return;
     }
     EffectWriter effects = validator.scratch.effects;
@@ -467,17 +467,7 @@ public final class Validation implements Waiter {
         return;
       }
     }
-    if (claim == null) {
-      var created = new Claim(request.idHigh, request.idLow, request.priority);
-      for (KeySteps steps : keys.subList(0, keyCount)) {
-        KeyUse use = validator.claims.addKeyUse(created, steps.key, steps.getAccess());
-        if (!steps.hasCondition()) {
-          use.lastReservationNumber = lastReservationNumber;
-        }
-      }
-      rangeChecks.forEach(check -> validator.claims.addRangeUse(created, check.range));
-      claim = created;
-    }
+    ensureClaim();
     Claim youngest = blockers.getFirst();
     for (Claim blocker : blockers) {
       if (blocker instanceof Intent intent) {
@@ -489,6 +479,34 @@ public final class Validation implements Waiter {
     }
     // The youngest is likely to be released last, so a queue of writers wakes one at a time.
     youngest.addWaiter(this);
+  }
+
+  private void ensureClaim() {
+    if (claim == null) {
+      var created = new Claim(request.idHigh, request.idLow, request.priority);
+      for (KeySteps steps : keys.subList(0, keyCount)) {
+        KeyUse use = validator.claims.addKeyUse(created, steps.key, steps.getAccess());
+        if (!steps.hasCondition()) {
+          use.lastReservationNumber = lastReservationNumber;
+        }
+      }
+      rangeChecks.forEach(check -> validator.claims.addRangeUse(created, check.range));
+      claim = created;
+    }
+  }
+
+  /** Returns whether a trim has to search its log. Younger appends wait meanwhile. */
+  private boolean waitForTrimPositions() {
+    for (int index = 0; index < keyCount; index++) {
+      KeySteps steps = keys.get(index);
+      LogTrim trim = steps.getTrim();
+      if (trim != null && trim.needsLoad(steps.key)) {
+        ensureClaim();
+        pendingLoadCount++;
+        trim.startLoad(leadership, steps.key, this::finishLoad);
+      }
+    }
+    return pendingLoadCount > 0;
   }
 
   /** Returns whether it waits for an intent on key that a client may know to be committed. */

@@ -1,8 +1,11 @@
 package io.cedarleaf.tx.transaction.read;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Access;
 import io.cedarleaf.tx.api.SnapshotCursors;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
@@ -73,7 +76,14 @@ final class KeyRead extends SnapshotRead {
 
   @Override
   long getMinSnapshot() {
-    return getCursorSnapshot(read.cursor);
+    return read.after == null ? getCursorSnapshot(read.cursor) : read.after.getCommitTimestamp();
+  }
+
+  @Override
+  String describeMinSnapshot() {
+    return read.after == null
+        ? super.describeMinSnapshot()
+        : "after has the later commit_timestamp";
   }
 
   /**
@@ -123,6 +133,10 @@ final class KeyRead extends SnapshotRead {
 
   @Override
   void readRecords() {
+    if (read.after != null) {
+      readLogForward(read.after);
+      return;
+    }
     if (read.allowStale && getSnapshot() < leadership.state.getHorizon()) {
       // mutation memory-head-loads-read: replace condition with `false`
       if (!leadership.headLoads.hasRoom(countMissingHeads())) {
@@ -134,6 +148,23 @@ final class KeyRead extends SnapshotRead {
     if (pendingHeadCount == 0) {
       readKeys();
     }
+  }
+
+  private void readLogForward(EntryPosition after) {
+    KeyListReader keys = listKeys();
+    verify(keys.next(), "a forward read has no key");
+    ReadRequest request =
+        ReadRequest.newBuilder()
+            .addKeys(keys.getKey().decodeKey())
+            .setSnapshot(getSnapshot())
+            .setEntryLimit(read.entryLimit)
+            .setAfter(after)
+            .build();
+    loadOnce(
+        callback ->
+            leadership.store.readRecords(
+                request, /* reservedBytes= */ 0, getRemainingMillis(), callback),
+        response -> sendStoredResult(response, reader.scratch.resultWriter, List.of()));
   }
 
   private int countMissingHeads() {

@@ -54,6 +54,10 @@ abstract class SnapshotRead implements TickWaiter {
     return 0;
   }
 
+  String describeMinSnapshot() {
+    return "cursor comes from a read at the later snapshot";
+  }
+
   /** Returns whether garbage collection cannot have removed the records at the snapshot. */
   boolean isSnapshotRetained() {
     return false;
@@ -116,8 +120,7 @@ abstract class SnapshotRead implements TickWaiter {
       leadership.sendRefusal(
           responder,
           RefusalCode.INVALID_ARGUMENT,
-          "snapshot is %d, but cursor comes from a read at the later snapshot %d"
-              .formatted(snapshot, getMinSnapshot()));
+          "snapshot is %d, but %s %d".formatted(snapshot, describeMinSnapshot(), getMinSnapshot()));
       return;
     }
     // As the floor, a foreign snapshot would pass its residue on to the snapshots of stale reads.

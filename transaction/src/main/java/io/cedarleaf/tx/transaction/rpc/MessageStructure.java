@@ -116,6 +116,7 @@ public final class MessageStructure {
               && isOperation(steps.getOperation())
               && steps.getConditionKind() != null
               && steps.getKey().isWellFormed()
+              && !steps.decodeParameters().hasKey()
               && (!hasAllSteps || steps.getStepIndex() == position),
           "the step at position=%s is invalid",
           position);

@@ -2,17 +2,22 @@ package io.cedarleaf.tx.transaction.runtime;
 
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.wire.KeyView;
 import io.cedarleaf.tx.api.wire.ReadView;
 import io.cedarleaf.tx.api.wire.ViewList;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.sbe.ReadCallDecoder;
 import io.cedarleaf.tx.transaction.sbe.ReadCallEncoder;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A valid {@link ReadRequest} with its keys in encoded form. Immutable. */
 public final class EncodedRead {
+  private static final byte[] NO_BYTES = {};
+
   /** 0 lets the shard take a new snapshot. */
   public final long snapshot;
 
@@ -22,11 +27,20 @@ public final class EncodedRead {
   /** Whether a shard may offer an older snapshot, which excludes one that the client chose. */
   public final boolean allowStale;
 
+  /** Set for a forward read of a log. */
+  public final @Nullable EntryPosition after;
+
   /** For each key, its length in two big-endian bytes and its {@link EncodedKey}. */
   final byte[] keys;
 
   private EncodedRead(
-      long snapshot, int entryLimit, ByteString cursor, boolean allowStale, byte[] keys) {
+      long snapshot,
+      int entryLimit,
+      ByteString cursor,
+      boolean allowStale,
+      @Nullable EntryPosition after,
+      byte[] keys) {
+    this.after = after;
     this.snapshot = snapshot;
     this.entryLimit = entryLimit;
     this.cursor = cursor;
@@ -53,23 +67,30 @@ public final class EncodedRead {
         read.getEntryLimit(),
         read.getCursor().toByteString(),
         read.getAllowStale() && read.getSnapshot() == 0,
+        read.getAfter().isPresent() ? read.getAfter().decodePosition() : null,
         keys);
   }
 
   public static EncodedRead decodeCall(ReadCallDecoder call) {
     byte[] keys = new byte[call.keysLength()];
     call.getKeys(keys, 0, keys.length);
-    ByteString cursor = ByteString.EMPTY;
-    if (call.cursorLength() > 0) {
-      int offset = call.limit() + ReadCallDecoder.cursorHeaderLength();
-      cursor = Protos.copyBytes(call.buffer(), offset, call.cursorLength());
-    }
+    int cursorLength = call.skipCursor();
+    ByteString cursor =
+        cursorLength == 0
+            ? ByteString.EMPTY
+            : Protos.copyBytes(call.buffer(), call.limit() - cursorLength, cursorLength);
+    int afterLength = call.skipAfter();
+    EntryPosition after =
+        call.flags().isForward()
+            ? ProtoBuffers.parseMessage(
+                EntryPosition.parser(), call.buffer(), call.limit() - afterLength, afterLength)
+            : null;
     return new EncodedRead(
-        call.snapshot(), call.entryLimit(), cursor, call.flags().allowStale(), keys);
+        call.snapshot(), call.entryLimit(), cursor, call.flags().allowStale(), after, keys);
   }
 
   public EncodedRead withEntryLimit(int newEntryLimit) {
-    return new EncodedRead(snapshot, newEntryLimit, cursor, allowStale, keys);
+    return new EncodedRead(snapshot, newEntryLimit, cursor, allowStale, after, keys);
   }
 
   public int getCallLength() {
@@ -77,12 +98,21 @@ public final class EncodedRead {
         + ReadCallEncoder.keysHeaderLength()
         + keys.length
         + ReadCallEncoder.cursorHeaderLength()
-        + cursor.size();
+        + cursor.size()
+        + ReadCallEncoder.afterHeaderLength()
+        + (after == null ? 0 : after.getSerializedSize());
   }
 
   public void encodeCall(ReadCallEncoder call) {
-    call.snapshot(snapshot).entryLimit(entryLimit).flags().clear().allowStale(allowStale);
+    call.snapshot(snapshot)
+        .entryLimit(entryLimit)
+        .flags()
+        .clear()
+        .allowStale(allowStale)
+        .isForward(after != null);
     call.putKeys(keys, 0, keys.length).putCursor(cursor.toByteArray(), 0, cursor.size());
+    byte[] afterBytes = after == null ? NO_BYTES : after.toByteArray();
+    call.putAfter(afterBytes, 0, afterBytes.length);
   }
 
   /** Returns the offset of each key, and last the end of the list. */
@@ -109,7 +139,7 @@ public final class EncodedRead {
       System.arraycopy(keys, keyOffsets[index], selected, offset, keyLength);
       offset += keyLength;
     }
-    return new EncodedRead(partSnapshot, entryLimit, cursor, allowStale, selected);
+    return new EncodedRead(partSnapshot, entryLimit, cursor, allowStale, after, selected);
   }
 
   @Override
@@ -119,7 +149,8 @@ public final class EncodedRead {
         && entryLimit == read.entryLimit
         && allowStale == read.allowStale
         && Arrays.equals(keys, read.keys)
-        && cursor.equals(read.cursor);
+        && cursor.equals(read.cursor)
+        && Objects.equals(after, read.after);
   }
 
   @Override

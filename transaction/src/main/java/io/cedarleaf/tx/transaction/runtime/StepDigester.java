@@ -89,6 +89,11 @@ public final class StepDigester {
     stepHash.update(prefix.array(), 0, HEADER_BYTES + partitionLength + itemLength);
     stepHash.update(
         buffer.byteArray(), buffer.wrapAdjustment() + step.getValueOffset(), step.getValueLength());
+    // The header has the length of the value, so the parameters need none.
+    stepHash.update(
+        buffer.byteArray(),
+        buffer.wrapAdjustment() + step.getParametersOffset(),
+        step.getParametersLength());
     finishHash(stepHash);
   }
 

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSlice;
@@ -19,6 +20,7 @@ public final class StepReader {
   private final ValueSlice value = new ValueSlice();
   private int nextOffset;
   private int endOffset;
+  private int parametersLength;
   private int valueLength;
 
   /** Positions this cursor before the first step. */
@@ -44,6 +46,7 @@ public final class StepReader {
     decoder.wrap(getBuffer(), nextOffset, StepRecordDecoder.BLOCK_LENGTH, 0);
     int keyLength = decoder.skipKey();
     key.wrap(getBuffer(), decoder.limit() - keyLength, keyLength);
+    parametersLength = decoder.skipParameters();
     valueLength = decoder.skipValue();
     nextOffset = decoder.limit();
     return true;
@@ -99,6 +102,22 @@ public final class StepReader {
     return value.wrap(getBuffer(), getValueOffset(), valueLength, ValueSlice.NO_LOG_POSITION);
   }
 
+  int getParametersOffset() {
+    return getValueOffset() - StepRecordDecoder.valueHeaderLength() - parametersLength;
+  }
+
+  int getParametersLength() {
+    return parametersLength;
+  }
+
+  /** Returns a step with only the fields after digest. Allocates nothing if it has none. */
+  public Step decodeParameters() {
+    return parametersLength == 0
+        ? Step.getDefaultInstance()
+        : ProtoBuffers.parseMessage(
+            Step.parser(), getBuffer(), getParametersOffset(), parametersLength);
+  }
+
   public long getDelta() {
     return decoder.delta();
   }
@@ -131,7 +150,7 @@ public final class StepReader {
   }
 
   public Step decodeStep() {
-    Step.Builder step = Step.newBuilder().setOperation(getOperation());
+    Step.Builder step = decodeParameters().toBuilder().setOperation(getOperation());
     if (getOperation() == Operation.STAGED) {
       return step.setDigest(getValue().toByteString()).build();
     }

@@ -13,12 +13,16 @@ import org.agrona.MutableDirectBuffer;
 
 /** Encodes steps for a {@link StepReader}, into buffers that have a byte array. */
 public final class StepWriter {
+  private static final byte[] NO_PARAMETERS = {};
+
   private final StepRecordEncoder encoder = new StepRecordEncoder();
 
   public static int computeLength(StepView step) {
     return StepRecordEncoder.BLOCK_LENGTH
         + StepRecordEncoder.keyHeaderLength()
         + EncodedKey.computeLength(step.getKey())
+        + StepRecordEncoder.parametersHeaderLength()
+        + step.decodeParameters().getSerializedSize()
         + StepRecordEncoder.valueHeaderLength()
         + getValue(step).getLength();
   }
@@ -55,6 +59,10 @@ public final class StepWriter {
     EncodedKey.encodeKey(step.getKey(), output.byteArray(), output.wrapAdjustment() + keyOffset);
     output.putShort(encoder.limit(), (short) keyLength, LITTLE_ENDIAN);
     encoder.limit(keyOffset + keyLength);
+    Step parameters = step.decodeParameters();
+    byte[] parameterBytes =
+        parameters.getSerializedSize() == 0 ? NO_PARAMETERS : parameters.toByteArray();
+    encoder.putParameters(parameterBytes, 0, parameterBytes.length);
     ByteRange value = getValue(step);
     return encoder.putValue(value.getArray(), value.getOffset(), value.getLength()).limit();
   }

@@ -1,6 +1,10 @@
 package io.cedarleaf.tx.transaction.state;
 
 import com.google.common.base.VerifyException;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ShardStore;
 
@@ -21,7 +25,8 @@ final class CommitApplier {
         case VALUE ->
             store.putValue(
                 key, timestamp, effects.wrapValue(logPosition), effects.getPreviousKind(), operand);
-        case TOMBSTONE -> store.putTombstone(key, timestamp);
+        case TOMBSTONE -> applyDeletion(key, timestamp, effects.getPreviousKind());
+        case TRIM -> applyTrim(effects, timestamp, idHigh, idLow);
         case DELTA -> store.putDelta(key, timestamp, idHigh, idLow, operand);
         case LOG_ENTRY ->
             store.putLogEntry(
@@ -32,5 +37,24 @@ final class CommitApplier {
         case null -> throw new VerifyException("an effect has no type");
       }
     }
+  }
+
+  private void applyDeletion(EncodedKey key, long timestamp, RecordKind previousKind) {
+    // An effect from before 0.8.0 has ABSENT for every kind.
+    if (previousKind == RecordKind.LOG || previousKind == RecordKind.ABSENT) {
+      store.putLogTombstone(key, timestamp);
+    } else {
+      store.putTombstone(key, timestamp);
+    }
+  }
+
+  private void applyTrim(EffectList effect, long timestamp, long idHigh, long idLow) {
+    EntryPosition position = effect.parseValue(EntryPosition.parser());
+    if (position.getCommitTimestamp() == 0) {
+      position =
+          EntryPositions.of(
+              timestamp, TransactionIds.createId(idHigh, idLow), position.getStepIndex());
+    }
+    store.putTrim(effect.getKey(), timestamp, position);
   }
 }

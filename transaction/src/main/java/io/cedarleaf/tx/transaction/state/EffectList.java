@@ -2,7 +2,9 @@ package io.cedarleaf.tx.transaction.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.protobuf.Parser;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSearch;
 import io.cedarleaf.tx.storage.ValueSlice;
@@ -84,6 +86,11 @@ public final class EffectList {
   /** Returns the kind of the record that a VALUE replaces. */
   RecordKind getPreviousKind() {
     return RecordKind.forNumber(decoder.previousKind() & ~CONTENT_HASH_FLAG);
+  }
+
+  public <T> T parseValue(Parser<T> parser) {
+    return ProtoBuffers.parseMessage(
+        parser, getBuffer(), decoder.limit() - valueLength, valueLength);
   }
 
   /** Passes the values of the remaining effects to search. */

@@ -2,12 +2,14 @@ package io.cedarleaf.tx.transaction.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordEncoder;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Builds an {@link EffectList}. */
 public final class EffectWriter extends AppendBuffer {
@@ -35,6 +37,18 @@ public final class EffectWriter extends AppendBuffer {
       buffer.putLong(length, value.getContentHash(), LITTLE_ENDIAN);
       length += Long.BYTES;
     }
+  }
+
+  public void writeTombstone(EncodedKey key, RecordKind previousKind) {
+    beginEffect(EffectType.TOMBSTONE, key, 0);
+    encoder.previousKind((byte) previousKind.getNumber());
+    finishEffect(buffer, 0, 0);
+  }
+
+  /** position has only a step index if the last removed entry is of the same transaction. */
+  public void writeTrim(EncodedKey key, EntryPosition position) {
+    beginEffect(EffectType.TRIM, key, 0);
+    finishEffect(new UnsafeBuffer(position.toByteArray()), 0, position.getSerializedSize());
   }
 
   public void writeLogEntry(EncodedKey key, int stepIndex, ValueSlice value) {

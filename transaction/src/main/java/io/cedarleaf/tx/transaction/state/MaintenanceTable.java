@@ -143,6 +143,9 @@ public final class MaintenanceTable {
               entry.getStepIndex(),
               ValueSlice.copyOf(entry.getValue()));
         }
+        if (keyRecord.hasTrimmedThrough()) {
+          store.putTrim(key, version, keyRecord.getTrimmedThrough());
+        }
       }
       case ABSENT, UNRECOGNIZED -> {}
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.InvalidRequestException;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.RequestValidator;
@@ -88,11 +89,18 @@ final class StepFieldsTest {
             });
   }
 
-  /** Returns a step of type, and the valid steps that differ from it in one field. */
+  /** Returns some steps of type, and the valid steps that differ from them in one field. */
   private static List<Step> listValidSteps(StepType type) {
-    Step step = createStep(type);
-    assertThat(isValid(step)).isTrue();
-    return Stream.concat(Stream.of(step), listVariants(step).stream().map(Step.class::cast))
+    var steps = new ArrayList<>(List.of(createStep(type)));
+    if (type == StepType.TRIM) {
+      steps.add(
+          Steps.trimThrough(
+              steps.getFirst().getKey(), EntryPositions.of(5, TransactionIds.createId(5, 5), 5)));
+    }
+    assertThat(steps).allMatch(StepFieldsTest::isValid);
+    Stream<Step> variants =
+        steps.stream().flatMap(step -> listVariants(step).stream()).map(Step.class::cast);
+    return Stream.concat(steps.stream(), variants)
         .distinct()
         .filter(StepFieldsTest::isValid)
         .toList();
@@ -106,6 +114,7 @@ final class StepFieldsTest {
       case DELETE -> Steps.delete(key, Versions.ANY);
       case ADD -> Steps.add(key, 5);
       case APPEND -> Steps.append(key, value);
+      case TRIM -> Steps.trimToNewest(key, 5);
       case CHECK -> Steps.check(key, Versions.ANY);
       case CHECK_RANGE -> Steps.checkRange("partition", "", 5);
       case STAGED -> Steps.staged(ByteString.copyFrom(new byte[Limits.DIGEST_BYTES]));

@@ -2,13 +2,18 @@ package io.cedarleaf.tx.workload.history;
 
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param delta the part of counter that writer has added
  * @param previous the state before this step, through which a log's older entries are reached
  * @param writer null only in INITIAL
+ * @param log null unless kind is LOG
  */
 record KeyState(
     RecordKind kind,
@@ -28,10 +34,19 @@ record KeyState(
     long delta,
     @Nullable KeyState previous,
     @Nullable TransactionTrace writer,
-    int stepIndex) {
+    int stepIndex,
+    @Nullable LogExtent log) {
+
+  /**
+   * The part of the chain of previous states that belongs to a log.
+   *
+   * @param isEntry false for the state after a trim
+   * @param trimmedThrough the last removed entry
+   */
+  record LogExtent(boolean isEntry, int entryCount, @Nullable EntryPosition trimmedThrough) {}
 
   static final KeyState INITIAL =
-      new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, 0, null, null, 0);
+      new KeyState(RecordKind.ABSENT, 0, ByteString.EMPTY, 0, 0, null, null, 0, null);
 
   static boolean isWrite(Step step) {
     return StepType.of(step).isWrite();
@@ -69,7 +84,20 @@ record KeyState(
         : AbortReason.ABORT_REASON_UNSPECIFIED;
   }
 
+  /** Returns this state for a trim that removes nothing. */
   KeyState applyStep(TransactionTrace transaction, int index, Step step) {
+    LogExtent nextLog = null;
+    if (StepType.of(step) == StepType.APPEND) {
+      nextLog =
+          log == null
+              ? new LogExtent(true, 1, null)
+              : new LogExtent(true, log.entryCount + 1, log.trimmedThrough);
+    } else if (StepType.of(step) == StepType.TRIM) {
+      nextLog = findTrimmedExtent(transaction, step);
+      if (nextLog == null) {
+        return this;
+      }
+    }
     RecordKind resultKind = getResultKind(step);
     return new KeyState(
         resultKind,
@@ -79,7 +107,49 @@ record KeyState(
         resultKind == RecordKind.COUNTER ? getDeltaOf(transaction) + step.getDelta() : 0,
         this,
         transaction,
-        index);
+        index,
+        nextLog);
+  }
+
+  /** Returns null if trim removes nothing. */
+  private @Nullable LogExtent findTrimmedExtent(TransactionTrace transaction, Step trim) {
+    Iterator<KeyState> entries = streamEntryStates().iterator();
+    for (int keptCount = 0; entries.hasNext(); keptCount++) {
+      KeyState entry = entries.next();
+      EntryPosition position = EntryPositions.of(entry.createEntry());
+      if (trim.hasKeepNewest()
+          ? keptCount == trim.getKeepNewest()
+          : !transaction.equals(entry.writer)
+              && EntryPositions.ORDER.compare(position, trim.getThrough()) <= 0) {
+        return new LogExtent(false, keptCount, position);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the entries of a log, the newest first. */
+  Stream<LogEntry> streamEntries() {
+    return streamEntryStates().map(KeyState::createEntry);
+  }
+
+  /** Returns whether position is the last entry that a trim has removed from this log. */
+  boolean isTrimmedThrough(EntryPosition position) {
+    return log != null && position.equals(log.trimmedThrough);
+  }
+
+  private Stream<KeyState> streamEntryStates() {
+    return Stream.iterate(this, KeyState::getPrevious)
+        .filter(state -> state.log != null && state.log.isEntry)
+        .limit(log == null ? 0 : log.entryCount);
+  }
+
+  private LogEntry createEntry() {
+    return LogEntry.newBuilder()
+        .setValue(value)
+        .setCommitTimestamp(timestamp)
+        .setTransactionId(getWriter().getId())
+        .setStepIndex(stepIndex)
+        .build();
   }
 
   TransactionTrace getWriter() {
@@ -118,7 +188,7 @@ record KeyState(
       case PUT -> RecordKind.VALUE;
       case DELETE -> RecordKind.ABSENT;
       case ADD -> RecordKind.COUNTER;
-      case APPEND -> RecordKind.LOG;
+      case APPEND, TRIM -> RecordKind.LOG;
       case CHECK, CHECK_RANGE, STAGED ->
           throw new IllegalArgumentException(
               "operation=" + write.getOperation() + " is not a write");

@@ -1,8 +1,9 @@
 package io.cedarleaf.tx.workload.history;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Limits;
-import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
@@ -21,9 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares each read and scan with the model at its snapshot. */
 final class ReadChecker {
   private static final Comparator<LogEntry> ENTRY_ORDER =
-      Comparator.comparingLong(LogEntry::getCommitTimestamp)
-          .thenComparing(LogEntry::getTransactionId, TransactionIds.ORDER)
-          .thenComparingInt(LogEntry::getStepIndex);
+      Comparator.comparing(EntryPositions::of, EntryPositions.ORDER);
 
   private record Cursor(String partition, String itemOrPrefix, ByteString bytes) {}
 
@@ -175,8 +174,12 @@ final class ReadChecker {
     }
     KeyState state = timeline.getStateAt(snapshot);
     long version = record.getVersion().getTimestamp();
+    ReadRequest read = call.request().getRead();
+    EntryPosition after = read.hasAfter() ? read.getAfter() : null;
     Anomaly anomaly;
-    if (record.getKind() == RecordKind.ABSENT) {
+    if (record.getTruncated() != isTruncated(state, after)) {
+      anomaly = Anomaly.WRONG_CONTENT;
+    } else if (record.getKind() == RecordKind.ABSENT) {
       if (state.kind() == RecordKind.ABSENT && record.getVersion().getAbsentSince() == snapshot) {
         return;
       }
@@ -184,7 +187,8 @@ final class ReadChecker {
     } else if (version != state.timestamp()) {
       boolean committed = version <= snapshot && !timeline.getWritesAt(version).isEmpty();
       anomaly = committed ? Anomaly.MISSING_WRITE : Anomaly.DIRTY_READ;
-    } else if (record.getKind() == state.kind() && hasContent(record, state, entryLimit, before)) {
+    } else if (record.getKind() == state.kind()
+        && hasContent(record, state, entryLimit, before, after)) {
       return;
     } else {
       anomaly = Anomaly.WRONG_CONTENT;
@@ -193,40 +197,62 @@ final class ReadChecker {
   }
 
   private static boolean hasContent(
-      KeyRecord record, KeyState state, int entryLimit, @Nullable LogEntry before) {
+      KeyRecord record,
+      KeyState state,
+      int entryLimit,
+      @Nullable LogEntry before,
+      @Nullable EntryPosition after) {
     return switch (state.kind()) {
       case COUNTER -> record.getCounter() == state.counter();
-      case LOG -> record.getEntriesCount() <= entryLimit && hasEntries(record, state, before);
+      case LOG ->
+          record.getEntriesCount() <= entryLimit
+              && (after == null
+                  ? hasEntries(record, state, before)
+                  : hasEntriesAfter(record, state, after));
       default -> record.getValue().equals(state.value());
     };
   }
 
   /** Checks that record has the newest entries below before, and a cursor if older ones exist. */
   private static boolean hasEntries(KeyRecord record, KeyState newest, @Nullable LogEntry before) {
-    KeyState state = newest;
-    while (before != null
-        && state.kind() == RecordKind.LOG
-        && ENTRY_ORDER.compare(createEntry(state), before) >= 0) {
-      state = state.getPrevious();
-    }
-    for (LogEntry entry : record.getEntriesList().reversed()) {
-      if (state.kind() != RecordKind.LOG || !entry.equals(createEntry(state))) {
-        return false;
-      }
-      state = state.getPrevious();
-    }
-    return state.kind() == RecordKind.LOG
-        ? !record.getCursor().isEmpty() && record.getEntriesCount() > 0
-        : record.getCursor().isEmpty();
+    List<LogEntry> expected =
+        newest
+            .streamEntries()
+            .dropWhile(entry -> before != null && ENTRY_ORDER.compare(entry, before) >= 0)
+            .limit(record.getEntriesCount() + 1L)
+            .toList();
+    boolean hasCursor = !record.getCursor().isEmpty();
+    // The cursor of a trimmed log may lead to an empty page.
+    boolean isTrimmed = newest.log() != null && newest.log().trimmedThrough() != null;
+    List<LogEntry> page = record.getEntriesList().reversed();
+    return isFirstPage(page, hasCursor, expected) || (isTrimmed && page.equals(expected));
   }
 
-  private static LogEntry createEntry(KeyState state) {
-    return LogEntry.newBuilder()
-        .setValue(state.value())
-        .setCommitTimestamp(state.timestamp())
-        .setTransactionId(state.getWriter().getId())
-        .setStepIndex(state.stepIndex())
-        .build();
+  private static boolean hasEntriesAfter(KeyRecord record, KeyState newest, EntryPosition after) {
+    List<LogEntry> expected =
+        newest.streamEntries().takeWhile(entry -> followsPosition(entry, after)).toList();
+    return record.getCursor().isEmpty()
+        && isFirstPage(record.getEntriesList(), record.getHasNewerEntries(), expected.reversed());
+  }
+
+  /** Returns whether page begins entries, and hasMore tells if it lacks some. */
+  private static boolean isFirstPage(List<LogEntry> page, boolean hasMore, List<LogEntry> entries) {
+    return hasMore
+        ? !page.isEmpty()
+            && page.size() < entries.size()
+            && page.equals(entries.subList(0, page.size()))
+        : page.equals(entries);
+  }
+
+  private static boolean isTruncated(KeyState state, @Nullable EntryPosition after) {
+    return after != null
+        && !after.equals(EntryPositions.START)
+        && !state.isTrimmedThrough(after)
+        && state.streamEntries().map(EntryPositions::of).noneMatch(after::equals);
+  }
+
+  private static boolean followsPosition(LogEntry entry, EntryPosition position) {
+    return EntryPositions.ORDER.compare(EntryPositions.of(entry), position) > 0;
   }
 
   private static boolean isAfter(String item, @Nullable String bound) {

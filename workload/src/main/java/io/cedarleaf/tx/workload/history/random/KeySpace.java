@@ -53,6 +53,11 @@ final class KeySpace {
     return Steps.key(getPartition("log" + random.nextInt(PERMANENT_KEY_COUNT)), "");
   }
 
+  /** Returns a log that gets only appends and trims. */
+  Key getTrimmedLog() {
+    return Steps.key(getPartition("trimmed-log"), "");
+  }
+
   synchronized void observeRead(ReadResult result) {
     observeTimestamp(result.getSnapshot());
     result.getRecordsList().forEach(record -> lastRecords.put(record.getKey(), record));

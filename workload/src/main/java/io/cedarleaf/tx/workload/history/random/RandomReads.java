@@ -3,7 +3,10 @@ package io.cedarleaf.tx.workload.history.random;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
+import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.Request;
@@ -49,8 +52,41 @@ final class RandomReads {
   }
 
   CompletableFuture<?> readLogPages() {
-    Key key = random.nextBoolean() ? keySpace.drawKey(random) : keySpace.drawPermanentLog(random);
-    return readLogPage(ReadRequest.newBuilder().addKeys(key), 1);
+    return readLogPage(ReadRequest.newBuilder().addKeys(drawLogKey()), 1);
+  }
+
+  /** Reads each page at a new snapshot, so trims and deletions come between them. */
+  CompletableFuture<?> readLogForward() {
+    Key key = drawLogKey();
+    return readForwardPage(key, generator.drawPosition(key), 1);
+  }
+
+  private Key drawLogKey() {
+    return switch (random.nextInt(3)) {
+      case 0 -> keySpace.drawKey(random);
+      case 1 -> keySpace.drawPermanentLog(random);
+      default -> keySpace.getTrimmedLog();
+    };
+  }
+
+  private CompletableFuture<ReadResult> readForwardPage(
+      Key key, EntryPosition after, int pageCount) {
+    return client
+        .read(
+            ReadRequest.newBuilder()
+                .addKeys(key)
+                .setAfter(after)
+                .setEntryLimit(random.nextInt(1, 8))
+                .build())
+        .thenCompose(
+            result -> {
+              keySpace.observeRead(result);
+              KeyRecord log = result.getRecords(0);
+              return log.getHasNewerEntries() && pageCount < MAX_LOG_PAGE_COUNT
+                  ? readForwardPage(
+                      key, EntryPositions.of(log.getEntriesList().getLast()), pageCount + 1)
+                  : completedFuture(result);
+            });
   }
 
   CompletableFuture<?> scanPages() {

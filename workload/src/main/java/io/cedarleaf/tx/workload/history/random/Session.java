@@ -75,7 +75,7 @@ final class Session {
   }
 
   private CompletableFuture<?> startOperation() {
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(22)) {
       case 0, 1, 2, 3, 4 -> drawStepsAfterRead().thenCompose(this::commitSteps);
       case 5 -> commitSteps(generator.drawSteps(generator.drawKeys()));
       case 6, 7, 8 -> commitSteps(generator.drawCommutingSteps());
@@ -83,6 +83,8 @@ final class Session {
       case 11, 12 -> invariantTransactions.runTransaction();
       case 13, 14, 15, 16 -> reads.readKeys();
       case 17 -> reads.readLogPages();
+      case 20 -> commitSteps(generator.drawTrimmedLogSteps());
+      case 21 -> reads.readLogForward();
       default -> reads.scanPages();
     };
   }

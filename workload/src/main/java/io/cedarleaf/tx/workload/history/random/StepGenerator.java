@@ -1,10 +1,13 @@
 package io.cedarleaf.tx.workload.history.random;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
+import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
+import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
@@ -60,6 +63,8 @@ final class StepGenerator {
         } else if (drawPercent(12)) {
           steps.add(Steps.delete(key, drawCondition(record)));
           kind = RecordKind.ABSENT;
+        } else if (drawPercent(kind == RecordKind.LOG ? 30 : 1)) {
+          steps.add(drawTrim(key));
         } else {
           if (kind == RecordKind.ABSENT || drawPercent(2)) {
             kind = RecordKind.forNumber(random.nextInt(1, 4));
@@ -93,6 +98,31 @@ final class StepGenerator {
               : Steps.append(keySpace.drawPermanentLog(random), drawValue()));
     }
     return steps;
+  }
+
+  /** Returns appends and trims of one log, and sometimes steps on other shards. */
+  List<Step> drawTrimmedLogSteps() {
+    List<Step> steps = new ArrayList<>(random.nextBoolean() ? drawCommutingSteps() : List.of());
+    Key log = keySpace.getTrimmedLog();
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      steps.add(drawPercent(25) ? drawTrim(log) : Steps.append(log, drawValue()));
+    }
+    return steps;
+  }
+
+  /** Returns the position of an entry that was last read from key, or the start without one. */
+  EntryPosition drawPosition(Key key) {
+    List<LogEntry> entries = keySpace.getLastRecord(key).getEntriesList();
+    return entries.isEmpty()
+        ? EntryPositions.START
+        : EntryPositions.of(entries.get(random.nextInt(entries.size())));
+  }
+
+  private Step drawTrim(Key key) {
+    EntryPosition position = drawPosition(key);
+    return position.equals(EntryPositions.START) || random.nextBoolean()
+        ? Steps.trimToNewest(key, random.nextInt(1 << random.nextInt(4)))
+        : Steps.trimThrough(key, position);
   }
 
   /** Returns a value that no other step of the run has, or rarely an empty one. */

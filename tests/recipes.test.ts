@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { createClient, createKey } from "./cluster.js";
+import * as recipes from "./recipes.js";
+
+const client = createClient();
+
+test("docs/recipes.md shows the tested code", () => {
+  const source = readFileSync("tests/recipes.ts", "utf8");
+  const blocks = [...readFileSync("docs/recipes.md", "utf8").matchAll(/```ts\n(.*?)```/gs)];
+  assert.ok(blocks.length > 0);
+  for (const [, code = ""] of blocks) assert.ok(source.includes(code), code);
+});
+
+test("a progress log keeps its newest 100 entries under concurrent saves", async () => {
+  const log = createKey();
+  await Promise.all(
+    Array.from({ length: 10 }, async () => {
+      for (let index = 0; index < 11; index++) await recipes.recordProgress(client, log, "saved");
+    }),
+  );
+  await recipes.recordProgress(client, log, "last");
+
+  const [record] = (await client.read([log])).records;
+  assert.ok(record?.kind === "log");
+  assert.equal(record.entries.length, 100);
+  assert.equal(record.entries.at(-1)?.value, "last");
+});
+
+test("an outbox delivers each entry once, in order", async () => {
+  const outbox = createKey();
+  const values = Array.from({ length: 2500 }, (_, index) => String(index));
+  await client.run((transaction) => {
+    for (const value of values) transaction.append(outbox, value);
+  });
+
+  const delivered: unknown[] = [];
+  for (let count = 0; count < 2; count++)
+    await recipes.drainOutbox(client, outbox, (entry) => delivered.push(entry.value));
+  assert.deepEqual(delivered, values);
+});

@@ -42,3 +42,4 @@ command -v npm >/dev/null || install_conda_packages node 'nodejs=20'
 if ! command -v ruff >/dev/null || ! command -v mypy >/dev/null; then
   install_conda_packages python ruff mypy
 fi
+command -v lychee >/dev/null || install_conda_packages lychee lychee

@@ -15,5 +15,6 @@
 
   <dependencies>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter-api</artifactId><scope>provided</scope></dependency>
+    <dependency><groupId>org.opentest4j</groupId><artifactId>opentest4j</artifactId><scope>provided</scope></dependency>
   </dependencies>
 </project>

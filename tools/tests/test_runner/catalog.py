@@ -20,7 +20,8 @@ CLUSTER_MODULES = {"cli", "harness"}
 MAX_CLASSES_PER_JVM = 16
 # These start first, so that no worker ends long after the others.
 SLOW_JOB_PATTERN = re.compile(
-    r"^lint|^mutations|^simulation|ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RequestLimits|status-page"
+    r"^archive|^lint|^mutations|^simulation|"
+    r"ByteFlip|Damaged|Founding|LostValue|ReleaseUpgrade|RequestLimits|status-page"
 )
 JAVA_OPTIONS = [
     "-ea",
@@ -87,6 +88,9 @@ def list_jobs(name_pattern: str, temporary_directory: Path) -> Catalog:
     catalog = Catalog()
     catalog.deterministic.append(
         Job("lint", ["tools/tests/lint"], copy_checkout(temporary_directory / "lint"))
+    )
+    catalog.real_time.append(
+        Job("archive", ["tests/archive.sh"], copy_checkout(temporary_directory / "archive"))
     )
     for element in reversed(ElementTree.parse(ROOT / "pom.xml").findall(".//{*}module")):
         module = ROOT / str(element.text)

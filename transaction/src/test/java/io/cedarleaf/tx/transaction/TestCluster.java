@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -136,7 +135,7 @@ public final class TestCluster {
   long getEventCount(Event event) {
     Map<String, Long> counts = new HashMap<>();
     nodes.forEach(node -> node.service.addEventCounts(counts));
-    return counts.get(event.name().toLowerCase(Locale.ROOT));
+    return counts.get(event.getMetricName());
   }
 
   public void advanceMillis(long millis) {

@@ -67,7 +67,7 @@ public abstract class DataCommand implements Callable<Integer> {
         checkArguments();
         var guard =
             new SnapshotGuard(
-                Suppliers.memoize(() -> fetchClusterId(client))::get,
+                Suppliers.memoize(() -> fetchClusterId(client)),
                 endpoints.getClusterId() != null,
                 "--cluster-id");
         request = buildRequest(client, guard).setTimeoutMillis((int) timeout.toMillis()).build();

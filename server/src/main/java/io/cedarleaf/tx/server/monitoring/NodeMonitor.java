@@ -56,8 +56,7 @@ public final class NodeMonitor {
     this.security = security;
     diskUsage =
         Suppliers.memoizeWithExpiration(
-                () -> DiskMeter.measureUsage(dataDirectory), DISK_USAGE_LIFETIME)
-            ::get;
+            () -> DiskMeter.measureUsage(dataDirectory), DISK_USAGE_LIFETIME);
     JvmMetrics.builder().register(registry);
     requests.registerMetrics(registry);
     registerBudgetMetrics(budget);

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.transaction.runtime;
 
 import io.cedarleaf.tx.api.proto.AbortReason;
+import java.util.Locale;
 
 /** Protocol events, counted for metrics and to show that a test reached a rare path. */
 public enum Event {
@@ -24,7 +25,7 @@ public enum Event {
   SETTLED_COMMITTED,
   SETTLED_DEAD,
   SETTLED_PUSHED,
-  SETTLE_WAITED_FOR_FLIP,
+  SETTLE_WAITED_FOR_FLIP("settle_waited_for_flip"),
   STAGED_EXPIRED,
   RESOLUTION_RESUMED,
   WATERMARK_PROPOSED,
@@ -41,14 +42,29 @@ public enum Event {
   HEAD_LOADED,
   RANGE_KEY_VISITED,
   RERUN_RESERVED,
-  TICK_FETCHED,
-  TICK_RELAYED,
-  TICK_RELAY_TIMED_OUT,
-  TICK_OFFSET_OVERFLOWED,
+  TICK_FETCHED("tick_fetched"),
+  TICK_RELAYED("tick_relayed"),
+  TICK_RELAY_TIMED_OUT("tick_relay_timed_out"),
+  TICK_OFFSET_OVERFLOWED("tick_offset_overflowed"),
   CALL_RESENT,
   MALFORMED_RECORD_DROPPED,
   OVERLOADED,
   REQUEST_TIMED_OUT;
+
+  private final String metricName;
+
+  Event() {
+    metricName = name().toLowerCase(Locale.ROOT);
+  }
+
+  Event(String metricName) {
+    this.metricName = metricName;
+  }
+
+  /** Returns the event's name in metrics and reports, on which dashboards depend. */
+  public String getMetricName() {
+    return metricName;
+  }
 
   public static Event ofAbort(AbortReason reason) {
     return switch (reason) {

@@ -8,7 +8,6 @@ import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.proto.ClusterMap;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import java.util.ArrayDeque;
-import java.util.Locale;
 import java.util.Map;
 
 /** What all protocol objects of one event loop share. */
@@ -127,7 +126,7 @@ final class LoopContext {
 
   public void addEventCounts(Map<String, Long> counts) {
     for (Event event : Event.values()) {
-      counts.merge(event.name().toLowerCase(Locale.ROOT), eventCounts[event.ordinal()], Long::sum);
+      counts.merge(event.getMetricName(), eventCounts[event.ordinal()], Long::sum);
     }
   }
 }

@@ -55,6 +55,7 @@
     <group name="entries" id="6">
       <field name="term" id="7" type="int64"/>
       <field name="kind" id="8" type="EntryKind"/>
+      <field name="checksum" id="10" type="int32" description="See EntryChecksum."/>
       <data name="body" id="9" type="bytes"/>
     </group>
   </sbe:message>

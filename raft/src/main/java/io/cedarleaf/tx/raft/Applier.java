@@ -59,6 +59,8 @@ final class Applier {
   @Nullable LogEntry pollEntry() {
     LogEntry entry = hasUnappliedEntry() ? reader.peekEntry(appliedIndex + 1) : null;
     if (entry != null) {
+      // mutation raft-entry-checksum-applied: delete statement
+      log.verifyEntry(entry);
       reader.releaseEntry(++appliedIndex);
     }
     return entry;

@@ -3,8 +3,6 @@ package io.cedarleaf.tx.raft;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
-import io.cedarleaf.tx.raft.sbe.EntryKind;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The newest entries of a log, with their data. Returns each to its pool when it is removed. */
@@ -39,16 +37,14 @@ final class EntryCache {
     return startIndex >= endIndex ? 0 : endOffset - getEntry(startIndex).startOffset;
   }
 
-  /** Adds the next entry, with a copy of body. */
-  LogEntry addEntry(long term, EntryKind kind, DirectBuffer body) {
+  /** Adds the next entry, which must be from the pool. */
+  void addEntry(LogEntry entry) {
     if (endIndex - firstIndex == slots.length) {
       resizeRing(2 * slots.length);
     }
-    LogEntry entry = pool.allocateEntry(endIndex, term, kind, body);
     slots[getSlotIndex(endIndex++, slots.length)] = entry;
     entry.startOffset = endOffset;
     endOffset += entry.getSizeBytes();
-    return entry;
   }
 
   void evictFirst() {

@@ -18,11 +18,11 @@ public final class EntryPool {
   }
 
   /** Returns an entry with a copy of body. */
-  LogEntry allocateEntry(long index, long term, EntryKind kind, DirectBuffer body) {
+  LogEntry allocateEntry(long index, long term, EntryKind kind, int checksum, DirectBuffer body) {
     UnsafeBuffer copy = buffers.acquireBuffer(body.capacity());
     body.getBytes(0, copy.byteArray(), 0, body.capacity());
     LogEntry entry = freeEntries.isEmpty() ? new LogEntry() : freeEntries.removeLast();
-    return entry.setContent(index, term, kind, copy);
+    return entry.setContent(index, term, kind, checksum, copy);
   }
 
   void releaseEntry(LogEntry entry) {

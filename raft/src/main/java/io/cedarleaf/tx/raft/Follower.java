@@ -94,7 +94,10 @@ final class Follower {
         // The checkpoint is newer than the stored term, and this leader is deposed.
         return;
       }
-      log.appendEntry(index, entries.term(), entries.kind(), entryBody);
+      if (!log.appendReceivedEntry(
+          index, entries.term(), entries.kind(), entries.checksum(), entryBody)) {
+        return;
+      }
     }
     matchIndex = Math.max(matchIndex, request.previousIndex() + entries.count());
     log.advanceCommitIndex(Math.min(request.commitIndex(), matchIndex));

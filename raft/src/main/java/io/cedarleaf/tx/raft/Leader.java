@@ -6,6 +6,7 @@ import io.cedarleaf.tx.raft.proto.TimeoutNow;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +73,18 @@ final class Leader {
   }
 
   long appendEntry(EntryKind kind, DirectBuffer body) {
-    log.appendEntry(log.getLastIndex() + 1, state.getTerm(), kind, body);
-    return log.getLastIndex();
+    return appendEntry(kind, body, _ -> true);
+  }
+
+  /** See {@link RaftReplica#propose(DirectBuffer, Predicate)}. */
+  long appendEntry(EntryKind kind, DirectBuffer body, Predicate<DirectBuffer> verifier) {
+    long index = log.getLastIndex() + 1;
+    int checksum = log.computeChecksum(index, state.getTerm(), kind, body);
+    if (!verifier.test(body)) {
+      return RaftMessage.NO_INDEX;
+    }
+    log.appendEntry(index, state.getTerm(), kind, checksum, body);
+    return index;
   }
 
   boolean proposeMembership(Membership membership) {

@@ -26,11 +26,12 @@ public final class LogEntry {
   private long index;
   private long term;
   private EntryKind kind = EntryKind.EMPTY;
+  private int checksum;
 
   LogEntry() {}
 
   /** Returns a copy of stored that belongs to no pool. */
-  static LogEntry fromProto(Entry stored) {
+  public static LogEntry fromProto(Entry stored) {
     EntryKind kind =
         switch (stored.getBodyCase()) {
           case DATA -> EntryKind.DATA;
@@ -41,8 +42,12 @@ public final class LogEntry {
         stored.hasMembership()
             ? stored.getMembership().toByteArray()
             : stored.getData().toByteArray();
-    return new LogEntry()
-        .setContent(stored.getIndex(), stored.getTerm(), kind, new UnsafeBuffer(bytes));
+    var body = new UnsafeBuffer(bytes);
+    int checksum =
+        stored.hasData() && stored.hasDataChecksum()
+            ? stored.getDataChecksum()
+            : new EntryChecksum().computeChecksum(stored.getIndex(), stored.getTerm(), kind, body);
+    return new LogEntry().setContent(stored.getIndex(), stored.getTerm(), kind, checksum, body);
   }
 
   public long getIndex() {
@@ -75,13 +80,19 @@ public final class LogEntry {
     Entry.Builder entry = Entry.newBuilder().setIndex(index).setTerm(term);
     if (hasData()) {
       entry.setData(ByteString.copyFrom(body.byteArray(), 0, body.capacity()));
+      entry.setDataChecksum(checksum);
     } else if (hasMembership()) {
       entry.setMembership(parseMembership());
     }
     return entry.build();
   }
 
-  EntryKind getKind() {
+  /** Returns the {@link EntryChecksum} that the entry's leader has computed. */
+  public int getChecksum() {
+    return checksum;
+  }
+
+  public EntryKind getKind() {
     return kind;
   }
 
@@ -91,10 +102,12 @@ public final class LogEntry {
   }
 
   /** newBody must be at the start of its array. */
-  LogEntry setContent(long newIndex, long newTerm, EntryKind newKind, UnsafeBuffer newBody) {
+  LogEntry setContent(
+      long newIndex, long newTerm, EntryKind newKind, int newChecksum, UnsafeBuffer newBody) {
     index = newIndex;
     term = newTerm;
     kind = newKind;
+    checksum = newChecksum;
     body = newBody;
     return this;
   }

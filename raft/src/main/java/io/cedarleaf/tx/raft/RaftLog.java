@@ -1,5 +1,7 @@
 package io.cedarleaf.tx.raft;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.LogPosition;
 import io.cedarleaf.tx.raft.proto.Membership;
@@ -12,13 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class RaftLog {
   private final RunList<Long> terms = new RunList<>();
   private final RunList<Membership> memberships = new RunList<>();
+  private final EntryChecksum entryChecksum = new EntryChecksum();
+  private final EntryPool pool;
   private final EntryCache cache;
   private final WriteQueue writes;
   private long baseIndex;
   private long lastIndex;
   private long commitIndex;
+  private boolean hasDroppedEntry;
 
   RaftLog(StoredState stored, EntryPool pool) {
+    this.pool = pool;
     cache = new EntryCache(pool);
     baseIndex = stored.baseIndex();
     lastIndex = baseIndex;
@@ -114,7 +120,32 @@ final class RaftLog {
   }
 
   /** Appends an entry with a copy of body, which replaces all entries at or above index. */
-  void appendEntry(long index, long term, EntryKind kind, DirectBuffer body) {
+  void appendEntry(long index, long term, EntryKind kind, int checksum, DirectBuffer body) {
+    appendEntry(pool.allocateEntry(index, term, kind, checksum, body));
+  }
+
+  /** Like appendEntry, but changes nothing and returns false if the copy fails checksum. */
+  boolean appendReceivedEntry(
+      long index, long term, EntryKind kind, int checksum, DirectBuffer body) {
+    LogEntry entry = pool.allocateEntry(index, term, kind, checksum, body);
+    // mutation raft-entry-checksum-received: replace condition with `false`
+    if (!isIntact(entry)) {
+      pool.releaseEntry(entry);
+      hasDroppedEntry = true;
+      return false;
+    }
+    appendEntry(entry);
+    return true;
+  }
+
+  boolean pollDroppedEntry() {
+    boolean result = hasDroppedEntry;
+    hasDroppedEntry = false;
+    return result;
+  }
+
+  private void appendEntry(LogEntry entry) {
+    long index = entry.getIndex();
     if (index <= commitIndex || index > lastIndex + 1) {
       throw new IllegalStateException(
           "index=%d must be above commitIndex=%d and adjoin lastIndex=%d"
@@ -126,9 +157,27 @@ final class RaftLog {
       writes.truncateFrom(index);
       cache.truncateFrom(index);
     }
-    LogEntry entry = cache.addEntry(term, kind, body);
-    indexEntry(index, term, entry.hasMembership() ? entry.parseMembership() : null);
+    cache.addEntry(entry);
+    indexEntry(index, entry.getTerm(), entry.hasMembership() ? entry.parseMembership() : null);
     writes.addEntry(entry);
+  }
+
+  int computeChecksum(long index, long term, EntryKind kind, DirectBuffer body) {
+    return entryChecksum.computeChecksum(index, term, kind, body);
+  }
+
+  /** Throws IllegalStateException if a memory error has altered entry since its checksum. */
+  void verifyEntry(LogEntry entry) {
+    checkState(
+        isIntact(entry),
+        "the log entry with index=%s and term=%s fails its checksum; check this machine's memory",
+        entry.getIndex(),
+        entry.getTerm());
+  }
+
+  private boolean isIntact(LogEntry entry) {
+    return entry.getChecksum()
+        == computeChecksum(entry.getIndex(), entry.getTerm(), entry.getKind(), entry.getBody());
   }
 
   void advanceCommitIndex(long index) {

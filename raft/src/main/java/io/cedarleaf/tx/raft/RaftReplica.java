@@ -13,6 +13,7 @@ import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.raft.proto.StartNotice;
 import io.cedarleaf.tx.raft.sbe.EntryKind;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,11 @@ public final class RaftReplica {
       state.queueMessage(message.getSourceId(), ControlMessage.newBuilder());
     }
     advanceRole();
+  }
+
+  /** Returns whether a received entry has failed its checksum since the last call. */
+  public boolean pollDroppedEntry() {
+    return log.pollDroppedEntry();
   }
 
   /** Throws IllegalArgumentException if message acknowledges an entry that this leader lacks. */
@@ -308,8 +314,17 @@ public final class RaftReplica {
 
   /** Appends a copy of data and returns its index. Requires {@link #canPropose}. */
   public long propose(DirectBuffer data) {
+    return propose(data, _ -> true);
+  }
+
+  /**
+   * Like the other propose, but appends nothing and returns a negative index if verifier rejects
+   * data. verifier runs after the entry's checksum is computed, so that checksums within data cover
+   * the time before it.
+   */
+  public long propose(DirectBuffer data, Predicate<DirectBuffer> verifier) {
     checkState(canPropose(), "nodeId=%s accepts no proposal now", state.nodeId);
-    return requireLeader().appendEntry(EntryKind.DATA, data);
+    return requireLeader().appendEntry(EntryKind.DATA, data, verifier);
   }
 
   /**

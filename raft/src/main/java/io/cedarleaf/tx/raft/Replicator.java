@@ -42,6 +42,7 @@ final class Replicator {
   private long echoedEpoch;
   private long inflightBytes;
   private long nextIndex;
+  private long highestSentIndex;
   private long matchIndex;
   private long sentRound;
   private long acknowledgedRound;
@@ -332,10 +333,17 @@ final class Replicator {
             .epoch(epoch)
             .entriesCount(requestEntries.size());
     for (LogEntry entry : requestEntries) {
+      if (entry.getIndex() <= highestSentIndex) {
+        // The peer would drop each retransmission of an entry that is altered in this log.
+        // mutation raft-entry-checksum-resent: delete statement
+        log.verifyEntry(entry);
+      }
+      highestSentIndex = Math.max(highestSentIndex, entry.getIndex());
       entries
           .next()
           .term(entry.getTerm())
           .kind(entry.getKind())
+          .checksum(entry.getChecksum())
           .putBody(entry.getBody(), 0, entry.getBody().capacity());
     }
     requestEntries.clear();

@@ -22,7 +22,7 @@ final class EntryPoolTest {
   void copiesBodiesOfEverySize(int length) {
     byte[] bytes = new byte[length];
     new Random(length).nextBytes(bytes);
-    LogEntry entry = pool.allocateEntry(1, 1, EntryKind.DATA, new UnsafeBuffer(bytes));
+    LogEntry entry = pool.allocateEntry(1, 1, EntryKind.DATA, 0, new UnsafeBuffer(bytes));
     assertThat(entry.toProto().getData().toByteArray()).isEqualTo(bytes);
   }
 
@@ -57,6 +57,6 @@ final class EntryPoolTest {
   }
 
   private LogEntry allocateEntry(int length) {
-    return pool.allocateEntry(1, 1, EntryKind.DATA, new UnsafeBuffer(new byte[length]));
+    return pool.allocateEntry(1, 1, EntryKind.DATA, 0, new UnsafeBuffer(new byte[length]));
   }
 }

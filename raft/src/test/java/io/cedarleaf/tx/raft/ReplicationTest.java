@@ -76,7 +76,10 @@ final class ReplicationTest {
               .previousTerm(term)
               .entriesCount(entryCount);
       if (entryCount > 0) {
-        entries.next().term(term + 1).kind(EntryKind.EMPTY);
+        int checksum =
+            new EntryChecksum()
+                .computeChecksum(index, term + 1, EntryKind.EMPTY, new UnsafeBuffer());
+        entries.next().term(term + 1).kind(EntryKind.EMPTY).checksum(checksum);
       }
       cluster.deliverMessage(new RaftMessage().wrapBuffer(buffer));
     }

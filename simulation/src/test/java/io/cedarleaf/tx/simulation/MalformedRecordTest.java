@@ -11,11 +11,11 @@ import io.cedarleaf.tx.api.proto.StageRequest;
 import io.cedarleaf.tx.raft.RaftMessage;
 import io.cedarleaf.tx.raft.sbe.AppendRequestDecoder;
 import io.cedarleaf.tx.raft.sbe.AppendResponseEncoder;
+import io.cedarleaf.tx.raft.sbe.EntryKind;
 import io.cedarleaf.tx.raft.sbe.HeaderDecoder;
 import io.cedarleaf.tx.server.transport.FrameRecord;
 import io.cedarleaf.tx.server.transport.RecordKind;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.proto.StageBatch;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
@@ -168,38 +168,32 @@ class MalformedRecordTest extends ScriptedTest {
   /** TransportTest covers an alteration after the sender has computed the checksums. */
   @Test
   void survivesALogEntryThatWasAlteredInItsSendersMemory() {
-    startCluster(3, 3);
-    // A halt would fail the check of the first cluster's history.
-    var other = new SimulatedCluster(cluster.getConfig(), 1);
-    other.waitUntilReady();
-    other.moveLeader(0, 0);
-    MessageRule appends =
-        other
-            .getNetwork()
-            .holdMessages(
-                Envelope.matching(
-                    RaftMessage.class,
-                    message ->
-                        message.getGroup() == 0
-                            && message.hasAppendRequest()
-                            && message.getAppendRequest().entries().hasNext()));
-    var _ = other.sendRequest(0, createAdd(0));
-    other.waitUntil("an entry is sent", () -> appends.getMatchCount() > 0);
-    appends.stop();
-    deliverChangedCopy(
-        other,
-        appends.getHeldMessages().getFirst(),
+    assertDropped(
+        hasDataEntry(),
         body -> {
           AppendRequestDecoder request = new RaftMessage().wrapBuffer(body).getAppendRequest();
           int length = request.entries().next().skipBody();
           // The first byte is the format version.
           body.putByte(request.limit() - length, (byte) 100);
         });
+  }
 
-    KnownBug.expectFailure(
-        "X14",
-        "formatVersion",
-        () -> assertThatCode(() -> other.runFor(SECOND)).doesNotThrowAnyException());
+  /** The entry stays applicable, so only its checksum reveals the change. */
+  @Test
+  void dropsALogEntryWithAnAlteredLastByte() {
+    assertDropped(
+        hasDataEntry(),
+        body -> body.putByte(body.capacity() - 1, (byte) (body.getByte(body.capacity() - 1) ^ 1)));
+  }
+
+  private static Predicate<Envelope> hasDataEntry() {
+    return Envelope.matching(
+        RaftMessage.class,
+        message ->
+            message.getGroup() == 0
+                && message.hasAppendRequest()
+                && message.getAppendRequest().entries().hasNext()
+                && message.getAppendRequest().entries().next().kind() == EntryKind.DATA);
   }
 
   /** Changes the first message that passes filter, during a commit across two shards. */

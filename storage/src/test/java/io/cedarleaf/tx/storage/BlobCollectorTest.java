@@ -27,6 +27,7 @@ class BlobCollectorTest extends BlobFixture {
 
   @Test
   void copiesGraduallyMoreAsTheDiskShrinksToTwiceTheLiveBytes() throws IOException {
+    entriesPerRelease = 16;
     attachLog(logDirectory);
     fillRows(ROW_COUNT);
     overwriteRows(3 * ROW_COUNT);
@@ -100,7 +101,7 @@ class BlobCollectorTest extends BlobFixture {
   @Test
   void copiesNothingOutOfSegmentsThatTheLogRetains() throws IOException {
     attachLog(logDirectory);
-    log.appendEntry(1, 1, 1, new UnsafeBuffer(new byte[1]), 0, 1);
+    LogEntries.appendData(log, 1, 1, 1, new UnsafeBuffer(new byte[1]));
     for (int count = 0; count < 300; count++) {
       store.write(createReference());
       if (count % 3 != 0) {

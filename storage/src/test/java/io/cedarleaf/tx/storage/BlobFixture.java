@@ -36,6 +36,9 @@ abstract class BlobFixture {
   long lastRow;
   long nowNanos;
 
+  /** The record of each release is garbage in its segment. */
+  int entriesPerRelease = 1;
+
   /** If set, values are written to it first, and most rows refer to them there. */
   WriteAheadLog log;
 
@@ -51,8 +54,10 @@ abstract class BlobFixture {
   /** Appends the value of lastRow, releases all earlier entries, and returns its log position. */
   long appendToLog(boolean syncs) {
     var value = new UnsafeBuffer(createValue(lastRow).toByteArray());
-    log.appendEntry(0, lastRow, 1, value, 0, value.capacity());
-    log.releaseEntries(0, lastRow - 1);
+    LogEntries.appendData(log, 0, lastRow, 1, value);
+    if (lastRow % entriesPerRelease == 0) {
+      log.releaseEntries(0, lastRow - 1);
+    }
     if (syncs) {
       log.sync(() -> {});
       logEnvironment.runUntilIdle();

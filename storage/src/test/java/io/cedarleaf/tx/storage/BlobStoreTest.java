@@ -350,7 +350,7 @@ class BlobStoreTest extends BlobFixture {
   @Test
   void freesASegmentWithFewValuesAtOnce() throws IOException {
     attachLog(logDirectory);
-    log.appendEntry(1, 1, 1, new UnsafeBuffer(new byte[8_000]), 0, 8_000);
+    LogEntries.appendData(log, 1, 1, 1, new UnsafeBuffer(new byte[8_000]));
     store.write(createReference());
 
     flushAndCollect();

@@ -206,7 +206,7 @@ public final class SaveBenchmark {
     var entry =
         new UnsafeBuffer(randomBytes, random.nextInt(randomBytes.length / 2), noteBytes + 500);
     long index = ++logIndexes[group];
-    log.appendEntry(group, index, 1, entry, 0, entry.capacity());
+    LogEntries.appendData(log, group, index, 1, entry);
     return new LoggedSave(
         user, new ValueSlice().wrap(entry, 0, noteBytes, log.findDataPosition(group, index, 1)));
   }

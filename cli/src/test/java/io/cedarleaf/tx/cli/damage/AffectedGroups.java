@@ -3,7 +3,6 @@ package io.cedarleaf.tx.cli.damage;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.storage.proto.BlobIndex;
-import io.cedarleaf.tx.storage.proto.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -22,11 +21,8 @@ import org.rocksdb.SstFileReader;
 final class AffectedGroups {
   private static final int SEGMENT_HEADER_BYTES = 40;
   private static final int FRAME_HEADER_BYTES = 24;
-  private static final int RECORD_HEADER_BYTES = 8;
+  private static final int RECORD_HEADER_BYTES = 33;
   private static final int FRAME_MAGIC = 0xF7A3E001;
-
-  /** A log record's header, group, index and term lie within this many bytes. */
-  private static final int RECORD_IDENTITY_BYTES = 32;
 
   private AffectedGroups() {}
 
@@ -45,7 +41,7 @@ final class AffectedGroups {
   }
 
   /** Returns nothing unless flip lies within one record, and leaves its group recognizable. */
-  private static Optional<List<Integer>> findLogGroups(ByteFlip flip) throws IOException {
+  private static Optional<List<Integer>> findLogGroups(ByteFlip flip) {
     ByteBuffer bytes = flip.original().asReadOnlyByteBuffer();
     int position = SEGMENT_HEADER_BYTES;
     while (position + FRAME_HEADER_BYTES <= flip.offset()
@@ -54,14 +50,13 @@ final class AffectedGroups {
       position += FRAME_HEADER_BYTES;
       while (position < payloadEnd && payloadEnd <= bytes.limit()) {
         int recordEnd = position + RECORD_HEADER_BYTES + bytes.getInt(position);
-        if (recordEnd <= position || recordEnd > payloadEnd) {
+        if (recordEnd < position + RECORD_HEADER_BYTES || recordEnd > payloadEnd) {
           // The node was writing this frame over old content.
           return Optional.empty();
         }
-        if (flip.offset() >= position + (flip.length() == 1 ? 0 : RECORD_IDENTITY_BYTES)
+        if (flip.offset() >= position + (flip.length() == 1 ? 0 : RECORD_HEADER_BYTES)
             && flip.offset() + flip.length() <= recordEnd) {
-          ByteString body = flip.original().substring(position + RECORD_HEADER_BYTES, recordEnd);
-          return Optional.of(List.of(LogRecord.parseFrom(body).getGroup()));
+          return Optional.of(List.of(bytes.getInt(position + Integer.BYTES)));
         }
         position = recordEnd;
       }

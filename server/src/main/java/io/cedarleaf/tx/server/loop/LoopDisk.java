@@ -156,9 +156,9 @@ final class LoopDisk implements AutoCloseable {
     }
     for (LogEntry entry : write.entries()) {
       if (entry.hasData()) {
-        int length = entry.getBody().capacity();
-        log.appendEntry(group, entry.getIndex(), entry.getTerm(), entry.getBody(), 0, length);
-        appendedBytes += length;
+        log.appendEntry(
+            group, entry.getIndex(), entry.getTerm(), entry.getChecksum(), entry.getBody());
+        appendedBytes += entry.getBody().capacity();
       } else {
         log.appendEntries(group, List.of(entry.toProto()));
       }

@@ -18,6 +18,7 @@ import io.cedarleaf.tx.transaction.runtime.GroupStateMachine;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
   private final ReplicaStore store;
   private final RaftReplica raft;
   private final GroupStateMachine stateMachine;
+  private final Predicate<DirectBuffer> proposalVerifier;
   private final LogRetention retention;
   private final PeerReports peerReports;
   private final ConfirmationQueue confirmations;
@@ -115,6 +117,7 @@ final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
             new ValueFinder(this, disk.getLog()));
     demotedCount = checkpoint.getMembership().getDemotedIdsCount();
     stateMachine = stateMachineFactory.apply(this);
+    proposalVerifier = stateMachine::verifyProposal;
     host.getIntentLimit().addReplica(this);
   }
 
@@ -354,8 +357,14 @@ final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
     while (proposalRequested && leadingTerm != NOT_LEADING && raft.canPropose()) {
       proposalRequested = false;
       DirectBuffer data = stateMachine.takeProposal();
-      if (data != null) {
-        raft.propose(data);
+      if (data == null) {
+        continue;
+      }
+      if (raft.propose(data, proposalVerifier) < 0) {
+        // The state machine already counts on the commands of data, until its leadership ends.
+        raft.stepDown();
+        markRaftChanged();
+      } else {
         proposalRequested = true;
         context.countEvent(LoopEvent.ENTRY_PROPOSED);
       }
@@ -369,6 +378,9 @@ final class ReplicaDriver implements ReplicatedLog, ReplicaMarks.MarkedReplica {
     }
     boolean wasRecovering = raft.isRecovering();
     raft.flush(io);
+    if (raft.pollDroppedEntry()) {
+      health.reportDroppedEntry();
+    }
     if (raft.isSuperseded()) {
       context.countEvent(LoopEvent.PROCESS_SUPERSEDED);
       throw new SupersededException(context.getNodeId(), group);

@@ -68,6 +68,15 @@ final class ReplicaHealth {
     };
   }
 
+  /** Follows a received entry that has failed its checksum. */
+  void reportDroppedEntry() {
+    context.countEvent(LoopEvent.MALFORMED_RECORD_DROPPED);
+    logger.error(
+        "Dropped a log entry of group {} from node {} that fails its checksum; check the memory of both machines",
+        replica.getGroup(),
+        replica.getRaft().getLeaderId());
+  }
+
   boolean isBlockedByDataLoss() {
     return raft.isBlockedByDataLoss()
         || isInconsistent()

@@ -6,7 +6,6 @@ import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.storage.BackgroundTasks;
 import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.WorkerGroup;
-import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog.EntryPage;
 import java.io.EOFException;
@@ -150,11 +149,9 @@ final class EntryReader {
     try {
       var bytes = ByteBuffer.allocate(location.sizeBytes());
       location.segment().getFile().read(location.position(), bytes);
-      LogRecord record = LogFormat.decodeRecord(bytes.flip());
-      if (record == null) {
-        return null;
-      }
-      return record.hasCopiedEntry() ? record.getCopiedEntry() : record.getEntry();
+      StoredRecord record =
+          new RecordCodec().decodeRecord(bytes.flip(), 0, location.segment(), location.position());
+      return record == null || record.hasDamagedBody() ? null : record.getEntry();
     } catch (EOFException damage) {
       return null;
     }

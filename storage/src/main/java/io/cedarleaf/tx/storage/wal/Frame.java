@@ -1,21 +1,24 @@
 package io.cedarleaf.tx.storage.wal;
 
 import static io.cedarleaf.tx.storage.wal.LogFormat.FRAME_HEADER_BYTES;
-import static io.cedarleaf.tx.storage.wal.LogFormat.RECORD_HEADER_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import io.cedarleaf.tx.raft.LogEntry;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records that become durable together, in a reused buffer. The loop fills a frame, then hands it
- * to the writer, which adds the checksums.
+ * to the writer, which adds the frame header.
  */
 final class Frame {
   private static final int MAX_REUSED_BUFFER_BYTES = 2 << 20;
   private static final int INITIAL_BUFFER_BYTES = 8 << 10;
+
+  private final RecordCodec codec = new RecordCodec();
 
   private ByteBuffer reusedBuffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
 
@@ -55,19 +58,30 @@ final class Frame {
     return buffer.position() - FRAME_HEADER_BYTES;
   }
 
-  void addRecord(LogRecord record) {
-    byte[] body = record.toByteArray();
-    int start = startRecord(body.length);
-    buffer.put(body);
-    finishRecord(start);
+  /** Returns the size of the record. */
+  int addRecord(LogRecord record) {
+    int group = record.getGroup();
+    boolean isCopy = record.hasCopiedEntry();
+    if (isCopy || record.hasEntry()) {
+      LogEntry entry = LogEntry.fromProto(isCopy ? record.getCopiedEntry() : record.getEntry());
+      RecordType type = RecordType.getEntryType(entry.getKind(), isCopy);
+      return addRecord(
+          group, type, entry.getIndex(), entry.getTerm(), entry.getChecksum(), entry.getBody());
+    }
+    var body = new UnsafeBuffer(record.toBuilder().clearGroup().build().toByteArray());
+    return addRecord(group, RecordType.STATE, 0, 0, codec.computeStateChecksum(body), body);
   }
 
-  /** Adds the LogRecord of an entry with data, without building that message. */
-  void addEntry(int group, long index, long term, DirectBuffer data, int offset, int length) {
-    int start = startRecord(LogFormat.MAX_ENTRY_PREFIX_BYTES + length);
-    LogFormat.encodeEntryPrefix(buffer, group, index, term, length);
-    data.getBytes(offset, buffer, length);
-    finishRecord(start);
+  /** Like the other addRecord, without building a message. */
+  int addRecord(
+      int group, RecordType type, long index, long term, int checksum, DirectBuffer body) {
+    int recordBytes = RecordCodec.HEADER_BYTES + body.capacity();
+    reserveBytes(recordBytes);
+    long recordPosition = getEndPosition();
+    RecordCodec.appendHeaderFields(buffer, body.capacity(), group, type, index, term, checksum);
+    codec.appendHeaderChecksum(buffer, getSegment(), recordPosition);
+    body.getBytes(0, buffer, body.capacity());
+    return recordBytes;
   }
 
   void finishFrame(long oldestSequence) {
@@ -81,10 +95,9 @@ final class Frame {
     return buffer.flip();
   }
 
-  private int startRecord(int maxBodyBytes) {
+  private void reserveBytes(int recordBytes) {
     int start = buffer.position();
-    int requiredBytes =
-        Math.addExact(start, RECORD_HEADER_BYTES + maxBodyBytes + LogFormat.FRAME_ALIGNMENT);
+    int requiredBytes = Math.addExact(start, recordBytes + LogFormat.FRAME_ALIGNMENT);
     if (requiredBytes > MAX_REUSED_BUFFER_BYTES && requiredBytes > buffer.capacity()) {
       buffer = ByteBuffer.allocate(Math.addExact(requiredBytes, start / 2)).put(buffer.flip());
     } else if (requiredBytes > buffer.capacity()) {
@@ -92,11 +105,5 @@ final class Frame {
           ByteBuffer.allocateDirect(Math.min(2 * requiredBytes, MAX_REUSED_BUFFER_BYTES));
       buffer = reusedBuffer.put(buffer.flip());
     }
-    buffer.position(start + RECORD_HEADER_BYTES);
-    return start;
-  }
-
-  private void finishRecord(int start) {
-    buffer.putInt(start, buffer.position() - start - RECORD_HEADER_BYTES);
   }
 }

@@ -31,6 +31,17 @@ final class LogIndex {
     boolean mayLackEntries;
     boolean mayLackVote;
 
+    boolean lacksRecord;
+
+    void markGap() {
+      lacksRecord = true;
+      // They may be those of an abandoned rewrite, and the gap the start of the next.
+      // mutation log-rewrite-gap: delete statement
+      copies.discardFrom(0);
+      // mutation repair-log-gap: delete statement
+      setIncomplete(true);
+    }
+
     void setIncomplete(boolean incomplete) {
       mayLackEntries = incomplete;
       mayLackVote = incomplete;
@@ -41,16 +52,12 @@ final class LogIndex {
 
   private boolean hasGap;
 
-  /** Whether the replay has applied a damaged record, which may be an entry of any group. */
-  private boolean hasDamagedRecord;
-
-  void applyRecord(LogRecord record, Segment segment, long position) {
+  /** sizeBytes is that of the stored record, or 0 for an entry whose body is damaged. */
+  void applyRecord(LogRecord record, Segment segment, long position, int sizeBytes) {
     GroupLog log = getOrCreateLog(record.getGroup());
     switch (record.getChangeCase()) {
-      case ENTRY -> appendEntry(log, record, segment, position, LogFormat.getRecordBytes(record));
-      case COPIED_ENTRY ->
-          appendCopy(
-              log, record.getCopiedEntry(), segment, position, LogFormat.getRecordBytes(record));
+      case ENTRY -> appendEntry(log, record, segment, position, sizeBytes);
+      case COPIED_ENTRY -> appendCopy(log, record.getCopiedEntry(), segment, position, sizeBytes);
       case DAMAGED_ENTRY ->
           appendCopy(log, record.getDamagedEntry(), segment, position, /* sizeBytes= */ 0);
       case COPIES_COMPLETE -> {
@@ -94,29 +101,6 @@ final class LogIndex {
     log.locations.addEntry(index, term, segment, position, recordBytes, dataBytes);
   }
 
-  /** Adds an entry whose data is unreadable. Returns false if it does not fit its group's log. */
-  boolean applyDamagedEntry(LogRecord record, Segment segment, long position) {
-    hasDamagedRecord = true;
-    GroupLog log = groups.get(record.getGroup());
-    Entry entry = record.hasEntry() ? record.getEntry() : record.getCopiedEntry();
-    long index = entry.getIndex();
-    if (log == null
-        || entry.getTerm() > log.hardState.getTerm()
-        || index <= log.releasedPosition.getIndex()) {
-      return false;
-    }
-    if (record.hasEntry() && log.locations.canAppend(index)) {
-      appendEntry(log, record, segment, position, /* sizeBytes= */ 0);
-      return true;
-    }
-    if (record.hasCopiedEntry()
-        && (log.copies.endsBefore(index) || index == log.releasedPosition.getIndex() + 1)) {
-      appendCopy(log, entry, segment, position, /* sizeBytes= */ 0);
-      return true;
-    }
-    return false;
-  }
-
   /** Releases the segments of copies that will not be completed. */
   void discardCopies() {
     groups.values().forEach(log -> log.copies.discardFrom(0));
@@ -134,16 +118,12 @@ final class LogIndex {
   /** Notes that records of any group may be missing at this point of the replay. */
   void markGap() {
     hasGap = true;
-    // They may be those of an abandoned rewrite, and the gap the start of the next.
-    // mutation log-rewrite-gap: delete statement
-    discardCopies();
-    // mutation repair-log-gap: delete statement
-    groups.values().forEach(log -> log.setIncomplete(true));
+    groups.values().forEach(GroupLog::markGap);
   }
 
-  /** Notes that an entry of group may be missing at this point of the replay. */
-  void markMissingEntries(int group) {
-    getOrCreateLog(group).mayLackEntries = true;
+  /** Notes that a record of group is missing at this point of the replay. */
+  void markGap(int group) {
+    getOrCreateLog(group).markGap();
   }
 
   /** Notes, after the replay, that the oldest segments are missing. */
@@ -229,10 +209,9 @@ final class LogIndex {
     boolean follows = log.locations.canAppend(index);
     if (!log.locations.isEmpty() && (!follows || log.mayLackEntries)) {
       Location last = log.locations.getLast();
-      // mutation repair-log-wrong-group-start: delete `hasDamagedRecord ||`
-      // mutation repair-second-log-gap: delete `hasGap ||`
+      // mutation repair-second-log-gap: delete `log.lacksRecord || hasGap ||`
       checkArgument(
-          hasGap || hasDamagedRecord || log.mayLackEntries || last.isDamaged(),
+          log.lacksRecord || hasGap || log.mayLackEntries || last.isDamaged(),
           "index=%s does not follow lastIndex=%s in group=%s",
           index,
           last.index(),

@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The {@link LogEndFile} says which frames may have been acknowledged. An invalid one among them
  * is damage. The index learns of each damaged entry, and of each gap, whose records are unknown.
  *
- * <p>A log of format 3 or below has no such file. There, an invalid last frame counts as torn,
- * unless it is unreadable or has a single wrong byte.
+ * <p>A log of format 3 or below has no such file. There, an invalid last frame counts as torn only
+ * if it is readable, and has a sector of zeros.
  */
 final class LogRecovery {
   private static final int SEARCH_BYTES = 1 << 20;
+  private static final int SECTOR_BYTES = 512;
   private static final long UNKNOWN_SIZE = Long.MAX_VALUE;
 
   private final LogDirectory directory;
@@ -31,7 +32,7 @@ final class LogRecovery {
   private final NewestSegmentMark mark;
   private final LogEndFile endFile;
   private final LogIndex index;
-  private final UnverifiedEntries unverifiedEntries;
+  private final RecordCodec codec = new RecordCodec();
   private final RecoveryReader reader;
   private final List<Segment> segments = new ArrayList<>();
   private final List<String> unusedNames = new ArrayList<>();
@@ -51,7 +52,6 @@ final class LogRecovery {
     this.files = files;
     this.endFile = endFile;
     this.index = index;
-    unverifiedEntries = new UnverifiedEntries(index);
     reader = new RecoveryReader(directory.getBlockBytes());
   }
 
@@ -92,8 +92,6 @@ final class LogRecovery {
       recordProblem(getStartedSequence(), "is missing");
       index.markGap();
     }
-    // mutation repair-log-unverified-group: delete statement
-    unverifiedEntries.markCandidateGroups();
     index.discardCopies();
     return List.copyOf(segments);
   }
@@ -211,14 +209,16 @@ final class LogRecovery {
   }
 
   private <T> @Nullable T decodeHeader(
-      long sequence, long position, ByteBuffer bytes, DamageLocator.Decoder<T> decoder)
+      long sequence, long position, ByteBuffer bytes, ByteCorrector.Decoder<T> decoder)
       throws IOException {
     T header = decoder.decodeBytes(bytes.duplicate());
-    if (header != null || !DamageLocator.correctPrefix(bytes, decoder)) {
-      return header;
+    if (header == null) {
+      header = ByteCorrector.correctByte(bytes, decoder);
+      if (header != null) {
+        recordProblem(sequence, "has a damaged header at position " + position);
+      }
     }
-    recordProblem(sequence, "has a damaged header at position " + position);
-    return decoder.decodeBytes(bytes);
+    return header;
   }
 
   private void recoverFullSegment(Segment segment, Segment next) throws IOException {
@@ -285,21 +285,26 @@ final class LogRecovery {
     long previousUnreadableCount = reader.getUnreadableBlockCount();
     ByteBuffer payload =
         reader.readBytes(file, position + FRAME_HEADER_BYTES, header.payloadBytes());
-    boolean isIntact = LogFormat.computeChecksum(payload) == header.payloadChecksum();
     // mutation repair-unreadable-payload: replace `reader.getUnreadableBlockCount() ==
     // previousUnreadableCount` with `true`
-    if (!isIntact
-        && mayBeTorn
+    // mutation repair-last-frame: replace `segment.requiresEndFile()` with `true`
+    // mutation repair-log-unwritten-sector: replace `mayBeTorn` with `false`
+    if (mayBeTorn
         && position >= findAcknowledgedBytes(segment)
         && reader.getUnreadableBlockCount() == previousUnreadableCount
         && !isAtDurableFirstFrame(segment)
+        && !LogFormat.isPayloadIntact(payload, header, segment, position)
         && findNextFrame(segment, end) < 0
-        && !DamageLocator.hasSingleByteError(
-            payload, position + FRAME_HEADER_BYTES, header.payloadChecksum())) {
+        // Without the required end file, checkDurableEnd reports a gap in place of this frame.
+        && ((durableEnd == null && segment.requiresEndFile())
+            || hasZeroSector(payload, position + FRAME_HEADER_BYTES))) {
       return false;
     }
-    if (!replayRecords(segment, payload) && !isIntact) {
-      // Valid records with the wrong checksum are old content of a recycled file.
+    // Without salted headers, a valid record may be old content of a recycled file.
+    if (segment.hasRecordHeaders()
+        || LogFormat.isPayloadIntact(payload, header, segment, position)) {
+      replayRecords(segment, payload);
+    } else {
       markGap(segment);
     }
     oldestRequiredSequence = header.oldestSequence();
@@ -307,48 +312,42 @@ final class LogRecovery {
     return true;
   }
 
-  /** Returns whether a record is damaged. */
-  private boolean replayRecords(Segment segment, ByteBuffer payload) throws IOException {
-    boolean foundDamage = false;
-    while (payload.hasRemaining()) {
-      int offset = payload.position();
+  private void replayRecords(Segment segment, ByteBuffer payload) throws IOException {
+    for (int offset = 0; offset < payload.limit(); ) {
       long position = segment.sizeBytes + FRAME_HEADER_BYTES + offset;
-      LogRecord record = LogFormat.decodeRecord(payload);
-      foundDamage |= record == null;
-      if (record != null) {
-        unverifiedEntries.checkNextRecord(record);
-        index.applyRecord(record, segment, position);
-      } else if (!replayDamagedRecord(segment, position, payload.position(offset))) {
-        markGap(segment);
-        break;
+      StoredRecord record = codec.decodeRecord(payload, offset, segment, position);
+      if (record == null || record.integrity() != StoredRecord.Integrity.INTACT) {
+        recordProblem(segment.sequence, "has a damaged record at position " + position);
       }
+      if (record == null) {
+        markGap(segment);
+        return;
+      }
+      LogRecord content = record.content();
+      if (!record.hasDamagedBody()) {
+        index.applyRecord(content, segment, position, record.sizeBytes());
+      } else if (content.hasEntry() || content.hasCopiedEntry()) {
+        index.applyRecord(content, segment, position, /* sizeBytes= */ 0);
+      } else {
+        // mutation log-damaged-state-record: delete statement
+        index.markGap(content.getGroup());
+      }
+      offset += record.sizeBytes();
     }
-    return foundDamage;
   }
 
-  /** Returns false if the record's group is unknown. A corrected entry is never used. */
-  private boolean replayDamagedRecord(Segment segment, long position, ByteBuffer payload)
-      throws IOException {
-    recordProblem(segment.sequence, "has a damaged record at position " + position);
-    int offset = payload.position();
-    boolean isCorrected = DamageLocator.correctPrefix(payload, LogFormat::decodeRecord);
-    LogRecord record =
-        isCorrected ? LogFormat.decodeRecord(payload) : DamageLocator.decodeEntryPrefix(payload);
-    if (record == null) {
-      return false;
+  /** Returns whether a sector that starts within payload holds only zeros of it. */
+  private static boolean hasZeroSector(ByteBuffer payload, long position) {
+    var zeros = ByteBuffer.allocate(SECTOR_BYTES);
+    for (int start = Math.floorMod(-position, SECTOR_BYTES);
+        start < payload.limit();
+        start += SECTOR_BYTES) {
+      int length = Math.min(SECTOR_BYTES, payload.limit() - start);
+      if (payload.slice(start, length).equals(zeros.limit(length))) {
+        return true;
+      }
     }
-    if (isCorrected
-        || DamageLocator.hasSingleByteErrorInRecord(
-            payload.slice(offset, payload.position() - offset))) {
-      unverifiedEntries.checkNextRecord(record);
-    } else if (!unverifiedEntries.addRecord(record)) {
-      return false;
-    }
-    if (record.hasEntry() || record.hasCopiedEntry()) {
-      return index.applyDamagedEntry(record, segment, position);
-    }
-    index.applyRecord(record, segment, position);
-    return true;
+    return false;
   }
 
   /** Returns the position of the first valid frame header after the segment's size, or -1. */
@@ -382,7 +381,7 @@ final class LogRecovery {
   }
 
   private boolean requiresEndFile() {
-    return segments.stream().anyMatch(segment -> segment.requiresEndFile);
+    return segments.stream().anyMatch(Segment::requiresEndFile);
   }
 
   /** Returns where the acknowledged frames of segment end, or -1 if that is unknown. */

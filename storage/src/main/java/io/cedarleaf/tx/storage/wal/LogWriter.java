@@ -77,16 +77,16 @@ final class LogWriter {
 
   void addRecord(LogRecord record) {
     Frame frame = getOpenFrame();
-    index.applyRecord(record, frame.getSegment(), frame.getEndPosition());
-    frame.addRecord(record);
+    long position = frame.getEndPosition();
+    index.applyRecord(record, frame.getSegment(), position, frame.addRecord(record));
   }
 
-  void addEntry(int group, long entryIndex, long term, DirectBuffer data, int offset, int length) {
+  void addEntry(int group, long entryIndex, long term, int checksum, DirectBuffer data) {
     Frame frame = getOpenFrame();
     long position = frame.getEndPosition();
-    frame.addEntry(group, entryIndex, term, data, offset, length);
-    int recordBytes = (int) (frame.getEndPosition() - position);
-    index.applyEntry(group, entryIndex, term, frame.getSegment(), position, recordBytes, length);
+    int recordBytes = frame.addRecord(group, RecordType.DATA, entryIndex, term, checksum, data);
+    index.applyEntry(
+        group, entryIndex, term, frame.getSegment(), position, recordBytes, data.capacity());
   }
 
   /** Starts a new segment if the newest is closed, without waiting for the next change. */

@@ -12,9 +12,12 @@ final class Segment {
   static final String SUFFIX = ".wal";
   static final String SPARE_SUFFIX = ".spare";
 
+  private static final int MIN_END_FILE_VERSION = 4;
+  private static final int MIN_RECORD_HEADER_VERSION = 5;
+
   final long sequence;
 
-  /** Mixed into frame checksums, so that neither recycled bytes nor user data pass as a frame. */
+  /** Mixed into header checksums, so that neither recycled bytes nor user data pass as a header. */
   final long salt;
 
   /** Where the frames of the preceding segment end. */
@@ -38,8 +41,8 @@ final class Segment {
   /** An earlier process wrote the file, which may therefore have another name and owner. */
   boolean recovered;
 
-  /** Its format says that the {@link LogEndFile} was durable before it. Set by recovery. */
-  boolean requiresEndFile;
+  /** Set by recovery. */
+  int formatVersion = LogFormat.FORMAT_VERSION;
 
   /** The log and its SharedSegment, as far as they have not released the file. */
   final AtomicInteger ownerCount = new AtomicInteger(1);
@@ -64,6 +67,16 @@ final class Segment {
 
   static long parseSequence(String name) {
     return Long.parseLong(name, 0, name.indexOf('.'), 10);
+  }
+
+  /** Returns whether its format says that the {@link LogEndFile} was durable before it. */
+  boolean requiresEndFile() {
+    return formatVersion >= MIN_END_FILE_VERSION;
+  }
+
+  /** If so, each record verifies itself, and a frame has no payload checksum. */
+  boolean hasRecordHeaders() {
+    return formatVersion >= MIN_RECORD_HEADER_VERSION;
   }
 
   String getName() {

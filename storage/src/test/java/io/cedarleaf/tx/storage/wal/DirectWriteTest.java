@@ -3,8 +3,8 @@ package io.cedarleaf.tx.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
+import io.cedarleaf.tx.storage.LogEntries;
 import io.cedarleaf.tx.storage.TestEnvironment;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
@@ -101,12 +101,7 @@ class DirectWriteTest {
   private Entry appendEntry(WriteAheadLog log, int dataBytes) {
     byte[] data = new byte[dataBytes];
     random.nextBytes(data);
-    Entry entry =
-        Entry.newBuilder()
-            .setIndex(entries.size() + 1)
-            .setTerm(1)
-            .setData(ByteString.copyFrom(data))
-            .build();
+    Entry entry = LogEntries.createEntry(entries.size() + 1, 1, data);
     log.appendEntries(0, List.of(entry));
     log.sync(() -> {});
     environment.runUntilIdle();

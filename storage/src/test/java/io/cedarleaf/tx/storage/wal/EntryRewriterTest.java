@@ -2,10 +2,10 @@ package io.cedarleaf.tx.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.raft.proto.Entry;
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.LogEntries;
 import io.cedarleaf.tx.storage.TestEnvironment;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
@@ -136,8 +136,7 @@ class EntryRewriterTest {
   private Entry appendEntry(int group, long index, long term) {
     byte[] data = new byte[ENTRY_BYTES];
     random.nextBytes(data);
-    Entry entry =
-        Entry.newBuilder().setIndex(index).setTerm(term).setData(ByteString.copyFrom(data)).build();
+    Entry entry = LogEntries.createEntry(index, term, data);
     log.appendEntries(group, List.of(entry));
     syncLog();
     return entry;

@@ -285,13 +285,12 @@ class LogEndTest {
       name = "repair-unreadable-payload",
       rule =
           "Without an end file, an unreadable payload of the last frame does not pass as a torn write.")
-  void reportsOnlyTheGroupOfAnUnreadableLastEntryWithoutAnEndFile() throws IOException {
+  void reportsAnUnreadableLastEntryWithoutAnEndFile() throws IOException {
     appendEntry(ENTRY_COUNT + 1, 5_000);
     convertToFormat3(directory);
     directory.failReads(FIRST_SEGMENT, endOffset + 3_000, endOffset + 3_001);
 
     assertLossAtEveryStart(directory);
-    assertThat(log.hasLostData(1, NO_CHECKPOINT)).isFalse();
   }
 
   @Test
@@ -421,13 +420,7 @@ class LogEndTest {
 
   private static void convertToFormat3(MemoryDirectory target) throws IOException {
     target.deleteFile(LogEndFile.NAME);
-    LogFile file = target.openFile(FIRST_SEGMENT);
-    var header = ByteBuffer.allocate(LogFormat.SEGMENT_HEADER_BYTES);
-    file.read(0, header);
-    int checkedBytes = header.capacity() - Integer.BYTES;
-    header.putInt(Long.BYTES, 3);
-    header.putInt(checkedBytes, LogFormat.computeChecksum(header.slice(0, checkedBytes)));
-    file.write(0, header.flip());
+    LegacySegments.convertSegment(target.openFile(FIRST_SEGMENT), 3);
   }
 
   /** Runs one start, which may be refused, and then ends the read errors of source. */

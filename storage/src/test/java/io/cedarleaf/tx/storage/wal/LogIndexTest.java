@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.cedarleaf.tx.raft.proto.Entry;
-import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.storage.proto.LogRecord;
 import io.cedarleaf.tx.storage.wal.EntryLocations.Location;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -51,23 +50,9 @@ class LogIndexTest {
     assertThat(index.getLocations(0)).extracting(Location::index).containsExactly(3L);
   }
 
-  /** The damaged record was entry 2 of group 0, and its checksum suggests one wrong byte. */
-  @Test
-  @DetectsMutation(
-      name = "repair-log-wrong-group-start",
-      rule = "A damaged entry that names another group does not fail the start.")
-  void discardsTheEntriesBeforeADamagedEntryThatNamesAnotherGroup() {
-    applyRecord(LogRecord.newBuilder().setGroup(1).setHardState(HardState.newBuilder().setTerm(1)));
-    applyRecord(LogRecord.newBuilder().setEntry(createEntry(1, 1)));
-    LogRecord damaged = LogRecord.newBuilder().setGroup(1).setEntry(createEntry(2, 1)).build();
-    assertThat(index.applyDamagedEntry(damaged, segment, LogFormat.SEGMENT_HEADER_BYTES)).isTrue();
-    applyRecord(LogRecord.newBuilder().setEntry(createEntry(3, 1)));
-
-    assertThat(index.getLocations(0)).extracting(Location::index).containsExactly(3L);
-  }
-
   private void applyRecord(LogRecord.Builder record) {
-    index.applyRecord(record.build(), segment, LogFormat.SEGMENT_HEADER_BYTES);
+    index.applyRecord(
+        record.build(), segment, LogFormat.SEGMENT_HEADER_BYTES, RecordCodec.HEADER_BYTES);
   }
 
   private static Entry.Builder createEntry(long entryIndex, long term) {

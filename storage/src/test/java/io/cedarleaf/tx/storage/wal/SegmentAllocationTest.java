@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
+import io.cedarleaf.tx.storage.LogEntries;
 import io.cedarleaf.tx.storage.TestEnvironment;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.testing.DetectsMutation;
@@ -125,7 +126,7 @@ class SegmentAllocationTest {
       throws IOException {
     byte[] data = new byte[2 * SpaceReleaser.STEP_BYTES];
     new Random(1).nextBytes(data);
-    log.appendEntry(0, ++lastIndex, 1, new UnsafeBuffer(data), 0, data.length);
+    LogEntries.appendData(log, 0, ++lastIndex, 1, new UnsafeBuffer(data));
     log.sync(() -> {});
     environment.runUntilIdle();
     long position = log.findDataPosition(0, lastIndex, 1);
@@ -151,7 +152,7 @@ class SegmentAllocationTest {
       throws IOException {
     appendEntries(1);
     byte[] data = new byte[2 * SpaceReleaser.STEP_BYTES];
-    log.appendEntry(0, ++lastIndex, 1, new UnsafeBuffer(data), 0, data.length);
+    LogEntries.appendData(log, 0, ++lastIndex, 1, new UnsafeBuffer(data));
     log.sync(() -> {});
     environment.runUntilIdle();
     log.close();
@@ -223,7 +224,7 @@ class SegmentAllocationTest {
   }
 
   private void appendEntry() {
-    log.appendEntry(0, ++lastIndex, 1, new UnsafeBuffer(new byte[ENTRY_BYTES]), 0, ENTRY_BYTES);
+    LogEntries.appendData(log, 0, ++lastIndex, 1, new UnsafeBuffer(new byte[ENTRY_BYTES]));
   }
 
   private List<File> listFiles(String suffix) {

@@ -8,6 +8,7 @@ import io.cedarleaf.tx.raft.proto.HardState;
 import io.cedarleaf.tx.raft.proto.Membership;
 import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.FileSearch;
+import io.cedarleaf.tx.storage.LogEntries;
 import io.cedarleaf.tx.storage.TestEnvironment;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.io.IOException;
@@ -256,6 +257,7 @@ class WriteAheadLogTest {
     writeEntries(5);
     Entry membership =
         createEntry(6, 1, 0).toBuilder()
+            .clearDataChecksum()
             .setMembership(Membership.newBuilder().addVoterIds(4))
             .build();
     log.appendEntries(0, List.of(membership));
@@ -342,7 +344,7 @@ class WriteAheadLogTest {
     openLog(directory);
     Entry secret = createEntry(1, 1, 700);
     for (int index = 1; index <= 20; index++) {
-      log.appendEntries(0, List.of(secret.toBuilder().setIndex(index).build()));
+      log.appendEntries(0, List.of(secret.toBuilder().setIndex(index).clearDataChecksum().build()));
       syncLog();
     }
     log.releaseEntries(0, 20);
@@ -392,7 +394,7 @@ class WriteAheadLogTest {
 
   private void appendData(int group, Entry entry) {
     var data = new UnsafeBuffer(entry.getData().toByteArray());
-    log.appendEntry(group, entry.getIndex(), entry.getTerm(), data, 0, data.capacity());
+    LogEntries.appendData(log, group, entry.getIndex(), entry.getTerm(), data);
   }
 
   /** Omits the empty file of the next segment. */
@@ -463,11 +465,7 @@ class WriteAheadLogTest {
   private Entry createEntry(long index, long term, int dataBytes) {
     byte[] data = new byte[dataBytes];
     random.nextBytes(data);
-    return Entry.newBuilder()
-        .setIndex(index)
-        .setTerm(term)
-        .setData(ByteString.copyFrom(data))
-        .build();
+    return LogEntries.createEntry(index, term, data);
   }
 
   private static SnapshotMetadata createCheckpoint(long index, long term) {

@@ -30,6 +30,14 @@ public interface GroupStateMachine {
   /** Returns the next entry, which the caller must copy to the log at once, or null. */
   @Nullable DirectBuffer takeProposal();
 
+  /**
+   * Verifies the checksums within entry, the result of takeProposal, once the checksum of the whole
+   * entry is computed. If it returns false, entry is not appended, and leadership ends.
+   */
+  default boolean verifyProposal(DirectBuffer entry) {
+    return true;
+  }
+
   /** Returns the size of the applied data that stays in memory until later entries resolve it. */
   default long getIntentBytes() {
     return 0;

@@ -83,7 +83,7 @@ class SingleEndpointTest {
     "status --measure-load=100ms, 4 of 4 serving",
     "node safe-to-stop --node=2, Node 2 is safe to stop",
     "cluster configure --max-moves=7 --json, 7",
-    "put note/1 text --expected-version=any, ''",
+    "put note/1 --value=text --expected-version=any, ''",
     "retention, ''",
     "backup DIRECTORY/backup, ''",
     "export DIRECTORY/export.jsonl, ''",

@@ -23,6 +23,7 @@
   </types>
 
   <sbe:message name="StepRecord" id="1" description="One step. A step list is a concatenation of these.">
+    <field name="checksum" id="9" type="int32" description="The CRC-32C of all later bytes of the step, from the node that encoded it."/>
     <field name="conditionTimestamp" id="1" type="int64" description="The expected version, or the snapshot of absent_since or check_range."/>
     <field name="delta" id="2" type="int64"/>
     <field name="stepIndex" id="3" type="uint16"/>

@@ -102,9 +102,12 @@ public final class Simulation {
 
   /** No fault alters a record, and the resend after a drop would hide its sender's bug. */
   private static void checkDroppedRecords(SimulatedCluster cluster) {
-    long count = cluster.getEventCounts().getOrDefault("malformed_record_dropped", 0L);
-    if (count > 0) {
-      throw new SimulationFailure("the nodes dropped " + count + " malformed records");
+    for (String event :
+        List.of("malformed_record_dropped", "altered_request_refused", "altered_index_cleared")) {
+      long count = cluster.getEventCounts().getOrDefault(event, 0L);
+      if (count > 0) {
+        throw new SimulationFailure("the nodes counted event=%s %d times".formatted(event, count));
+      }
     }
   }
 

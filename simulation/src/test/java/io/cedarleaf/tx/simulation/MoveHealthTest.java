@@ -38,11 +38,6 @@ class MoveHealthTest extends ScriptedTest {
   private static final int MAX_LOG_BYTES = 256 << 10;
   private static final ByteString VALUE = ByteString.copyFromUtf8("right");
 
-  private static final Consumer<SimulatedNode> ALTER_ROW =
-      node -> StoredRows.alterRow(node, /* rowIndex= */ 0, "wrong");
-  private static final Consumer<SimulatedNode> REMOVE_ROW =
-      node -> StoredRows.removeRow(node, /* rowIndex= */ 0);
-
   private SimulatedOperator operator;
 
   /** Makes the leader's row wrong. */
@@ -209,7 +204,7 @@ class MoveHealthTest extends ScriptedTest {
 
   @Test
   void spreadsNoAlteredRowIfTheSurplusVotersAreKilledBeforeAComparison() {
-    rowFault = ALTER_ROW;
+    rowFault = MoveHealthTest::alterNote;
     finishMoveWithoutComparison();
     assertCorrectRows();
   }
@@ -217,7 +212,7 @@ class MoveHealthTest extends ScriptedTest {
   /** A limit of the fault model: only a comparison finds a removed row. */
   @Test
   void spreadsRemovedRowIfTheSurplusVotersAreKilledBeforeAComparison() {
-    rowFault = REMOVE_ROW;
+    rowFault = MoveHealthTest::removeNote;
     finishMoveWithoutComparison();
     assertNoteIsAbsent(/* nodeId= */ 0);
   }
@@ -431,7 +426,7 @@ class MoveHealthTest extends ScriptedTest {
 
   @Test
   void keepsLastCorrectRowOfReplicaThatNeedsSnapshot() {
-    rowFault = ALTER_ROW;
+    rowFault = MoveHealthTest::alterNote;
     replaceLastCorrectReplicaBySnapshot();
     assertCorrectRows();
   }
@@ -439,7 +434,7 @@ class MoveHealthTest extends ScriptedTest {
   /** A limit of the fault model: digests at different log indexes cannot be compared. */
   @Test
   void spreadsRemovedRowToLastCorrectReplicaOnceThatNeedsSnapshot() {
-    rowFault = REMOVE_ROW;
+    rowFault = MoveHealthTest::removeNote;
     replaceLastCorrectReplicaBySnapshot();
     assertNoteIsAbsent(/* nodeId= */ 1);
   }
@@ -688,5 +683,13 @@ class MoveHealthTest extends ScriptedTest {
     cluster.waitUntil(
         "the decommission is accepted",
         () -> operator.decommissionNode(2) instanceof CommandOutcome.Applied);
+  }
+
+  private static void alterNote(SimulatedNode node) {
+    StoredRows.alterRow(node, /* rowIndex= */ 0, "wrong");
+  }
+
+  private static void removeNote(SimulatedNode node) {
+    StoredRows.removeRow(node, /* rowIndex= */ 0);
   }
 }

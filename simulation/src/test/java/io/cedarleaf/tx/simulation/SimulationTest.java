@@ -27,6 +27,8 @@ class SimulationTest {
           "step_missing",
           "replica_mismatch_found",
           "tick_aggregated",
+          "altered_index_cleared",
+          "altered_request_refused",
           "malformed_record_dropped");
 
   /** Unlike the events of a node, these have no count until they occur. */

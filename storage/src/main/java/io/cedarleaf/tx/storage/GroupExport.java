@@ -88,6 +88,7 @@ final class GroupExport implements ReplicaStore.Export {
   static @Nullable ByteString removeChecksum(ByteString chunk) {
     int length = chunk.size() - Integer.BYTES;
     var bytes = new UnsafeBuffer(chunk.toByteArray());
+    // mutation storage-chunk-checksum: replace `&&` with `||`
     return length >= 0
             && bytes.getInt(length, BIG_ENDIAN) == Checksums.computeChecksum(bytes, 0, length)
         ? chunk.substring(0, length)

@@ -63,6 +63,7 @@ public final class LoopStore implements AutoCloseable {
 
   public void addEventCounts(Map<String, Long> counts) {
     store.getBlobs().getCollector().addEventCounts(counts);
+    counts.merge("altered_index_cleared", indexBudget.getAlteredIndexCount(), Long::sum);
   }
 
   /** Returns the store of group. Use one instance per group at a time. */

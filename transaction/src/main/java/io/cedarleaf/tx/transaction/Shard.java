@@ -150,6 +150,11 @@ final class Shard implements GroupReplica {
   }
 
   @Override
+  public boolean verifyProposal(DirectBuffer entry) {
+    return leader != null && leader.verifyProposal(entry);
+  }
+
+  @Override
   public long getIntentBytes() {
     return state.validatedIntents.getSizeBytes();
   }

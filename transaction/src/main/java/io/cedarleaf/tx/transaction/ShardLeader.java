@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction;
 
 import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.proto.AbortReason;
+import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.raft.proto.DataLoss;
 import io.cedarleaf.tx.transaction.coordinator.Coordinator;
@@ -26,6 +27,7 @@ import io.cedarleaf.tx.transaction.read.ReadCeiling;
 import io.cedarleaf.tx.transaction.read.Reader;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.TransactionMessage;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandDecoder;
 import io.cedarleaf.tx.transaction.state.EffectList;
 import io.cedarleaf.tx.transaction.state.Leadership;
@@ -182,6 +184,10 @@ final class ShardLeader {
     return entry;
   }
 
+  boolean verifyProposal(DirectBuffer entry) {
+    return leadership.proposals.verifyEntry(entry);
+  }
+
   private void addUnappliedBytes(long sizeBytes) {
     unappliedBytes += sizeBytes;
     leadership.context.congestion.addUnappliedBytes(sizeBytes);
@@ -212,6 +218,12 @@ final class ShardLeader {
   }
 
   private void handleProtobufCall(Call call, Responder responder) {
+    // mutation transaction-request-checksum: replace condition with `false`
+    if (call.hasRequestChecksum()
+        && call.getRequestChecksum() != Protos.computeChecksum(call.getRequest())) {
+      leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, leadership.reportAlteredRequest());
+      return;
+    }
     switch (call.getBodyCase()) {
       case REQUEST -> handleRequest(call.getRequest(), responder);
       case DROP_INTENTS -> {

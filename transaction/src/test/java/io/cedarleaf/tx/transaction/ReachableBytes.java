@@ -24,12 +24,20 @@ public final class ReachableBytes {
   /** Follows no reference to an instance of excludedTypes. */
   public static long measureGraph(Object root, List<Class<?>> excludedTypes)
       throws IllegalAccessException {
+    return listObjects(root, excludedTypes).stream()
+        .mapToLong(object -> OBJECT_BYTES + getContentBytes(object))
+        .sum();
+  }
+
+  /** Returns the objects that measureGraph counts. */
+  static List<Object> listObjects(Object root, List<Class<?>> excludedTypes)
+      throws IllegalAccessException {
     Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     var pending = new ArrayDeque<>(List.of(root));
-    long sizeBytes = 0;
+    var objects = new ArrayList<Object>();
     while (!pending.isEmpty()) {
       Object object = pending.remove();
-      sizeBytes += OBJECT_BYTES + getContentBytes(object);
+      objects.add(object);
       for (Object child : listChildren(object)) {
         if (child != null
             && excludedTypes.stream().noneMatch(type -> type.isInstance(child))
@@ -38,7 +46,7 @@ public final class ReachableBytes {
         }
       }
     }
-    return sizeBytes;
+    return objects;
   }
 
   private static long getContentBytes(Object object) {

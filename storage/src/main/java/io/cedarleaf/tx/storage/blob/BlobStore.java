@@ -418,6 +418,7 @@ public final class BlobStore implements KeyValueStore {
   /** Writes and clears rowWrites, whose checksums were computed from source. */
   private void writeRows(WriteBatch source) {
     try {
+      // mutation storage-batch-checksum: delete statement
       source.verifyChecksum();
       rows.write(rowWrites);
     } finally {

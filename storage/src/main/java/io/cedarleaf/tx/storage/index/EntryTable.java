@@ -104,6 +104,7 @@ final class EntryTable {
 
   /** Points view at a slot, verifies it, and returns whether it is occupied. */
   private boolean wrapOccupiedSlot(IndexEntry view, Segment segment, int slot) {
+    // mutation storage-index-entry-checksum: replace `|=` with `&=`
     hasAlteredEntry |= !view.wrap(segment.words, slot).isIntact();
     return view.isOccupied();
   }

@@ -150,7 +150,7 @@ final class IndexEntry {
   }
 
   void markOlderLogEntry() {
-    words[start + ATTRIBUTES] |= HAS_OLDER_LOG_ENTRY;
+    setWord(ATTRIBUTES, words[start + ATTRIBUTES] | HAS_OLDER_LOG_ENTRY);
   }
 
   int getContentChecksum() {

@@ -7,6 +7,8 @@ public final class MemoryBudget {
   /** Whether released blocks are overwritten. */
   final boolean poisonsMemory;
 
+  private long alteredIndexCount;
+
   private final LongSupplier limitBytes;
   private long reservedBytes;
 
@@ -34,5 +36,14 @@ public final class MemoryBudget {
     }
     reservedBytes += sizeBytes;
     return true;
+  }
+
+  /** Returns how often an index within this budget has failed a checksum. */
+  public long getAlteredIndexCount() {
+    return alteredIndexCount;
+  }
+
+  void countAlteredIndex() {
+    alteredIndexCount++;
   }
 }

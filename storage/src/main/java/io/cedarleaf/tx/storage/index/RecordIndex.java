@@ -43,6 +43,7 @@ public final class RecordIndex {
   private static final int STEP_INDEX = 16;
   private static final int LOG_HEADER_BYTES = 20;
 
+  private final MemoryBudget budget;
   private final ValueCache valueCache;
   private final EntryTable entries;
   private final ContentArena arena;
@@ -65,6 +66,7 @@ public final class RecordIndex {
   private long maxMissingVersion = Long.MAX_VALUE;
 
   public RecordIndex(MemoryBudget budget, ValueCache valueCache) {
+    this.budget = budget;
     this.valueCache = valueCache;
     arena = new ContentArena(budget);
     entries =
@@ -253,6 +255,7 @@ public final class RecordIndex {
     if (row.kind == RecordKind.VALUE && !entry.hasBlock()) {
       boolean isCached = valueCache.readValue(entry, valueView);
       row.value.wrap(valueView, 0, valueView.capacity(), NO_LOG_POSITION);
+      // mutation storage-cached-value-checksum: replace condition with `false`
       if (isCached && row.value.getChecksum() != entry.getContentChecksum()) {
         discardAlteredIndex();
         return false;
@@ -315,6 +318,7 @@ public final class RecordIndex {
   }
 
   private boolean hasAlteredBlock(IndexEntry entry) {
+    // mutation storage-index-block-checksum: replace `entry.hasBlock()` with `false`
     return entry.hasBlock() && computeBlockChecksum(entry) != entry.getContentChecksum();
   }
 
@@ -325,6 +329,7 @@ public final class RecordIndex {
   }
 
   private void discardAlteredIndex() {
+    budget.countAlteredIndex();
     logger.warn("A cached record was altered in memory, so its shard's record index is cleared");
     clear(/* storeIsEmpty= */ false);
   }

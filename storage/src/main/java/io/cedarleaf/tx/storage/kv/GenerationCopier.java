@@ -93,6 +93,7 @@ record GenerationCopier(StoreGeneration source, StoreGeneration target, boolean 
     // An open view would keep the deleted files on disk.
     try (View view = source.getRows().openSnapshot(Ints.toByteArray(group + 1))) {
       Cursor cursor = view.getCursor(table);
+      // mutation storage-row-conversion: replace condition with `false`
       if (source.getRows().hasOldRows()) {
         cursor = new ConvertingCursor(table, cursor);
       }

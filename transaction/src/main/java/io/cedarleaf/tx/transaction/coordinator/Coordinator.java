@@ -9,6 +9,7 @@ import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Response;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.TransactionId;
+import io.cedarleaf.tx.api.proto.TransactionStatus;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
 import io.cedarleaf.tx.transaction.intent.ClaimTable;
@@ -71,6 +72,17 @@ public final class Coordinator {
 
   /** Takes over one reference to commit. */
   public void commit(EncodedCommit commit, int timeoutMillis, Responder responder) {
+    // mutation transaction-commit-checksum: replace condition with `false`
+    if (!readSteps(commit).verifyChecksums()) {
+      // A refusal would deny that an intact copy of this call may have committed.
+      commit.release();
+      responder.sendResponse(
+          Messages.createResponse(
+              Outcome.newBuilder()
+                  .setStatus(TransactionStatus.UNKNOWN)
+                  .setMessage(leadership.reportAlteredRequest())));
+      return;
+    }
     // Outlasts the commit, so that the abort at its deadline is still reported.
     long deadlineNanos = context.getDeadlineNanos(2L * timeoutMillis + 1_000);
     var request =

@@ -14,6 +14,7 @@ import io.cedarleaf.tx.transaction.proto.Call;
 import io.cedarleaf.tx.transaction.rpc.EncodedCommit;
 import io.cedarleaf.tx.transaction.runtime.EncodedRead;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
+import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,9 @@ final class ClientRequest {
   /** A copy of the content, in the form that a call sends. */
   private final Object body;
 
+  /** Of a body that has no encoded form. */
+  private final int messageChecksum;
+
   private @Nullable LoadCharge resultCharge;
 
   ClientRequest(LoopContext context, Gateway gateway, RequestView request, ResponseSink sink) {
@@ -85,6 +89,7 @@ final class ClientRequest {
           case READ -> EncodedRead.encodeRead(request.getRead());
           default -> request.decodeRequest();
         };
+    this.messageChecksum = body instanceof Request message ? Protos.computeChecksum(message) : 0;
     this.shards = findShards(request, context.shardMap);
     this.sizeBytes = request.getBytes().getLength();
     boolean isPage = type == Request.BodyCase.SCAN || type == Request.BodyCase.MAINTENANCE;
@@ -202,9 +207,10 @@ final class ClientRequest {
     return remainingMillis - Math.min(REPLY_MARGIN_MILLIS, remainingMillis / 5);
   }
 
-  Call.Builder createCall(Request message) {
+  Call.Builder createCall() {
     return Call.newBuilder()
-        .setRequest(message.toBuilder().setTimeoutMillis(getCallTimeoutMillis()));
+        .setRequestChecksum(messageChecksum)
+        .setRequest(getMessage().toBuilder().setTimeoutMillis(getCallTimeoutMillis()));
   }
 
   void finish(Response response) {

@@ -225,7 +225,7 @@ public final class Gateway {
       if (client.type == Request.BodyCase.COMMIT) {
         sendCommit(client.getCommit(), client.getCallTimeoutMillis());
       } else {
-        sendCall(client.createCall(client.getMessage()).build());
+        sendCall(client.createCall().build());
       }
     }
 

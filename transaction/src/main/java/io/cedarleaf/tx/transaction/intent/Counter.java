@@ -28,10 +28,14 @@ public final class Counter {
   /** For each delta, the total up to and including it. */
   private long[] totals = new long[2];
 
+  /** For each delta, see computeChecksum. A wrong total would reach all replicas in a fold. */
+  private long[] checksums = new long[2];
+
   private int deltaCount;
   private long foldTimestamp;
   private long baseTimestamp;
   private long baseTotal;
+  private long baseChecksum;
 
   /** The earliest tick at which to try the next fold. */
   long nextFoldTick;
@@ -43,12 +47,14 @@ public final class Counter {
     if (timestamps.length > HOT_DELTA_COUNT) {
       timestamps = new long[2];
       totals = new long[2];
+      checksums = new long[2];
     }
     deltaCount = 0;
     foldTimestamp = 0;
     nextFoldTick = 0;
     baseTimestamp = version;
     baseTotal = total;
+    baseChecksum = computeChecksum(version, total);
     return this;
   }
 
@@ -59,7 +65,7 @@ public final class Counter {
   }
 
   long getTotal() {
-    return getTotalOfFirst(deltaCount);
+    return verifyTotal(deltaCount);
   }
 
   int getUnfoldedCount() {
@@ -72,6 +78,7 @@ public final class Counter {
       insertDelta(countDeltasUpTo(timestamp), timestamp, amount);
     } else {
       baseTotal += amount;
+      baseChecksum += amount;
       addToTotals(0, amount);
     }
     if (deltaCount > MAX_DELTA_COUNT) {
@@ -90,7 +97,7 @@ public final class Counter {
       // The base may be no add at all, but the key's initial absence or a deletion.
       return null;
     }
-    return new Total(count == 0 ? baseTimestamp : timestamps[count - 1], getTotalOfFirst(count));
+    return new Total(count == 0 ? baseTimestamp : timestamps[count - 1], verifyTotal(count));
   }
 
   /**
@@ -112,8 +119,21 @@ public final class Counter {
     return base;
   }
 
-  private long getTotalOfFirst(int count) {
-    return count == 0 ? baseTotal : totals[count - 1];
+  /** Returns the total up to and including the first count deltas. */
+  private long verifyTotal(int count) {
+    long timestamp = count == 0 ? baseTimestamp : timestamps[count - 1];
+    long total = count == 0 ? baseTotal : totals[count - 1];
+    // mutation transaction-counter-checksum: delete statement
+    verify(
+        computeChecksum(timestamp, total) == (count == 0 ? baseChecksum : checksums[count - 1]),
+        "a counter's total at timestamp=%s was altered in memory",
+        timestamp);
+    return total;
+  }
+
+  /** Linear in total, so an add adjusts it and preserves a mismatch. */
+  private static long computeChecksum(long timestamp, long total) {
+    return timestamp * 0x9E3779B97F4A7C15L + total;
   }
 
   private void insertDelta(int index, long timestamp, long amount) {
@@ -121,27 +141,37 @@ public final class Counter {
     totals = Longs.ensureCapacity(totals, deltaCount + 1, deltaCount);
     System.arraycopy(timestamps, index, timestamps, index + 1, deltaCount - index);
     System.arraycopy(totals, index, totals, index + 1, deltaCount - index);
+    checksums = Longs.ensureCapacity(checksums, deltaCount + 1, deltaCount);
+    System.arraycopy(checksums, index, checksums, index + 1, deltaCount - index);
     deltaCount++;
     timestamps[index] = timestamp;
-    totals[index] = getTotalOfFirst(index);
+    totals[index] = verifyTotal(index);
+    checksums[index] = computeChecksum(timestamp, totals[index]);
     addToTotals(index, amount);
   }
 
   private void addToTotals(int firstIndex, long amount) {
     for (int index = firstIndex; index < deltaCount; index++) {
       totals[index] += amount;
+      checksums[index] += amount;
     }
   }
 
   private void advanceBase(int count) {
     baseTimestamp = timestamps[count - 1];
     baseTotal = totals[count - 1];
+    baseChecksum = checksums[count - 1];
     deltaCount -= count;
     System.arraycopy(timestamps, count, timestamps, 0, deltaCount);
     System.arraycopy(totals, count, totals, 0, deltaCount);
+    System.arraycopy(checksums, count, checksums, 0, deltaCount);
   }
 
   int countDeltasUpTo(long timestamp) {
-    return SortedLongs.countUpTo(timestamps, 1, deltaCount, timestamp);
+    int count = SortedLongs.countUpTo(timestamps, 1, deltaCount, timestamp);
+    // The result is right if the deltas on both sides of it are intact.
+    verifyTotal(count);
+    verifyTotal(Math.min(count + 1, deltaCount));
+    return count;
   }
 }

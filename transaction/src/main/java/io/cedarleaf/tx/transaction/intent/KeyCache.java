@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.intent;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -149,6 +150,8 @@ public final class KeyCache {
 
   /** No add may commit at or below base. remainingCount adds are above it. */
   void proposeFold(KeyState state, Total base, int remainingCount) {
+    state.verifyHead();
+    verify(state.hash == state.key.hashCode(), "the key of a counter was altered in memory");
     state.unfoldedCount = remainingCount;
     leadership.context.countEvent(Event.COUNTER_FOLDED);
     leadership

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.intent;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.Access;
@@ -30,6 +31,8 @@ public final class KeyState {
   public RecordKind kind = RecordKind.ABSENT;
   public long version;
   public @Nullable Counter counter;
+
+  private long headChecksum = computeHeadChecksum();
 
   /** The highest snapshot at which the key was read while this object served it. */
   public long readTimestamp;
@@ -157,8 +160,19 @@ public final class KeyState {
     loaded = true;
     kind = head.kind();
     version = head.version();
+    headChecksum = computeHeadChecksum();
     unfoldedCount = kind == RecordKind.COUNTER ? head.unfoldedCount() : 0;
     counter = kind == RecordKind.COUNTER ? resetCounter(version, head.total()) : null;
+  }
+
+  /** Throws if kind or version was altered in memory. */
+  public void verifyHead() {
+    verify(
+        headChecksum == computeHeadChecksum(), "a key's version=%s was altered in memory", version);
+  }
+
+  private long computeHeadChecksum() {
+    return version + kind.getNumber();
   }
 
   private Counter resetCounter(long baseVersion, long total) {
@@ -175,8 +189,10 @@ public final class KeyState {
     if (!loaded) {
       return;
     }
+    verifyHead();
     kind = writtenKind;
     version = Math.max(version, commitTimestamp);
+    headChecksum = computeHeadChecksum();
     if (kind != RecordKind.COUNTER) {
       counter = null;
       unfoldedCount = 0;

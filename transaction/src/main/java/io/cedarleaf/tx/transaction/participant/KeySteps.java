@@ -106,6 +106,7 @@ final class KeySteps {
    * will commit, so only a condition that a newer committed version has made false for good counts.
    */
   @Nullable Conflict findConflict(boolean settled) {
+    key.verifyHead();
     for (int index = 0; hasCondition && index < stepCount; index++) {
       StepReader step = readStep(index);
       long expected = step.getConditionTimestamp();

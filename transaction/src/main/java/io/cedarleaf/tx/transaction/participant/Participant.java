@@ -254,6 +254,11 @@ public final class Participant {
   /** Writes staged intents. They are part of the transaction only once its home lists them. */
   public void stage(StageBatch batch, Responder responder) {
     List<Stage> stages = batch.getStagesList();
+    // mutation transaction-stage-digest: replace condition with `false`
+    if (!stages.stream().map(Stage::getStep).allMatch(this::matchesDigest)) {
+      leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, leadership.reportAlteredRequest());
+      return;
+    }
     // mutation transaction-stage-repeat: replace `batch.getIsListed()` with `false`
     if (batch.getIsListed() && stages.stream().allMatch(this::hasStagedIntent)) {
       // A refusal would deny that the steps are staged.
@@ -324,6 +329,10 @@ public final class Participant {
           leadership.stagingReservations.releaseBytes(reservedBytes);
           sendReply.run();
         });
+  }
+
+  private boolean matchesDigest(StagedStep staged) {
+    return leadership.context.digester.computeDigest(staged.getStep()).equals(staged.getDigest());
   }
 
   private boolean hasStagedIntent(Stage stage) {

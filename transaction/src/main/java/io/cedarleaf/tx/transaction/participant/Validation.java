@@ -199,7 +199,7 @@ public final class Validation implements Waiter {
   }
 
   private void substituteStagedSteps(Map<Integer, Step> stepsByIndex) {
-    if (finished) {
+    if (finished || refuseAlteredSteps()) {
       return;
     }
     var steps = new ExpandableArrayBuffer();
@@ -234,6 +234,18 @@ public final class Validation implements Waiter {
         refuseStagedSteps();
       }
     }
+  }
+
+  /** Returns false if the steps match their checksums. They may have changed during any wait. */
+  private boolean refuseAlteredSteps() {
+    if (readSteps().verifyChecksums()) {
+      return false;
+    }
+    finishValidation();
+    takeListener()
+        .onRefused(
+            Messages.createRefusal(RefusalCode.UNAVAILABLE, leadership.reportAlteredRequest()));
+    return true;
   }
 
   private void refuseStagedSteps() {
@@ -348,6 +360,10 @@ public final class Validation implements Waiter {
   @Override
   public void resume() {
     awaitedIntent = null;
+    // mutation transaction-step-checksum: replace condition with `false`
+    if (refuseAlteredSteps()) {
+      return;
+    }
     if (failOnConflicts(false)) {
       return;
     }

@@ -47,10 +47,8 @@ public final class EncodedCommit {
     var writer = new StepWriter();
     int offset = 0;
     for (int index = 0; index < steps.size(); index++) {
-      offset = writer.writeStep(steps.get(index), index, commit.steps, offset);
-      if (view.getBoundaryIndexes().excludesIndex(index)) {
-        writer.markNoBoundary();
-      }
+      boolean followsNoBoundary = view.getBoundaryIndexes().excludesIndex(index);
+      offset = writer.writeStep(steps.get(index), index, followsNoBoundary, commit.steps, offset);
     }
     return commit;
   }

@@ -5,6 +5,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.proto.Request;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.agrona.DirectBuffer;
 
 /** Parses stored messages. */
@@ -39,6 +45,16 @@ public final class Protos {
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException(
           "cannot parse a stored message of %d bytes".formatted(length), exception);
+    }
+  }
+
+  /** Returns the CRC-32C of request without its timeout, which each send changes. */
+  public static int computeChecksum(Request request) {
+    try (var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C())) {
+      request.toBuilder().clearTimeoutMillis().build().writeTo(output);
+      return (int) output.getChecksum().getValue();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 }

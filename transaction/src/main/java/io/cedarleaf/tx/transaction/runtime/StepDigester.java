@@ -7,10 +7,10 @@ import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.raft.memory.ScratchBuffer;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.agrona.DirectBuffer;
 
 /** Computes step digests and commit fingerprints. Both are stored, so the encoding is fixed. */
@@ -19,19 +19,11 @@ public final class StepDigester {
   private static final int MAX_RETAINED_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 5 * Integer.BYTES + 4 * Long.BYTES;
 
-  private final MessageDigest stepHash = createSha256();
-  private final MessageDigest listHash = createSha256();
+  private final MessageDigest stepHash = Checksums.createSha256();
+  private final MessageDigest listHash = Checksums.createSha256();
   private final ByteBuffer prefix = ByteBuffer.allocate(HEADER_BYTES + Limits.MAX_KEY_BYTES);
   private final ScratchBuffer encodedStep = new ScratchBuffer(MAX_RETAINED_BYTES);
   private final byte[] hash = new byte[SHA256_BYTES];
-
-  private static MessageDigest createSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
-    }
-  }
 
   public ByteString computeDigest(Step step) {
 

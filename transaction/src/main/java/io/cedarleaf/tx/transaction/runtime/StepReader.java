@@ -52,6 +52,21 @@ public final class StepReader {
     return true;
   }
 
+  /** Moves past the remaining steps, and returns whether each matches its checksum. */
+  public boolean verifyChecksums() {
+    try {
+      while (next()) {
+        if (decoder.checksum()
+            != StepWriter.computeChecksum(getBuffer(), getOffset(), nextOffset)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IndexOutOfBoundsException alteredLength) {
+      return false;
+    }
+  }
+
   public DirectBuffer getBuffer() {
     return decoder.buffer();
   }

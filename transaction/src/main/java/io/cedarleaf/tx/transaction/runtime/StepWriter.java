@@ -8,7 +8,9 @@ import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.wire.ByteRange;
 import io.cedarleaf.tx.api.wire.StepView;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.transaction.sbe.StepRecordEncoder;
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** Encodes steps for a {@link StepReader}, into buffers that have a byte array. */
@@ -31,7 +33,7 @@ public final class StepWriter {
   public int writeStep(Step step, int stepIndex, MutableDirectBuffer output, int offset) {
     // A view needs a serialized copy, so the value, which comes last, bypasses it.
     int valueOffset =
-        writeStep(
+        writeFields(
             StepView.copyOf(step.toBuilder().clearValue().build()), stepIndex, output, offset);
     ByteString value = step.getValue();
     if (!value.isEmpty()) {
@@ -40,10 +42,34 @@ public final class StepWriter {
           valueOffset - StepRecordEncoder.valueHeaderLength(), value.size(), LITTLE_ENDIAN);
       value.copyTo(output.byteArray(), output.wrapAdjustment() + valueOffset);
     }
-    return valueOffset + value.size();
+    return writeChecksum(valueOffset + value.size());
   }
 
-  public int writeStep(StepView step, int stepIndex, MutableDirectBuffer output, int offset) {
+  /** See {@link StepReader#followsNoBoundary}. */
+  public int writeStep(
+      StepView step,
+      int stepIndex,
+      boolean followsNoBoundary,
+      MutableDirectBuffer output,
+      int offset) {
+    int endOffset = writeFields(step, stepIndex, output, offset);
+    encoder.followsNoBoundary(followsNoBoundary ? 1 : 0);
+    return writeChecksum(endOffset);
+  }
+
+  /** Completes the step that ends at endOffset, and returns endOffset. */
+  private int writeChecksum(int endOffset) {
+    encoder.checksum(computeChecksum(encoder.buffer(), encoder.offset(), endOffset));
+    return endOffset;
+  }
+
+  /** Returns the expected checksum field of the step from offset up to endOffset. */
+  static int computeChecksum(DirectBuffer buffer, int offset, int endOffset) {
+    int start = offset + StepRecordEncoder.checksumEncodingLength();
+    return Checksums.computeChecksum(buffer, start, endOffset - start);
+  }
+
+  private int writeFields(StepView step, int stepIndex, MutableDirectBuffer output, int offset) {
     encoder
         .wrap(output, offset)
         .conditionTimestamp(step.getConditionTimestamp())
@@ -65,11 +91,6 @@ public final class StepWriter {
     encoder.putParameters(parameterBytes, 0, parameterBytes.length);
     ByteRange value = getValue(step);
     return encoder.putValue(value.getArray(), value.getOffset(), value.getLength()).limit();
-  }
-
-  /** Sets {@link StepReader#followsNoBoundary} for the step that was written last. */
-  public void markNoBoundary() {
-    encoder.followsNoBoundary(1);
   }
 
   private static ByteRange getValue(StepView step) {

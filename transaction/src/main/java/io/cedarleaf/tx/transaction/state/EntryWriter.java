@@ -14,6 +14,7 @@ import io.cedarleaf.tx.transaction.sbe.ProtobufCommandEncoder;
 import io.cedarleaf.tx.transaction.sbe.ResolveCommandEncoder;
 import io.cedarleaf.tx.transaction.sbe.ValidateCommandEncoder;
 import io.cedarleaf.tx.transaction.sbe.WatermarkCommandEncoder;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -36,6 +37,11 @@ public final class EntryWriter extends AppendBuffer {
   private final ProtobufCommandEncoder protobuf = new ProtobufCommandEncoder();
   private final UnsafeBuffer entry = BufferViews.createView();
 
+  /** Of the first checksummedLength bytes, as each command wrote them. */
+  private final CRC32C checksum = new CRC32C();
+
+  private int checksummedLength;
+
   EntryWriter() {
     super(MAX_RETAINED_BYTES);
   }
@@ -48,7 +54,7 @@ public final class EntryWriter extends AppendBuffer {
       long priority,
       long minCommitTimestamp,
       EffectList effects) {
-    length =
+    finishCommand(
         validation
             .wrap(buffer, beginCommand(CommandType.VALIDATE))
             .idHigh(idHigh)
@@ -58,7 +64,7 @@ public final class EntryWriter extends AppendBuffer {
             .priority(priority)
             .minCommitTimestamp(minCommitTimestamp)
             .putEffects(effects.getBuffer(), effects.getOffset(), effects.getLength())
-            .limit();
+            .limit());
   }
 
   /** A commitTimestamp of 0 drops the intent. isFinal drops the staged intents too. */
@@ -79,7 +85,7 @@ public final class EntryWriter extends AppendBuffer {
         .logIndex(logIndex)
         .commitTimestamp(commitTimestamp);
     resolution.flags().clear().isFinal(isFinal);
-    length = resolution.limit();
+    finishCommand(resolution.limit());
   }
 
   /** effects are those on the home shard. */
@@ -103,19 +109,19 @@ public final class EntryWriter extends AppendBuffer {
     for (int index = 0; index < participants.getCount(); index++) {
       group.next().logIndex(participants.getLogIndex(index)).shard(participants.getShard(index));
     }
-    length =
-        commit.putEffects(effects.getBuffer(), effects.getOffset(), effects.getLength()).limit();
+    finishCommand(
+        commit.putEffects(effects.getBuffer(), effects.getOffset(), effects.getLength()).limit());
   }
 
   /** shard has resolved every intent of this home whose log index is at most logIndex. */
   public void writeWatermark(int shard, long logIndex) {
     watermark.wrap(buffer, beginCommand(CommandType.WATERMARK)).logIndex(logIndex).shard(shard);
-    length = watermark.limit();
+    finishCommand(watermark.limit());
   }
 
   public void writeFold(EncodedKey key, long timestamp, long total) {
     fold.wrap(buffer, beginCommand(CommandType.FOLD)).timestamp(timestamp).total(total);
-    length = fold.putKey(key.getBuffer(), key.getOffset(), key.getLength()).limit();
+    finishCommand(fold.putKey(key.getBuffer(), key.getOffset(), key.getLength()).limit());
   }
 
   void writeCommand(Command command) {
@@ -124,7 +130,7 @@ public final class EntryWriter extends AppendBuffer {
     int messageOffset = headerOffset + ProtobufCommandEncoder.commandHeaderLength();
     buffer.putInt(headerOffset, command.getSerializedSize(), LITTLE_ENDIAN);
     ProtoBuffers.writeMessage(command, buffer, messageOffset);
-    length = messageOffset + command.getSerializedSize();
+    finishCommand(messageOffset + command.getSerializedSize());
   }
 
   /** Returns the offset of the command's message. */
@@ -133,6 +139,19 @@ public final class EntryWriter extends AppendBuffer {
       buffer.putByte(length++, FORMAT_VERSION);
     }
     return header.wrap(buffer, length).commandType(type).limit();
+  }
+
+  private void finishCommand(int endOffset) {
+    checksum.update(buffer.byteArray(), checksummedLength, endOffset - checksummedLength);
+    checksummedLength = endOffset;
+    length = endOffset;
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    checksum.reset();
+    checksummedLength = 0;
   }
 
   @Override
@@ -148,5 +167,10 @@ public final class EntryWriter extends AppendBuffer {
     entry.wrap(buffer, 0, length);
     clear();
     return entry;
+  }
+
+  /** Returns the CRC-32C of the commands since takeEntry, as they were written. */
+  int getChecksum() {
+    return (int) checksum.getValue();
   }
 }

@@ -75,6 +75,7 @@ public final class IntentTable {
   /** Visits the intents in the order of their log indexes. */
   public void forEachIntent(Visitor visitor) {
     List<UnsafeBuffer> sortedRows = rows.copyRows();
+    sortedRows.forEach(IntentTable::verifyRow);
     sortedRows.sort(Comparator.comparingLong(this::wrapRow));
     sortedRows.forEach(row -> visitor.visitIntent(wrapRow(row), intent, effects));
   }
@@ -82,7 +83,7 @@ public final class IntentTable {
   /** Reads command to its end. logPosition is that of its first byte, or 0. */
   void addIntent(long logIndex, ValidateCommandDecoder command, long logPosition) {
     int rowLength = EFFECTS_OFFSET + command.skipEffects();
-    UnsafeBuffer row = pool.acquireBuffer(rowLength);
+    UnsafeBuffer row = pool.acquireBuffer(rowLength + BufferChecksums.CHECKSUM_BYTES);
     row.putLong(
         LOG_POSITION_OFFSET,
         EffectList.advancePosition(logPosition, EFFECTS_OFFSET - COMMAND_OFFSET));
@@ -90,8 +91,9 @@ public final class IntentTable {
     command
         .buffer()
         .getBytes(command.offset(), row.byteArray(), COMMAND_OFFSET, rowLength - COMMAND_OFFSET);
+    BufferChecksums.writeChecksum(row);
     UnsafeBuffer replaced = rows.get(command.idHigh(), command.idLow());
-    sizeBytes += rowLength - (replaced == null ? 0 : replaced.capacity());
+    sizeBytes += rowLength - (replaced == null ? 0 : BufferChecksums.getContentLength(replaced));
     rows.put(command.idHigh(), command.idLow(), row);
   }
 
@@ -103,6 +105,7 @@ public final class IntentTable {
     if (row == null) {
       return false;
     }
+    int rowLength = verifyRow(row);
     long logIndex = wrapRow(row);
     // A duplicate validation can recreate a resolved intent, with the same attempt at a new index.
     // mutation transaction-entry-names-intent: replace condition with `false`
@@ -122,7 +125,7 @@ public final class IntentTable {
           effects, timestamp, idHigh, idLow, row.getLong(LOG_POSITION_OFFSET));
     }
     rows.remove(idHigh, idLow);
-    sizeBytes -= row.capacity();
+    sizeBytes -= rowLength;
     pool.releaseBuffer(row);
     return timestamp != 0;
   }
@@ -145,15 +148,22 @@ public final class IntentTable {
     return row.getLong(LOG_INDEX_OFFSET, LITTLE_ENDIAN);
   }
 
+  /** Returns the length of row without its checksum. */
+  private static int verifyRow(UnsafeBuffer row) {
+    return BufferChecksums.verifyChecksum(row, "an intent");
+  }
+
   private ByteString encodeRow(UnsafeBuffer row) {
     return UnsafeByteOperations.unsafeWrap(
-        row.byteArray(), LOG_INDEX_OFFSET, row.capacity() - LOG_INDEX_OFFSET);
+        row.byteArray(), LOG_INDEX_OFFSET, verifyRow(row) - LOG_INDEX_OFFSET);
   }
 
   private UnsafeBuffer decodeRow(ByteString stored) {
-    UnsafeBuffer row = pool.acquireBuffer(LOG_INDEX_OFFSET + stored.size());
+    UnsafeBuffer row =
+        pool.acquireBuffer(LOG_INDEX_OFFSET + stored.size() + BufferChecksums.CHECKSUM_BYTES);
     row.putLong(LOG_POSITION_OFFSET, ValueSlice.NO_LOG_POSITION);
     stored.copyTo(row.byteArray(), LOG_INDEX_OFFSET);
+    BufferChecksums.writeChecksum(row);
     return row;
   }
 
@@ -164,6 +174,6 @@ public final class IntentTable {
   void restore(List<StateRow> storedRows) {
     rows.copyRows().forEach(pool::releaseBuffer);
     rows.restore(storedRows);
-    sizeBytes = rows.copyRows().stream().mapToLong(UnsafeBuffer::capacity).sum();
+    sizeBytes = rows.copyRows().stream().mapToLong(BufferChecksums::getContentLength).sum();
   }
 }

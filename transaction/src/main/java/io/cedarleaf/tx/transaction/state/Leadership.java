@@ -11,6 +11,7 @@ import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import io.cedarleaf.tx.transaction.rpc.Router;
+import io.cedarleaf.tx.transaction.runtime.Event;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
@@ -220,6 +221,13 @@ public final class Leadership {
     // The step may be in a frame of another node, which has no byte array to digest.
     return staged != null
         && staged.hasIntent(step.getStepIndex(), context.digester.computeDigest(step.decodeStep()));
+  }
+
+  /** Counts a request that fails its checksum, and returns the message for its client. */
+  public String reportAlteredRequest() {
+    context.countEvent(Event.ALTERED_REQUEST_REFUSED);
+    return "the request was altered in a node's memory before shard %d could execute it; resend it"
+        .formatted(shard);
   }
 
   public Outcome createExpiryAbort(long snapshot) {

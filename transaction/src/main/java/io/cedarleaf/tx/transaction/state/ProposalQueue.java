@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.state;
 
+import io.cedarleaf.tx.storage.kv.Checksums;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.runtime.ReplicatedLog;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ public final class ProposalQueue {
   private final ArrayDeque<Proposer> proposers = new ArrayDeque<>();
 
   private boolean sealed;
+  private int takenEntryChecksum;
 
   ProposalQueue(ReplicatedLog log) {
     this.log = log;
@@ -74,10 +76,21 @@ public final class ProposalQueue {
   /** Returns the next entry, which is valid until the next call of any method, or null. */
   public @Nullable DirectBuffer takeEntry() {
     if (fullEntries.isEmpty()) {
-      return openEntry.length == 0 ? null : openEntry.takeEntry();
+      return openEntry.length == 0 ? null : takeEntry(openEntry);
     }
     flush();
-    return fullEntries.remove().takeEntry();
+    return takeEntry(fullEntries.remove());
+  }
+
+  private DirectBuffer takeEntry(EntryWriter writer) {
+    takenEntryChecksum = writer.getChecksum();
+    return writer.takeEntry();
+  }
+
+  /** Returns whether entry, the last result of takeEntry, has the bytes that were proposed. */
+  public boolean verifyEntry(DirectBuffer entry) {
+    // mutation transaction-proposal-checksum: replace `return` with `return true ||`
+    return Checksums.computeChecksum(entry, 0, entry.capacity()) == takenEntryChecksum;
   }
 
   /** Returns the proposer of the next committed command. */

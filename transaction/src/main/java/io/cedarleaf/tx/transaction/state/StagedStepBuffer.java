@@ -49,8 +49,10 @@ final class StagedStepBuffer {
     if (step.getStep().getValue().size() > MAX_BUFFERED_VALUE_BYTES) {
       writeStep(id, step);
     } else {
-      UnsafeBuffer encoded = pool.acquireBuffer(step.getSerializedSize());
+      UnsafeBuffer encoded =
+          pool.acquireBuffer(step.getSerializedSize() + BufferChecksums.CHECKSUM_BYTES);
       ProtoBuffers.writeMessage(step, encoded, 0);
+      BufferChecksums.writeChecksum(encoded);
       stepsById.computeIfAbsent(Messages.toUuid(id), _ -> new ArrayList<>(1)).add(encoded);
     }
   }
@@ -61,7 +63,7 @@ final class StagedStepBuffer {
     for (UnsafeBuffer encoded :
         Iterables.concat(
             cachedStepsById.getOrDefault(id, List.of()), stepsById.getOrDefault(id, List.of()))) {
-      steps.add(ProtoBuffers.parseMessage(StagedStep.parser(), encoded));
+      steps.add(ProtoBuffers.parseMessage(StagedStep.parser(), encoded, 0, verifyStep(encoded)));
     }
     return steps;
   }
@@ -120,7 +122,12 @@ final class StagedStepBuffer {
 
   /** The result is valid until encoded is released. */
   private static StagedStep parseInPlace(UnsafeBuffer encoded) {
-    return ProtoBuffers.parseInPlace(StagedStep.parser(), encoded, 0, encoded.capacity());
+    return ProtoBuffers.parseInPlace(StagedStep.parser(), encoded, 0, verifyStep(encoded));
+  }
+
+  /** Returns the length of encoded without its checksum. */
+  private static int verifyStep(UnsafeBuffer encoded) {
+    return BufferChecksums.verifyChecksum(encoded, "a staged step");
   }
 
   private void writeStep(TransactionId id, StagedStep step) {

@@ -100,7 +100,7 @@ public final class Simulation {
     return new SimulationResult(seed, traceDigest, counts, failure, description.toString());
   }
 
-  /** No fault alters a record, and the resend after a drop would hide its sender's bug. */
+  /** No fault alters a record or memory, and a resend or a load would hide a wrong encoder. */
   private static void checkDroppedRecords(SimulatedCluster cluster) {
     for (String event :
         List.of("malformed_record_dropped", "altered_request_refused", "altered_index_cleared")) {

@@ -7,6 +7,8 @@ import io.cedarleaf.tx.storage.index.ValueCache;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.IoBudget;
 import io.cedarleaf.tx.storage.kv.KeyValueStore;
+import io.cedarleaf.tx.storage.kv.RowFormat;
+import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.storage.scrub.FileCheck;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
@@ -39,9 +41,12 @@ public final class LoopStore implements AutoCloseable {
   /** Blocks. Returns the default instance if group has no checkpoint in store, or a damaged one. */
   public static SnapshotMetadata readCheckpoint(KeyValueStore store, int group) throws IOException {
     try (KeyValueStore.View view = store.openPrefixView()) {
-      return new MetadataReader(new GroupKeys(group), view)
-          .readCheckpoint()
-          .orElse(SnapshotMetadata.getDefaultInstance());
+      byte[] key = new GroupKeys(group).createCheckpointKey();
+      byte[] row = view.getValue(Table.METADATA, key);
+      return row == null
+          ? SnapshotMetadata.getDefaultInstance()
+          : SnapshotMetadata.parser()
+              .parseFrom(row, 0, RowFormat.verifyRow(Table.METADATA, key, row, row.length));
     } catch (DamageException damage) {
       return SnapshotMetadata.getDefaultInstance();
     }

@@ -7,12 +7,14 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.raft.proto.SnapshotMetadata;
 import io.cedarleaf.tx.storage.kv.DamageException;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.View;
 import io.cedarleaf.tx.storage.kv.MemoryStore;
 import io.cedarleaf.tx.storage.kv.Table;
 import io.cedarleaf.tx.storage.kv.WriteBatch;
 import io.cedarleaf.tx.testing.DetectsMutation;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -78,5 +80,17 @@ class RowChecksumTest extends BlobFixture {
           .isFalse();
     }
     assertThat(target.installChunk(chunks.getFirst())).isTrue();
+  }
+
+  @Test
+  void readsACheckpointBeforeItsStoreIsOpened() throws IOException {
+    var rows = new MemoryStore();
+    var loopStore = new LoopStore(rows, environment);
+    SnapshotMetadata checkpoint = SnapshotMetadata.newBuilder().setIndex(7).build();
+    loopStore.openReplica(0).writeCheckpoint(checkpoint);
+    loopStore.flush(() -> {});
+    environment.runUntilIdle();
+
+    assertThat(LoopStore.readCheckpoint(rows, 0)).isEqualTo(checkpoint);
   }
 }

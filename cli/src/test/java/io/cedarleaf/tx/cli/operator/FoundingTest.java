@@ -189,6 +189,16 @@ class FoundingTest {
     cluster.processes.startNode(0);
 
     assertRefusesService(cluster, "loop-0/log is an old copy");
+    String endpoints = "--endpoints=" + cluster.getEndpoint(0);
+    while (!TestCluster.runCommand("status", endpoints).text().contains("lost")) {
+      assertThat(isReady(cluster)).isFalse();
+    }
+
+    cluster.processes.kill();
+    Files.move(logDirectory, oldCopy);
+    Files.move(directory.resolve("current-log"), logDirectory);
+    cluster.start();
+    assertThat(cluster.readRecord(0, "note/1").get("value").asString()).isEqualTo("second");
   }
 
   @Test

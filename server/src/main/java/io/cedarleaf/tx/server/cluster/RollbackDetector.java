@@ -1,5 +1,9 @@
 package io.cedarleaf.tx.server.cluster;
 
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
@@ -57,37 +61,40 @@ import org.slf4j.LoggerFactory;
  * leaves it equal or without a witness. A directory without a counter is behind every witness of
  * its node, and continues that witness's count.
  *
- * <p>A loop's counter also has the durable end of that loop's log, which exposes a log that is
- * older than its counter.
+ * <p>A loop's counter also has the ID and the durable end of that loop's log; see {@link LogIdentity}.
  */
 public final class RollbackDetector implements Closeable {
   /**
-   * The copies and replacements of a data directory share its random directoryId. logEnd is zero
+   * The copies and replacements of a data directory share its random directoryId. log is NONE
    * outside a loop's directory.
    */
-  private record Counter(long directoryId, long value, LogEnd logEnd) {
+  private record Counter(long directoryId, long value, LogIdentity.Position log) {
     Counter(long directoryId, long value) {
-      this(directoryId, value, LogEnd.ZERO);
+      this(directoryId, value, LogIdentity.Position.NONE);
     }
 
+    /** Omits a logId of 0, as release 0.7.0 does. */
     byte[] encode() {
       return DataDirectory.appendChecksum(
           Bytes.concat(
               Longs.toByteArray(directoryId),
               Longs.toByteArray(value),
-              Longs.toByteArray(logEnd.sequence()),
-              Longs.toByteArray(logEnd.sizeBytes())));
+              Longs.toByteArray(log.end().sequence()),
+              Longs.toByteArray(log.end().sizeBytes()),
+              log.logId() == 0 ? new byte[0] : Longs.toByteArray(log.logId())));
     }
 
     /** A missing or damaged file is no evidence of a rollback. */
     static Optional<Counter> decode(byte[] bytes) {
-      ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(bytes, 4 * Long.BYTES));
-      return Optional.of(
-              new Counter(
-                  fields.getLong(),
-                  fields.getLong(),
-                  new LogEnd(fields.getLong(), fields.getLong())))
-          .filter(stored -> Arrays.equals(stored.encode(), bytes));
+      ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(bytes, 5 * Long.BYTES));
+      long directoryId = fields.getLong();
+      long value = fields.getLong();
+      var end = new LogEnd(fields.getLong(), fields.getLong());
+      // A counter without a logId may have overwritten the start of a longer file.
+      return LongStream.of(fields.getLong(), 0)
+          .mapToObj(logId -> new Counter(directoryId, value, new LogIdentity.Position(logId, end)))
+          .filter(stored -> Bytes.indexOf(bytes, stored.encode()) == 0)
+          .findFirst();
     }
   }
 
@@ -105,6 +112,9 @@ public final class RollbackDetector implements Closeable {
 
   /** The files inside the data directory, in the order of their writes. */
   private final List<Path> counterFiles = new ArrayList<>();
+
+  /** By loop index. */
+  private final List<LogIdentity> logs = new ArrayList<>();
 
   private final Path witnessFile;
 
@@ -142,7 +152,12 @@ public final class RollbackDetector implements Closeable {
     this.timeout = timeout;
     // mutation rollback-loop-counter: replace `metadata.getLoopCount()` with `0`
     for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
-      counterFiles.add(dataDirectory.resolve(DataDirectory.LOOP_PREFIX + loopIndex, COUNTER_FILE));
+      Path file = dataDirectory.resolve(DataDirectory.LOOP_PREFIX + loopIndex, COUNTER_FILE);
+      counterFiles.add(file);
+      logs.add(
+          new LogIdentity(
+              file.resolveSibling(DataDirectory.LOG_DIRECTORY),
+              readCounter(file).map(Counter::log).orElse(LogIdentity.Position.NONE)));
     }
     counterFiles.add(dataDirectory.resolve(COUNTER_FILE));
     for (Path file : counterFiles) {
@@ -199,36 +214,61 @@ public final class RollbackDetector implements Closeable {
           value);
       ReplicaMarks.markOutdatedReplicas(marks, metadata.getClusterMap(), metadata.getNodeId());
     }
-    for (int loopIndex = 0; loopIndex < metadata.getLoopCount(); loopIndex++) {
+    for (int loopIndex = 0; loopIndex < logs.size(); loopIndex++) {
       // mutation rollback-old-log: delete statement
       markReplicasIfLogIsOld(loopIndex);
+      // mutation rollback-directory-log-id: replace condition with `false`
+      if (!outdatedFiles.isEmpty()) {
+        logs.get(loopIndex).discardId();
+      }
     }
   }
 
   /**
-   * A log that has replaced a deleted one is also behind the counter until the next increment. Its
-   * replicas are lost already, so the other loops must stay unmarked.
+   * The marks are inside the log's directory, so they end if the current log returns. A log that
+   * has replaced a deleted one is also outdated until the next increment. Its replicas are lost
+   * already, so the other loops must stay unmarked.
    */
   private void markReplicasIfLogIsOld(int loopIndex) throws IOException {
-    Path counterFile = counterFiles.get(loopIndex);
-    Path logDirectory = counterFile.resolveSibling(DataDirectory.LOG_DIRECTORY);
-    Optional<LogEnd> expectedEnd = readCounter(counterFile).map(Counter::logEnd);
-    if (expectedEnd.isPresent()
-        && Files.isDirectory(logDirectory)
-        && WriteAheadLog.endsBefore(new DiskDirectory(logDirectory), expectedEnd.get())) {
+    LogIdentity log = logs.get(loopIndex);
+    if (log.isOutdated()) {
       logger.warn(
-          "The log in {} is an old copy, so its replicas are lost: it ends before {}, which {} has recorded",
-          logDirectory,
-          expectedEnd.get(),
-          counterFile);
-      // mutation rollback-old-log-scope: replace `group % metadata.getLoopCount() == loopIndex`
-      // with `true`
+          "The log in {} is an old copy, so its replicas are lost: it has another ID or an earlier end than {}, which {} has recorded",
+          log.getPath(),
+          log.getPosition(),
+          counterFiles.get(loopIndex));
+      // mutation rollback-old-log-scope: replace `group % logs.size() == loopIndex` with `true`
       ReplicaMarks.markOutdatedReplicas(
           marks,
+          new DiskDirectory(log.getPath()),
           metadata.getClusterMap(),
           metadata.getNodeId(),
-          group -> group % metadata.getLoopCount() == loopIndex);
+          group -> group % logs.size() == loopIndex);
+      // mutation rollback-copied-log-id: delete statement
+      log.discardId();
     }
+  }
+
+  /**
+   * Adopts each log unless all its replicas in map are outdated, so that the current log can return
+   * until one of them has recovered. Returns false if the node has only outdated replicas.
+   */
+  private boolean adoptCurrentLogs(ClusterMap map, IntFunction<LogEnd> logEndsByLoop)
+      throws IOException {
+    Set<String> markNames = new HashSet<>(marks.listFiles());
+    for (LogIdentity log : logs) {
+      markNames.addAll(log.listFiles());
+    }
+    int nodeId = metadata.getNodeId();
+    for (int loopIndex : IntStream.range(0, logs.size()).toArray()) {
+      IntPredicate isInLoop = group -> group % logs.size() == loopIndex;
+      // mutation rollback-log-adoption: replace condition with `true`
+      if (ReplicaMarks.hasCurrentReplica(markNames, map, nodeId, isInLoop)
+          || ReplicaMarks.streamGroups(map, nodeId).noneMatch(isInLoop)) {
+        logs.get(loopIndex).adoptLog(logEndsByLoop.apply(loopIndex));
+      }
+    }
+    return ReplicaMarks.hasCurrentReplica(markNames, map, nodeId, _ -> true);
   }
 
   /** Returns whether no loop has started in the directory, and it is not its node's first. */
@@ -281,16 +321,16 @@ public final class RollbackDetector implements Closeable {
   private void incrementCounter(ClusterMap map, IntFunction<LogEnd> logEndsByLoop) {
     try {
       // Until a replica of an old copy has recovered, the current directory stays current.
-      if (ReplicaMarks.hasCurrentReplica(marks, map, metadata.getNodeId())) {
+      if (adoptCurrentLogs(map, logEndsByLoop)) {
         // mutation rollback-lowered-witness: delete `hasSkippedIncrement ? readHighestValue() :`
         long value = hasSkippedIncrement ? readHighestValue() : counter.value();
         hasSkippedIncrement = false;
         counter = new Counter(counter.directoryId(), value + 1);
         for (int index = 0; index < counterFiles.size(); index++) {
           Path file = counterFiles.get(index);
-          LogEnd logEnd =
-              index < metadata.getLoopCount() ? logEndsByLoop.apply(index) : LogEnd.ZERO;
-          writeCounter(file, new Counter(counter.directoryId(), counter.value(), logEnd));
+          LogIdentity.Position log =
+              index < logs.size() ? logs.get(index).getPosition() : LogIdentity.Position.NONE;
+          writeCounter(file, new Counter(counter.directoryId(), counter.value(), log));
           if (!hasSyncedDirectories) {
             // A power cut must not keep a later file without this one.
             DataDirectory.syncPath(file.resolveSibling("."));

@@ -65,7 +65,7 @@ final class LoopDisk implements AutoCloseable {
       throws IOException {
     this.context = context;
     this.idleProbe = idleProbe;
-    marks = new ReplicaMarks(context, markDirectory);
+    marks = new ReplicaMarks(context, markDirectory, directory);
     catchUpPacer = new CatchUpPacer(context);
     logLimits =
         new LogLimits(

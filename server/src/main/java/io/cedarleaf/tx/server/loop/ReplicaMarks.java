@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /**
  * Remembers across restarts which replicas of one loop have lost data. A mark is an empty file
  * outside the loop's directory, so it needs no disk space, and has no content that could be
- * damaged.
+ * damaged. The OUTDATED marks of an old log are in that log's directory.
  */
 public final class ReplicaMarks {
   /** What a replica has lost. */
@@ -30,7 +30,7 @@ public final class ReplicaMarks {
     ADDED,
     /** Log entries or votes. Ends when the replica is readmitted. */
     LOST,
-    /** Possibly the same: the data directory is an old copy. Ends like LOST. */
+    /** Possibly the same: the data directory or the log is an old copy. Ends like LOST. */
     OUTDATED,
     /** Rows of the store. Ends when a snapshot has replaced them. */
     DAMAGED,
@@ -57,18 +57,25 @@ public final class ReplicaMarks {
 
   private final LoopContext context;
   private final LogDirectory directory;
+  private final LogDirectory logDirectory;
   private final BackgroundTasks backgroundTasks;
   private final WorkerGroup writer;
 
   /** The files that exist once the writer is idle. */
   private final Set<String> fileNames;
 
+  /** Like fileNames, in logDirectory. */
+  private final Set<String> logFileNames;
+
   private final boolean startedWithUnconfirmedMap;
 
   /** The loops of a node share directory. Blocks while it is listed. */
-  ReplicaMarks(LoopContext context, LogDirectory directory) throws IOException {
+  ReplicaMarks(LoopContext context, LogDirectory directory, LogDirectory logDirectory) throws IOException {
     this.context = context;
     this.directory = directory;
+    this.logDirectory = logDirectory;
+    logFileNames = new HashSet<>(logDirectory.listFiles());
+    logFileNames.removeIf(name -> !name.endsWith(formatSuffix(Kind.OUTDATED)));
     backgroundTasks = new BackgroundTasks(context);
     writer = new WorkerGroup(backgroundTasks, 1);
     fileNames = new HashSet<>(directory.listFiles());
@@ -113,14 +120,15 @@ public final class ReplicaMarks {
    */
   public static void markOutdatedReplicas(LogDirectory directory, ClusterMap map, int nodeId)
       throws IOException {
-    markOutdatedReplicas(directory, map, nodeId, _ -> true);
+    markOutdatedReplicas(directory, directory, map, nodeId, _ -> true);
   }
 
-  /** Like the other markOutdatedReplicas, for the groups that satisfy isOutdated. */
+  /** Like the other markOutdatedReplicas, for the groups that satisfy isOutdated. Their marks go to target. */
   public static void markOutdatedReplicas(
-      LogDirectory directory, ClusterMap map, int nodeId, IntPredicate isOutdated)
+      LogDirectory directory, LogDirectory target, ClusterMap map, int nodeId, IntPredicate isOutdated)
       throws IOException {
-    createMarks(directory, map, nodeId, Kind.OUTDATED, isOutdated);
+    createMarks(target, map, nodeId, Kind.OUTDATED, isOutdated);
+    target.sync();
     List<String> names = directory.listFiles();
     for (int group = 0; group < ShardMap.of(map).getGroupCount(); group++) {
       // This mark precedes the map that lists its replica, which may have voted since.
@@ -132,12 +140,14 @@ public final class ReplicaMarks {
     markUnconfirmedMap(directory);
   }
 
-  /** Returns whether map gives nodeId a replica that is not outdated. Lists directory. */
-  public static boolean hasCurrentReplica(LogDirectory directory, ClusterMap map, int nodeId)
-      throws IOException {
+  /** Returns whether map gives nodeId a replica in groupFilter without an OUTDATED mark. */
+  public static boolean hasCurrentReplica(
+      Set<String> markNames, ClusterMap map, int nodeId, IntPredicate groupFilter) {
     // mutation rollback-partly-recovered: replace statement with `return
-    // directory.listFiles().stream().noneMatch(name -> name.endsWith(".outdated"));`
-    return !Set.copyOf(directory.listFiles()).containsAll(formatNames(map, nodeId, Kind.OUTDATED));
+    // markNames.stream().noneMatch(name -> name.endsWith(".outdated"));`
+    return streamGroups(map, nodeId)
+        .filter(groupFilter)
+        .anyMatch(group -> !markNames.contains(formatName(group, Kind.OUTDATED)));
   }
 
   private static void createMarks(
@@ -148,11 +158,8 @@ public final class ReplicaMarks {
     }
   }
 
-  private static List<String> formatNames(ClusterMap map, int nodeId, Kind kind) {
-    return streamGroups(map, nodeId).mapToObj(group -> formatName(group, kind)).toList();
-  }
-
-  private static IntStream streamGroups(ClusterMap map, int nodeId) {
+  /** Returns the groups of which map gives nodeId a replica. */
+  public static IntStream streamGroups(ClusterMap map, int nodeId) {
     return ShardMap.of(map)
         .listGroups()
         .filter(group -> Sharding.getReplicaNodes(map, group).contains(nodeId));
@@ -188,7 +195,8 @@ public final class ReplicaMarks {
   }
 
   boolean hasMark(int group, Kind kind) {
-    return fileNames.contains(formatName(group, kind));
+    String name = formatName(group, kind);
+    return fileNames.contains(name) || logFileNames.contains(name);
   }
 
   /** Runs callback on the loop once the mark is durable. */
@@ -211,7 +219,7 @@ public final class ReplicaMarks {
 
   /** Removes the marks of the replicas that have recovered. */
   void removeEndedMarks(Map<Integer, ? extends MarkedReplica> replicasByGroup) {
-    if (fileNames.isEmpty()) {
+    if (fileNames.isEmpty() && logFileNames.isEmpty()) {
       return;
     }
     replicasByGroup.forEach(
@@ -240,11 +248,16 @@ public final class ReplicaMarks {
   }
 
   private void removeFile(String name) {
-    if (fileNames.remove(name)) {
+    removeFile(name, directory, fileNames);
+    removeFile(name, logDirectory, logFileNames);
+  }
+
+  private void removeFile(String name, LogDirectory source, Set<String> sourceNames) {
+    if (sourceNames.remove(name)) {
       writer.submitTask(
           () -> {
-            directory.deleteFile(name);
-            directory.sync();
+            source.deleteFile(name);
+            source.sync();
           });
     }
   }
@@ -260,6 +273,10 @@ public final class ReplicaMarks {
   }
 
   private static String formatName(int group, Kind kind) {
-    return group + "." + kind.name().toLowerCase(Locale.ROOT);
+    return group + formatSuffix(kind);
+  }
+
+  private static String formatSuffix(Kind kind) {
+    return "." + kind.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.server.cluster;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.HardState;
@@ -74,12 +75,12 @@ class RolledBackLogTest {
   void recognizesALogThatIsOlderThanItsCounter() throws Exception {
     Path copy = copyLog();
     runNode();
-    assertThat(marks.listFiles()).isEmpty();
+    assertThat(listMarks()).isEmpty();
 
     restoreLog(copy);
     runNode();
 
-    assertThat(marks.listFiles()).containsExactlyInAnyOrder("1.outdated", "map.unconfirmed");
+    assertThat(listMarks()).containsExactlyInAnyOrder("1.outdated", "map.unconfirmed");
   }
 
   /** A copy of a running node has read the log, and the counters only after the node's stop. */
@@ -97,7 +98,7 @@ class RolledBackLogTest {
     restoreLog(copy);
     runNode();
 
-    assertThat(marks.listFiles()).contains("1.outdated");
+    assertThat(listMarks()).contains("1.outdated");
   }
 
   @Test
@@ -105,10 +106,9 @@ class RolledBackLogTest {
     Path copy = copyLog();
     runNode();
     restoreLog(copy);
+    runNodeAndRecover(logDirectory);
     runNode();
-    marks.deleteFile("1.outdated");
-    runNode();
-    assertThat(marks.listFiles()).doesNotContain("1.outdated");
+    assertThat(listMarks()).doesNotContain("1.outdated");
   }
 
   /** The loop itself marks the replicas of a deleted log as lost. */
@@ -118,7 +118,7 @@ class RolledBackLogTest {
     removeLog();
     runNode();
     runNode();
-    assertThat(marks.listFiles()).isEmpty();
+    assertThat(listMarks()).isEmpty();
   }
 
   @Test
@@ -132,7 +132,7 @@ class RolledBackLogTest {
 
     runNode();
 
-    assertThat(marks.listFiles()).doesNotContain("0.outdated");
+    assertThat(listMarks()).doesNotContain("0.outdated");
   }
 
   /** A node refuses to start without the log of a group's only replica. */
@@ -146,7 +146,7 @@ class RolledBackLogTest {
     Files.move(copy, logDirectory);
     runNode();
 
-    assertThat(marks.listFiles()).contains("1.outdated");
+    assertThat(listMarks()).contains("1.outdated");
   }
 
   @Test
@@ -157,11 +157,12 @@ class RolledBackLogTest {
     }
     runNode();
     runNode();
-    assertThat(marks.listFiles()).isEmpty();
+    assertThat(listMarks()).isEmpty();
   }
 
   /** The segment sequence of the replacement starts at 1 again. */
   @Test
+  @DetectsMutation(name = "rollback-log-id", rule = "A log with another ID than its loop's counter is outdated.")
   void recognizesALogThatIsPutBackAfterAShorterReplacement() throws Exception {
     runNode();
     Path removedLog = removeLog();
@@ -170,8 +171,7 @@ class RolledBackLogTest {
     restoreLog(removedLog);
     runNode();
 
-    List<String> markNames = marks.listFiles();
-    KnownBug.expectFailure("L24", "1.outdated", () -> assertThat(markNames).contains("1.outdated"));
+    assertThat(listMarks()).contains("1.outdated");
   }
 
   @Test
@@ -181,14 +181,88 @@ class RolledBackLogTest {
     Path currentLog = copyLog();
     restoreLog(oldLog);
     createDetector().close();
-    assertThat(marks.listFiles()).contains("1.outdated");
+    assertThat(listMarks()).contains("1.outdated");
 
     restoreLog(currentLog);
     runNode();
 
-    List<String> markNames = marks.listFiles();
-    KnownBug.expectFailure(
-        "H86", "1.outdated", () -> assertThat(markNames).doesNotContain("1.outdated"));
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  /** The other loop increments the counter meanwhile. */
+  @Test
+  @DetectsMutation(name = "rollback-log-adoption", rule = "A counter adopts an old log only once one of its replicas has recovered.")
+  void keepsAnOldLogOutdatedAlthoughItOutgrowsTheCurrentLog() throws Exception {
+    Path oldLog = copyLog();
+    runNode();
+    Path currentLog = copyLog();
+    restoreLog(oldLog);
+    for (int startCount = 0; startCount < 4; startCount++) {
+      runNode();
+      assertThat(listMarks()).contains("1.outdated");
+    }
+
+    restoreLog(currentLog);
+    runNode();
+
+    assertThat(listMarks()).doesNotContain("1.outdated");
+  }
+
+  @Test
+  @DetectsMutation(name = "rollback-copied-log-id", rule = "An old copy of a log gets a new ID.")
+  void recognizesTheSourceOfAnOldLogWhoseReplicaHasRecovered() throws Exception {
+    Path oldLog = copyLog();
+    Path sourceLog = growAndCopyLog();
+    restoreLog(oldLog);
+    runNodeAndRecover(logDirectory);
+
+    assertOutdatedAfterARun(sourceLog);
+  }
+
+  @Test
+  @DetectsMutation(name = "rollback-directory-log-id", rule = "The logs of an old data directory get new IDs.")
+  void recognizesTheSourceLogOfAnOldLoopDirectoryWhoseReplicaHasRecovered() throws Exception {
+    Path counterFile = logDirectory.resolveSibling("counter");
+    Path oldLog = copyLog();
+    byte[] oldCounter = Files.readAllBytes(counterFile);
+    Path sourceLog = growAndCopyLog();
+    restoreLog(oldLog);
+    Files.write(counterFile, oldCounter);
+    runNodeAndRecover(dataDirectory.resolve("marks"));
+
+    assertOutdatedAfterARun(sourceLog);
+  }
+
+  private Path growAndCopyLog() throws Exception {
+    for (int startCount = 0; startCount < 5; startCount++) {
+      runNode();
+    }
+    return copyLog();
+  }
+
+  private void assertOutdatedAfterARun(Path sourceLog) throws Exception {
+    runNode();
+    assertThat(listMarks()).doesNotContain("1.outdated");
+    restoreLog(sourceLog);
+    runNode();
+    assertThat(listMarks()).contains("1.outdated");
+  }
+
+  /** Runs the node, whose replica of group 1 recovers and removes its mark in markDirectory. */
+  private void runNodeAndRecover(Path markDirectory) throws Exception {
+    try (var detector = createDetector();
+        var firstLog = openLog(0);
+        var secondLog = openLog(1)) {
+      startCounting(detector, firstLog, secondLog);
+      Files.delete(markDirectory.resolve("1.outdated"));
+    }
+  }
+
+  private List<String> listMarks() throws IOException {
+    var names = new ArrayList<>(new DiskDirectory(logDirectory).listFiles());
+    names.removeIf(name -> !name.endsWith(".outdated"));
+    names.addAll(marks.listFiles());
+    return names;
   }
 
   private void runNode() throws Exception {

@@ -1,4 +1,4 @@
-# H86: the current log stays outdated after a start with an old log (open)
+# H86: the current log stays outdated after a start with an old log
 
 **Found by** an independent tester of the fix of [L24](L24-undetectable-rollbacks.md), a model, on real processes. That fix introduced it.
 
@@ -7,10 +7,10 @@ Restoring the whole data directory works.
 
 **Cause.** The files `marks/*.outdated` are outside `log/`, and remain.
 
-**Why it is open.** No fix was attempted beyond reading the code. Deleting the marks whenever the log is not behind its counter is unsafe: the counter records the old log's end
+**Why it stayed open.** Deleting the marks whenever the log is not behind its counter is unsafe: the counter records the old log's end
 while another loop runs, and the old log can grow beyond the recorded end. A mark also does not say whether the log or the whole directory caused it.
 A fix needs a durable identity of the log that was current. Without the fix of L24, the old log is served as current, which is worse.
 
-**Recovery.** A group with a leader readmits the replica. Otherwise `node trust-disk --accept-data-loss` lets it vote with the log that it has.
+**Fix.** The marks are inside the old log, and the counter keeps the [ID of the current one](../log-identity.md).
 
-**Test.** `RolledBackLogTest#acceptsTheCurrentLogAfterAStartWithAnOldLog`, an expected failure.
+**Tests.** `RolledBackLogTest#acceptsTheCurrentLogAfterAStartWithAnOldLog` was the expected failure. `FoundingTest#oldLogOfAnOnlyNodeDoesNotServeBesideCurrentCounters` runs it on a real process.

@@ -87,6 +87,8 @@ On three real nodes, one of them lagging, restoring `log/` and `store/` on the o
 
 **Left.** An old log whose `log.end` is also unreadable at its first start counts as damaged, not as old. Its replicas stop being lost if the read errors end before they recover (read, not run).
 
+A deleted log that is put back after its replacement has committed is recognized by its [random ID](../log-identity.md).
+
 ## Open variants
 
 Apart from the fifth row and the memory image, each now also needs a copy that the counter does not expose. The node finds the same files in both columns:
@@ -95,7 +97,6 @@ Apart from the fifth row and the memory image, each now also needs a copy that t
 |---|---|---|
 | The directory has moved to another machine, or has never had a writable outside file; a container has lost that file | An old copy starts there | `RollbackDetectorTest#recognizesAnOldCopyOnAnotherMachine` |
 | The machine lost power at t | The outside file is restored from t too, or the node was killed within 250 ms of a copy at t | The first test of the next table |
-| The log has gained segments since the last increment | `log/` was deleted, its replacement committed, and the deleted one, whose segments have higher numbers, is put back alone. A random ID in the log would expose that, but changes its format and was not tried | `RolledBackLogTest#recognizesALogThatIsPutBackAfterAShorterReplacement` |
 
 In each row, the running processes have the same disks, memory and messages in both histories. The manual requires service in the first, so any
 deterministic rule also serves in the second. Time does not separate them: the first may include an idle period or an outage of any length.

@@ -8,7 +8,7 @@
 
 **Fix.** The condition holds if the tombstone has that version.
 
-One variant stays open: once the tombstone is collected, 60 s or more after the delete, that version conflicts again. Two histories then leave the same state, with no row of the key: (1) a put at 5 and a delete at 7; (2) a put at 7 and a delete at 9. A put that expects 7 must commit in the first and conflict in the second. Only keeping every deleted key forever would separate them, which the promise of erasure forbids. The conflict is the safe answer.
+One variant stayed open: once the tombstone is collected, 60 s or more after the delete, that version conflicts again. Two histories then leave the same state, with no row of the key: (1) a put at 5 and a delete at 7; (2) a put at 7 and a delete at 9. A put that expects 7 must commit in the first and conflict in the second. Only keeping every deleted key forever would separate them, which the promise of erasure forbids. The conflict is the safe answer.
 
 A second reader, a model, tried to refute this, and could not:
 
@@ -21,6 +21,6 @@ A second reader, a model, tried to refute this, and could not:
 | Answer `SNAPSHOT_EXPIRED` | History 1 still does not commit, and history 2 loses its promised `CONFLICT` |
 | Keep tombstones for weeks | It only moves the limit, and scans must pass them all |
 
-**Tests.** `DeleteVersionTest#holdsUntilNextWrite` failed before the fix. `#holdsAfterTombstoneIsCollected` is the expected failure.
+**Second fix.** History 1 still cannot commit, but `CONFLICT` was a false reason for it. It now gets `SNAPSHOT_EXPIRED`, by the [parity of the timestamp](../delete-versions-and-abort-times.md), and history 2 keeps its conflict.
 
-**Cost.** None.
+**Tests.** `DeleteVersionTest#holdsUntilNextWrite` and `#expiresAfterTombstoneIsCollected`.

@@ -49,6 +49,9 @@ Records are verified as they arrive, so the next frame's bytes fail as a record,
 
 **Cost.** 4 bytes for each record, one copy of each frame at its sender, and a move within the buffer at its receiver. Not measured. The byte counts in the metrics, and the simulation, exclude the checksums.
 
-**Still open.** An entry that a memory error alters before its sender computes the checksum still halts the follower, if it cannot be applied.
-`MalformedRecordTest#survivesALogEntryThatWasAlteredInItsSendersMemory` is the expected failure. A node also still halts on an append from another leader of its own term,
-which may equally mean that its own state is wrong.
+## Entries that are altered in memory
+
+An entry that a memory error altered before its sender computed the frame's checksums halted the follower, if it could not be applied.
+It now has [its leader's checksum](../entry-checksums.md). `MalformedRecordTest#survivesALogEntryThatWasAlteredInItsSendersMemory` was the expected failure.
+
+The other fields of a message get their first checksum in its frame. A node still halts on an append from another leader of its own term, which may equally mean that its own state is wrong.

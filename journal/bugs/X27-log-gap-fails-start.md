@@ -18,7 +18,7 @@ With more, recovery used the group, type, index and term as it read them.
 
 **Rejected.** Treating every such record as a gap is simpler. But two wrong bytes in one value would then cost every idle group of the loop, even below the checkpoint.
 
-**Test.** `DamagedEntryPrefixTest` and `LogIndexTest#discardsTheEntriesBeforeADamagedEntryThatNamesAnotherGroup`. Both failed before the fix.
+**Test.** `DamagedRecordTest`. [Record headers](../log-record-headers.md) have since replaced this fix.
 Seed 5943 passes at `48eb7512` with the fix.
 
 **Cost.** Several wrong bytes in a group's last entry also cost an idle group of the loop that could have had an entry of that index and term.

@@ -209,6 +209,7 @@
     </set>
     <set name="ValidatedFlags" encodingType="uint8">
       <choice name="isContended" description="Others are likely to wait for the intent, so its resolution should not be delayed.">0</choice>
+      <choice name="hasDeletion" description="An effect deletes data, so the commit timestamp must be odd.">1</choice>
     </set>
     <set name="SettleFlags" encodingType="uint8">
       <choice name="blocksWriter">0</choice>

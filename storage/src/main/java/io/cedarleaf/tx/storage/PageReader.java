@@ -94,7 +94,7 @@ final class PageReader {
               .setFingerprint(finalRecord.getFingerprint())
               .setCommitTimestamp(finalRecord.getCommitTimestamp());
       if (finalRecord.hasAbort()) {
-        outcome.setAbort(finalRecord.getAbort());
+        outcome.setAbort(finalRecord.getAbort()).setAbortTimestamp(finalRecord.getAbortTimestamp());
       }
       page.addOutcomes(outcome);
       remainingBytes -= ROW_OVERHEAD_BYTES + finalRecord.getSerializedSize();

@@ -1,11 +1,13 @@
 package io.cedarleaf.tx.transaction;
 
 import static io.cedarleaf.tx.api.Steps.add;
+import static io.cedarleaf.tx.api.Steps.put;
 import static io.cedarleaf.tx.api.proto.RefusalCode.EXPIRED;
 import static io.cedarleaf.tx.transaction.sbe.MessageType.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.api.TransactionIds;
+import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.MaintenanceRequest;
 import io.cedarleaf.tx.api.proto.Outcome;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -13,8 +15,8 @@ import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
+import io.cedarleaf.tx.storage.proto.FinalRecord;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import io.cedarleaf.tx.transaction.TestNetwork.Filter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -152,18 +154,46 @@ class RetentionTest extends Scenario {
   }
 
   @Test
-  void abortBelowHorizonIsKeptForTheRetentionPeriod() throws Throwable {
+  @DetectsMutation(
+      name = "transaction-retention-recent-abort",
+      rule = "The outcome of an abort is kept for the retention period after the abort.")
+  void abortBelowHorizonIsKeptForTheRetentionPeriod() {
     stage(0, add(KEY, 1));
     setRetention(60);
     Outcome outcome = startAbort().awaitOutcome(TransactionStatus.ABORTED);
 
     cluster.advanceMillis(55_000);
-    KnownBug.expectFailure(
-        "W57",
-        "EXPIRED",
-        () ->
-            assertThat(startGetStatus().awaitOutcome(TransactionStatus.ABORTED))
-                .isEqualTo(outcome));
+    assertThat(startGetStatus().awaitOutcome(TransactionStatus.ABORTED)).isEqualTo(outcome);
+    cluster.advanceMillis(15_000);
+    startGetStatus().awaitRefusal(EXPIRED);
+  }
+
+  @Test
+  @DetectsMutation(
+      name = "transaction-retention-erased-abort",
+      rule = "The erasure of an abort's details does not end its retention period.")
+  void abortBelowHorizonOutlivesTheErasureOfItsDetails() {
+    Step staged = stage(0, put(KEY, NEW, Versions.ofTimestamp(2)));
+    setRetention(7_200);
+    startCommit(id, staged).awaitConflict();
+
+    cluster.advanceMillis(3_700_000);
+
+    assertThat(startGetStatus().awaitOutcome(TransactionStatus.ABORTED).getConflictsList())
+        .isEmpty();
+  }
+
+  @Test
+  void abortOfAnEarlierReleaseIsKeptForOneRetentionPeriod() {
+    Outcome outcome = startAbort().awaitOutcome(TransactionStatus.ABORTED);
+    home.getLeader().store.putFinalRecord(id, FinalRecord.newBuilder().setAbort(outcome).build());
+    cluster.advanceMillis(70_000);
+    setRetention(60);
+
+    cluster.advanceMillis(55_000);
+    assertThat(startGetStatus().awaitOutcome(TransactionStatus.ABORTED)).isEqualTo(outcome);
+    cluster.advanceMillis(15_000);
+    startGetStatus().awaitRefusal(EXPIRED);
   }
 
   @Test
@@ -194,8 +224,8 @@ class RetentionTest extends Scenario {
       ids.add(createId(HOME));
       submit(gateway, Request.newBuilder().setAbort(ids.getLast()));
     }
-    cluster.advanceMillis(1_000);
-    setRetention(86_400);
+    cluster.advanceMillis(65_000);
+    setRetention(60);
     cluster.advanceMillis(2_000);
 
     ids.forEach(old -> submit(gateway, Request.newBuilder().setAbort(old)).awaitRefusal(EXPIRED));

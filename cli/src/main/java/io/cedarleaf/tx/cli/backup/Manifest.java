@@ -39,7 +39,7 @@ record Manifest(
     long outcomeHorizonMillis,
     List<PageFile.Summary> files,
     @JsonInclude(JsonInclude.Include.NON_NULL) SkippedValues.@Nullable Summary skippedValues) {
-  /** Version 2 added skippedValues, and version 3 trimmed logs. */
+  /** Version 2 added skippedValues, and version 3 trimmed logs and abort times. */
   static final int FORMAT_VERSION = 3;
 
   private static final String FILE_NAME = "manifest.json";

@@ -68,7 +68,11 @@ final class LogIdentity {
 
   /** Makes the open log, which has reached end, the current one. */
   void adoptLog(LogEnd end) throws IOException {
-    long logId = isAdopted ? position.logId() : new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    long logId = position.logId();
+    if (!isAdopted) {
+      discardId();
+      logId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    }
     Path file = path.resolve(formatName(logId));
     if (Files.isDirectory(path) && Files.notExists(file)) {
       Files.createFile(file);

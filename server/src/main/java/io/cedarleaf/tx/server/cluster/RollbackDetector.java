@@ -1,9 +1,5 @@
 package io.cedarleaf.tx.server.cluster;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
@@ -34,6 +30,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,7 +46,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +61,8 @@ import org.slf4j.LoggerFactory;
  * leaves it equal or without a witness. A directory without a counter is behind every witness of
  * its node, and continues that witness's count.
  *
- * <p>A loop's counter also has the ID and the durable end of that loop's log; see {@link LogIdentity}.
+ * <p>A loop's counter also has the ID and the durable end of that loop's log; see {@link
+ * LogIdentity}.
  */
 public final class RollbackDetector implements Closeable {
   /**

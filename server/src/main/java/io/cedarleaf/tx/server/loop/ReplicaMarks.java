@@ -70,7 +70,8 @@ public final class ReplicaMarks {
   private final boolean startedWithUnconfirmedMap;
 
   /** The loops of a node share directory. Blocks while it is listed. */
-  ReplicaMarks(LoopContext context, LogDirectory directory, LogDirectory logDirectory) throws IOException {
+  ReplicaMarks(LoopContext context, LogDirectory directory, LogDirectory logDirectory)
+      throws IOException {
     this.context = context;
     this.directory = directory;
     this.logDirectory = logDirectory;
@@ -123,9 +124,16 @@ public final class ReplicaMarks {
     markOutdatedReplicas(directory, directory, map, nodeId, _ -> true);
   }
 
-  /** Like the other markOutdatedReplicas, for the groups that satisfy isOutdated. Their marks go to target. */
+  /**
+   * Like the other markOutdatedReplicas, for the groups that satisfy isOutdated. Their marks go to
+   * target.
+   */
   public static void markOutdatedReplicas(
-      LogDirectory directory, LogDirectory target, ClusterMap map, int nodeId, IntPredicate isOutdated)
+      LogDirectory directory,
+      LogDirectory target,
+      ClusterMap map,
+      int nodeId,
+      IntPredicate isOutdated)
       throws IOException {
     createMarks(target, map, nodeId, Kind.OUTDATED, isOutdated);
     target.sync();

@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.server.cluster;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cedarleaf.tx.raft.proto.HardState;
@@ -9,11 +8,11 @@ import io.cedarleaf.tx.storage.StorageEnvironment;
 import io.cedarleaf.tx.storage.wal.DiskDirectory;
 import io.cedarleaf.tx.storage.wal.WriteAheadLog;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,7 +161,9 @@ class RolledBackLogTest {
 
   /** The segment sequence of the replacement starts at 1 again. */
   @Test
-  @DetectsMutation(name = "rollback-log-id", rule = "A log with another ID than its loop's counter is outdated.")
+  @DetectsMutation(
+      name = "rollback-log-id",
+      rule = "A log with another ID than its loop's counter is outdated.")
   void recognizesALogThatIsPutBackAfterAShorterReplacement() throws Exception {
     runNode();
     Path removedLog = removeLog();
@@ -191,7 +192,9 @@ class RolledBackLogTest {
 
   /** The other loop increments the counter meanwhile. */
   @Test
-  @DetectsMutation(name = "rollback-log-adoption", rule = "A counter adopts an old log only once one of its replicas has recovered.")
+  @DetectsMutation(
+      name = "rollback-log-adoption",
+      rule = "A counter adopts an old log only once one of its replicas has recovered.")
   void keepsAnOldLogOutdatedAlthoughItOutgrowsTheCurrentLog() throws Exception {
     Path oldLog = copyLog();
     runNode();
@@ -220,7 +223,9 @@ class RolledBackLogTest {
   }
 
   @Test
-  @DetectsMutation(name = "rollback-directory-log-id", rule = "The logs of an old data directory get new IDs.")
+  @DetectsMutation(
+      name = "rollback-directory-log-id",
+      rule = "The logs of an old data directory get new IDs.")
   void recognizesTheSourceLogOfAnOldLoopDirectoryWhoseReplicaHasRecovered() throws Exception {
     Path counterFile = logDirectory.resolveSibling("counter");
     Path oldLog = copyLog();

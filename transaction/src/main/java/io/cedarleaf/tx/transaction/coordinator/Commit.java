@@ -123,6 +123,8 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
       logIndex = validated.logIndex();
       status.hotSlot = Math.max(status.hotSlot, validated.hotSlot());
       isContended = validated.flags().isContended();
+      // mutation condition-participant-deletion: delete statement
+      hasParticipantDeletion |= validated.flags().hasDeletion();
       minCommitTimestamp = Math.max(minCommitTimestamp, validated.minCommitTimestamp());
       resolver.recordWatermark(getShard(), validated.watermark());
       if (--pendingReplyCount == 0) {
@@ -165,6 +167,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
   private long attemptLossVersion;
   private int pendingReplyCount;
   private long minCommitTimestamp;
+  private boolean hasParticipantDeletion;
   private @Nullable Validation homeValidation;
 
   /** Claims the keys of the home steps while the COMMITTED record is proposed. */
@@ -290,6 +293,7 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     attemptSequence = shared.allocateAttemptSequence();
     attemptLossVersion = leadership.context.map.getLossVersion();
     minCommitTimestamp = 0;
+    hasParticipantDeletion = false;
     for (ParticipantCall call = firstParticipant; call != null; call = call.nextParticipant) {
       call.logIndex = 0;
       pendingReplyCount++;
@@ -356,9 +360,12 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
       startAttempt();
       return;
     }
-    long commitTimestamp = Math.max(Math.max(tick, minCommitTimestamp), leadership.getFloor() + 1);
+    long lowerBound = Math.max(Math.max(tick, minCommitTimestamp), leadership.getFloor() + 1);
+    long commitTimestamp =
+        Timestamps.roundUpCommitTimestamp(
+            lowerBound, hasParticipantDeletion || effects.hasDeletion());
     // mutation transaction-offset-overflow: replace condition with `false`
-    if (commitTimestamp > tick && commitTimestamp % Timestamps.TICK_SPACING == 0) {
+    if (hasOffsetOverflow(lowerBound) || hasOffsetOverflow(commitTimestamp)) {
       // The oracle may still issue this value as a tick, after the commit is acknowledged.
       leadership.context.countEvent(Event.TICK_OFFSET_OVERFLOWED);
       state = State.WAITING;
@@ -366,6 +373,10 @@ final class Commit implements Validation.Listener, Proposer, TickWaiter {
     } else {
       proposeCommitRecord(effects, commitTimestamp);
     }
+  }
+
+  private boolean hasOffsetOverflow(long timestamp) {
+    return timestamp > tick && timestamp % Timestamps.TICK_SPACING == 0;
   }
 
   private void proposeCommitRecord(EffectList effects, long commitTimestamp) {

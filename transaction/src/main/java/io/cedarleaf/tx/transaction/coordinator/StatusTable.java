@@ -281,10 +281,15 @@ public final class StatusTable {
       open.getSteps().forEach(step -> shards.set(context.getShard(step.getKey().getPartition())));
     }
     shards.clear(leadership.shard);
+    long abortTimestamp = Math.max(leadership.getFloor() + 1, leadership.ticks.getNewestTick());
     Finish.Builder finish =
         Finish.newBuilder()
             .setId(status.createId())
-            .setFinalRecord(FinalRecord.newBuilder().setFingerprint(fingerprint).setAbort(abort))
+            .setFinalRecord(
+                FinalRecord.newBuilder()
+                    .setFingerprint(fingerprint)
+                    .setAbort(abort)
+                    .setAbortTimestamp(abortTimestamp))
             .setDetailsTimestamp(
                 AbortDetailTable.hasDetails(abort) ? leadership.ticks.getNewestTick() : 0);
     proposeCommand(

@@ -164,6 +164,7 @@ public final class ClaimTable {
     intent.sizeBytes = effects.getLength();
     intentBytes += intent.sizeBytes;
     addEffects(intent, effects);
+    intent.hasDeletion = effects.hasDeletion();
     return intent;
   }
 

@@ -29,6 +29,9 @@ public final class Intent extends Claim implements Proposer {
   /** 0 until the intent's entry is applied. */
   public long logIndex;
 
+  /** Whether an effect deletes data. Not set for a home intent. */
+  public boolean hasDeletion;
+
   /** The length of the effects, or 0 for a home intent. */
   int sizeBytes;
 

@@ -68,6 +68,7 @@ public final class AbortDetailEraser {
       return;
     }
     DetailErasure.Builder erasure = DetailErasure.newBuilder().addAllAborts(aborts);
+    erasure.setMaxPurgedTimestamp(OutcomePurger.computeMaxPurgedTimestamp(leadership));
     for (IndexedAbort.Builder abort : erasure.getAbortsBuilderList()) {
       if (abort.hasFinalRecord()) {
         abort.getFinalRecordBuilder().getAbortBuilder().clearConflicts().clearMessage();

@@ -12,6 +12,7 @@ import io.cedarleaf.tx.api.proto.StoredOutcome;
 import io.cedarleaf.tx.transaction.proto.Command;
 import io.cedarleaf.tx.transaction.proto.Purge;
 import io.cedarleaf.tx.transaction.runtime.Timestamps;
+import io.cedarleaf.tx.transaction.state.AbortDetailTable;
 import io.cedarleaf.tx.transaction.state.Leadership;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,10 @@ public final class OutcomePurger {
   private long passHorizonMillis;
 
   /**
-   * The latest pass keeps commits after this epoch time, even of IDs below its horizon, so that a
+   * The latest pass keeps outcomes after this timestamp, even of IDs below its horizon, so that a
    * client that lost the reply has the whole retention period to resend.
    */
-  private long passCommitLimitMicros;
+  private long passMaxTimestamp;
 
   /** Whether the latest pass met a record that stays until its participants report a watermark. */
   private boolean hasKeptRecord;
@@ -71,10 +72,7 @@ public final class OutcomePurger {
     if (cursor == null && (hasKeptRecord || passHorizonMillis < state.getOutcomeHorizonMillis())) {
       hasKeptRecord = false;
       passHorizonMillis = state.getOutcomeHorizonMillis();
-      // Commit timestamps follow the ticks, which can be far ahead of the wall clock.
-      passCommitLimitMicros =
-          Timestamps.toEpochMicros(leadership.ticks.getNewestTick())
-              - SECONDS.toMicros(state.getRetentionSeconds());
+      passMaxTimestamp = computeMaxPurgedTimestamp(leadership);
       cursor = ByteString.EMPTY;
     }
     if (cursor != null) {
@@ -102,9 +100,20 @@ public final class OutcomePurger {
     }
   }
 
-  private boolean isRecentCommit(StoredOutcome outcome) {
-    return outcome.getCommitTimestamp() != 0
-        && Timestamps.toEpochMicros(outcome.getCommitTimestamp()) > passCommitLimitMicros;
+  /** Returns the latest commit or abort time whose retention period has passed, or 0. */
+  static long computeMaxPurgedTimestamp(Leadership leadership) {
+    long retentionMicros =
+        SECONDS.toMicros(leadership.state.maintenance.getState().getRetentionSeconds());
+    // Those times follow the ticks, which can be far ahead of the wall clock.
+    long micros = leadership.ticks.getNewestTick() / Timestamps.TICK_SPACING - retentionMicros;
+    return retentionMicros == 0 || micros < 0 ? 0 : (micros + 1) * Timestamps.TICK_SPACING - 1;
+  }
+
+  private long getFinalTimestamp(StoredOutcome outcome) {
+    // mutation transaction-retention-recent-abort: replace `outcome.hasAbort()` with `false`
+    return outcome.hasAbort()
+        ? leadership.state.abortDetails.resolveAbortTimestamp(outcome.getAbortTimestamp())
+        : outcome.getCommitTimestamp();
   }
 
   private void purgePage(BackupPage page) {
@@ -114,8 +123,10 @@ public final class OutcomePurger {
       if (TransactionIds.isCreatedBefore(
           outcome.getId().getHigh(), outcome.getId().getLow(), passHorizonMillis)) {
         // mutation transaction-retention-recent-commit: replace condition with `true`
-        if (!isRecentCommit(outcome)) {
+        if (getFinalTimestamp(outcome) <= passMaxTimestamp) {
           purge.addIds(outcome.getId());
+        } else if (getFinalTimestamp(outcome) == AbortDetailTable.UNKNOWN_TIMESTAMP) {
+          purge.setDefaultAbortTimestamp(leadership.ticks.getNewestTick());
         }
       } else if (outcome.getId().getHigh() >>> 16 >= passHorizonMillis) {
         // IDs are ordered by the 48 bits that hold a creation time.
@@ -123,7 +134,7 @@ public final class OutcomePurger {
         break;
       }
     }
-    if (purge.getIdsCount() == 0) {
+    if (purge.getIdsCount() == 0 && purge.getDefaultAbortTimestamp() == 0) {
       stepRunning = false;
     } else {
       hasKeptRecord |=

@@ -15,6 +15,7 @@ import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.transaction.intent.KeyState;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import io.cedarleaf.tx.transaction.runtime.StepReader;
+import io.cedarleaf.tx.transaction.runtime.Timestamps;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
 import io.cedarleaf.tx.transaction.state.EffectWriter;
 import java.util.Locale;
@@ -113,7 +114,9 @@ final class KeySteps {
       boolean absent = key.kind == RecordKind.ABSENT;
       boolean fails =
           switch (step.getConditionKind()) {
-            case TIMESTAMP -> key.version > expected || (settled && key.version != expected);
+            case TIMESTAMP ->
+                key.version > expected
+                    || (settled && key.version != expected && !mayBeErasedDeletion(expected));
             // mutation transaction-absent-since: replace statement with `case ABSENT_SINCE ->
             // settled && !absent;`
             case ABSENT_SINCE -> key.version > expected || (settled && !absent);
@@ -128,9 +131,30 @@ final class KeySteps {
     return null;
   }
 
-  /** Returns the oldest snapshot since which a condition demands that there was no write. */
+  /**
+   * Returns the oldest timestamp since which a condition demands that there was no write, without a
+   * row that could confirm it.
+   */
   long getOldestSnapshot() {
-    return oldestSnapshot;
+    long oldest = oldestSnapshot;
+    for (int index = 0; hasCondition && key.version == 0 && index < stepCount; index++) {
+      StepReader step = readStep(index);
+      // mutation condition-erased-deletion: replace condition with `false`
+      if (step.getConditionKind() == Version.KindCase.TIMESTAMP
+          && mayBeErasedDeletion(step.getConditionTimestamp())) {
+        // One less, so that it is below the tombstone horizon.
+        oldest = Math.min(oldest, step.getConditionTimestamp() - 1);
+      }
+    }
+    return oldest;
+  }
+
+  /** Returns whether version may be that of this key's tombstone, which has been collected. */
+  private boolean mayBeErasedDeletion(long version) {
+    return key.kind == RecordKind.ABSENT
+        && key.version == 0
+        && Timestamps.mayBeDeletion(version)
+        && version <= validator.leadership.state.getTombstoneHorizon();
   }
 
   /** Adds the net effect of the steps to effects, or returns the outcome that refuses them. */

@@ -211,7 +211,11 @@ public final class Participant {
         .logIndex(intent.logIndex)
         .hotSlot(HotCounters.findHotSlot(intent, leadership.ticks.getNewestTick()))
         .watermark(validator.claims.getWatermark(intent.homeShard));
-    validatedReply.flags().clear().isContended(intent.isContended());
+    validatedReply
+        .flags()
+        .clear()
+        .isContended(intent.isContended())
+        .hasDeletion(intent.hasDeletion);
   }
 
   /** Reads have passed over an unreported intent, so it must commit above the present floor. */

@@ -46,6 +46,16 @@ public final class Timestamps {
     return (micros + Math.floorMod(residue - micros, RESIDUE_COUNT)) * TICK_SPACING;
   }
 
+  /** Returns timestamp or its successor: the odd one if hasDeletion, else the even one. */
+  public static long roundUpCommitTimestamp(long timestamp, boolean hasDeletion) {
+    return mayBeDeletion(timestamp) == hasDeletion ? timestamp : timestamp + 1;
+  }
+
+  /** The timestamps of release 0.7.0 and earlier have either parity. */
+  public static boolean mayBeDeletion(long commitTimestamp) {
+    return commitTimestamp % 2 == 1;
+  }
+
   /** Returns the most that ticks can advance while duration passes. */
   public static Duration addMargin(Duration duration) {
     return duration.plus(duration.dividedBy(GAIN_DIVISOR)).plus(MAX_TICK_LEAD);

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.storage.ShardStore;
 import io.cedarleaf.tx.storage.ShardStore.StateRow;
 import io.cedarleaf.tx.storage.proto.IndexedAbort;
 import io.cedarleaf.tx.transaction.proto.AbortScan;
+import io.cedarleaf.tx.transaction.proto.DetailErasure;
 import io.cedarleaf.tx.transaction.runtime.Protos;
 import java.util.List;
 
@@ -14,6 +15,9 @@ import java.util.List;
  * indexed by time when it is applied. One scan finds those of a backup or a store of format 3.
  */
 public final class AbortDetailTable {
+  /** The time of an earlier release's abort, until the first purge that meets one. */
+  public static final long UNKNOWN_TIMESTAMP = Long.MAX_VALUE;
+
   private static final int STATE_TABLE = 7;
 
   private final ShardStore store;
@@ -40,12 +44,39 @@ public final class AbortDetailTable {
 
   void applyScan(AbortScan step) {
     step.getIdsList().forEach(id -> store.indexAbort(step.getTimestamp(), id));
-    scan = step.toBuilder().clearIds().build();
+    scan =
+        step.toBuilder()
+            .clearIds()
+            .setDefaultAbortTimestamp(scan.getDefaultAbortTimestamp())
+            .build();
   }
 
-  void applyErasure(IndexedAbort erased) {
+  /** Returns the time that counts for an abort's storedTimestamp, or UNKNOWN_TIMESTAMP. */
+  public long resolveAbortTimestamp(long storedTimestamp) {
+    long timestamp = storedTimestamp != 0 ? storedTimestamp : scan.getDefaultAbortTimestamp();
+    return timestamp != 0 ? timestamp : UNKNOWN_TIMESTAMP;
+  }
+
+  void initializeDefaultAbortTimestamp(long timestamp) {
+    if (scan.getDefaultAbortTimestamp() == 0) {
+      scan = scan.toBuilder().setDefaultAbortTimestamp(timestamp).build();
+    }
+  }
+
+  void applyErasure(DetailErasure erasure) {
+    long maxPurgedTimestamp =
+        erasure.hasMaxPurgedTimestamp() ? erasure.getMaxPurgedTimestamp() : UNKNOWN_TIMESTAMP;
+    erasure.getAbortsList().forEach(erased -> eraseDetails(erased, maxPurgedTimestamp));
+  }
+
+  private void eraseDetails(IndexedAbort erased, long maxPurgedTimestamp) {
+    // mutation transaction-retention-erased-abort: replace `maxPurgedTimestamp` with
+    // `Long.MAX_VALUE`
+    boolean isRetained =
+        resolveAbortTimestamp(erased.getFinalRecord().getAbortTimestamp()) > maxPurgedTimestamp;
     store.unindexAbort(erased.getTimestamp(), erased.getId());
-    if (maintenance.isBelowOutcomeHorizon(erased.getId().getHigh(), erased.getId().getLow())) {
+    if (!isRetained
+        && maintenance.isBelowOutcomeHorizon(erased.getId().getHigh(), erased.getId().getLow())) {
       // A purge may have deleted the record since the leader read it.
       store.deleteFinalRecord(erased.getId());
     } else if (erased.hasFinalRecord()) {

@@ -64,6 +64,20 @@ public final class EffectList {
     return true;
   }
 
+  /** Returns whether an effect deletes data. Positions this cursor before the first effect. */
+  public boolean hasDeletion() {
+    boolean hasDeletion = false;
+    for (nextOffset = startOffset; !hasDeletion && next(); ) {
+      hasDeletion =
+          switch (getType()) {
+            case TOMBSTONE, TRIM -> true;
+            case VALUE, DELTA, LOG_ENTRY, CHECK, CHECK_RANGE, NULL_VAL -> false;
+          };
+    }
+    nextOffset = startOffset;
+    return hasDeletion;
+  }
+
   public EffectType getType() {
     return decoder.effectType();
   }

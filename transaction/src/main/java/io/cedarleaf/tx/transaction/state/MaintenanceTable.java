@@ -157,7 +157,7 @@ public final class MaintenanceTable {
             .setFingerprint(outcome.getFingerprint())
             .setCommitTimestamp(outcome.getCommitTimestamp());
     if (outcome.hasAbort()) {
-      finalRecord.setAbort(outcome.getAbort());
+      finalRecord.setAbort(outcome.getAbort()).setAbortTimestamp(outcome.getAbortTimestamp());
     }
     store.putFinalRecord(outcome.getId(), finalRecord.build());
   }

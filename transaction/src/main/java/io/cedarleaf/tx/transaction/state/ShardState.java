@@ -193,10 +193,12 @@ public final class ShardState {
       case SET_RETENTION_SECONDS -> maintenance.setRetention(command.getSetRetentionSeconds());
       case ADVANCE_OUTCOME_HORIZON_MILLIS ->
           maintenance.advanceOutcomeHorizon(command.getAdvanceOutcomeHorizonMillis());
-      case PURGE -> purgeFinalRecords(command.getPurge().getIdsList());
+      case PURGE -> {
+        abortDetails.initializeDefaultAbortTimestamp(command.getPurge().getDefaultAbortTimestamp());
+        purgeFinalRecords(command.getPurge().getIdsList());
+      }
       case SCAN_ABORTS -> abortDetails.applyScan(command.getScanAborts());
-      case ERASE_DETAILS ->
-          command.getEraseDetails().getAbortsList().forEach(abortDetails::applyErasure);
+      case ERASE_DETAILS -> abortDetails.applyErasure(command.getEraseDetails());
       case BODY_NOT_SET -> throw new VerifyException("unknown command: " + command);
     }
     return true;

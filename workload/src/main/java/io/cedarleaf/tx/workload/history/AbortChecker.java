@@ -33,13 +33,22 @@ final class AbortChecker {
           case ABORT_REASON_WRONG_KIND, ABORT_REASON_COUNTER_OVERFLOW ->
               bodies.stream().anyMatch(body -> explainsFailure(transaction, body.getSteps()));
           case ABORT_REASON_REQUESTED -> transaction.isAbortRequested();
-          case ABORT_REASON_SNAPSHOT_EXPIRED -> transaction.hasUnregisteredCondition();
+          case ABORT_REASON_SNAPSHOT_EXPIRED ->
+              transaction.hasUnregisteredCondition()
+                  || bodies.stream()
+                      .flatMap(body -> body.getSteps().stream())
+                      .anyMatch(AbortChecker::mayExpectDeletion);
           default -> true;
         };
     if (!explained) {
       findings.reportViolation(
           Anomaly.FALSE_ABORT, "nothing in the history explains the abort", transaction);
     }
+  }
+
+  /** Only a transaction that deletes has an odd commit timestamp, which expires as a version. */
+  private static boolean mayExpectDeletion(Step step) {
+    return step.getExpectedVersion().getTimestamp() % 2 == 1;
   }
 
   private boolean explainsConflicts(TransactionTrace transaction, List<Step> steps) {

@@ -14,3 +14,6 @@ It quarantined A too, although a majority had confirmed each of A's slices.
 **Open.** If A and C differ in a slice that B has not judged, the shard still refuses (`#servesReadsIfOutvotedReplicaDiffersAgainAfterVoterStops`, an expected failure).
 Two digests do not tell whether C has a second wrong row or A its first, and serving in the latter case is a wrong answer. By reading, it also refuses if the pass starts anew
 without B, since verdicts are not stored.
+
+**Closed for altered rows in 0.8.0.** With [row checksums](../row-checksums.md), C finds its own damage and takes a snapshot from A, so nobody needs B's vote (`#servesReadsIfVoterStopsBesideReplicaWithAlteredRows`).
+The open case now needs two rows that are missing, revived or wrongly computed.

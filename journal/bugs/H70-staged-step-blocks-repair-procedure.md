@@ -20,3 +20,6 @@ Rejected: ignoring the steps of aborted transactions. An open transaction would 
 the manual's remedy still applies: stop the leader's node, and repeat the command.
 
 With the fix, the procedure succeeded in one run on three real processes with an open staged step.
+
+Since 0.8.0 the salvage [takes such a step by its content hash](../row-checksums.md), so only a failed read still blocks a repair. The first three tests were replaced by
+`#salvagesAValueFromTheStagedStepOfAnotherTransaction` and `#acceptsLossOnFollowersWhoseFailedReadsBlockTheirRepair`.

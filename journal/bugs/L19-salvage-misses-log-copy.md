@@ -47,10 +47,10 @@ While a value is missing, each search also reads the replica's staged steps.
 
 **An intent in a checkpoint of release 0.1.0** was not searched, so the repair could erase it. The search now converts it (`Format1ValueSearchTest`, which failed before).
 
-**Still open.** A copy that is only an unresolved intent or a staged step is kept, but not recovered. The expected failures are
+**Open until 0.8.0.** A copy that is only an unresolved intent or a staged step is kept, but not recovered. The expected failures are
 `#salvagesAnIntentWhoseResolutionItsReplicaLacks` and `#salvagesAValueThatAReplicaHasOnlyAsAStagedStep`.
 
-With the stored data of today, these two histories look the same: the copy was committed, or a later request under its ID committed another value with its length and checksum.
+With the stored data of 0.7.0, these two histories look the same: the copy was committed, or a later request under its ID committed another value with its length and checksum.
 A salvage that takes the copy in the first history therefore serves an uncommitted value in the second, as the second attempt did. These further proofs were examined by reasoning, and none was built:
 
 | Proof | Limit |
@@ -59,4 +59,7 @@ A salvage that takes the copy in the first history therefore serves an uncommitt
 | The fingerprint in the final record | It is a digest of all steps, and nothing keeps the other steps after the commit. It proves only a transaction whose steps are all staged on this one replica, and whose home is that shard. A staged step has no timestamp either, so a reply would have to carry every matching step, or be paged by a new message |
 | A cryptographic hash in each blob's row | It proves both kinds of copy, but only of later writes. It needs a new store format, and a hash of every large value |
 
-So no complete fix exists for data in today's format. Each case also needs two damaged replicas and a third that never received the commit.
+So no complete fix exists for data in that format. Each case also needs two damaged replicas and a third that never received the commit.
+
+**Closed in 0.8.0** by the third proof, a [content hash](../row-checksums.md) in each blob's row. Both expected failures pass. The proofs by resolution and by final record are deleted, with the tests that such a replica is only kept.
+The mutation `repair-salvage-content-hash` shows that the two tests with equal checksums depend on the hash. A blob of an earlier release has no hash until it is moved, so its copy outside a row is still only kept (`Format1ValueSearchTest`).

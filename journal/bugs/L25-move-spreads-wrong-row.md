@@ -59,12 +59,12 @@ A timeout now removes neither of the last two verified voters, so a later pass f
 (`keepsLastCorrectVoterWhileAllSurplusVotersSendNoDigest`, which failed before; patch `membership-removal-verified-voters`).
 The cost is that such a move waits until that voter answers or its node is stopped.
 
-**Open for old voters that are down.** A demoted old voter is still removed without a comparison, since a move off dead nodes must end.
+**A ninth variant: old voters that are down.** A demoted old voter is still removed without a comparison, since a move off dead nodes must end.
 `finishesOnceTheSurplusVotersWithoutDigestsAreKilled` asserts that it ends, and has the wrong read as an expected failure.
 All running replicas are then copies of one, so nothing in them tells a wrong source from a right one. A rule that refuses the first case also stops every such move off dead nodes.
 Keeping the removed replica's files would not help either: it returns at an older log index, as in the next variant.
 
-**Still open.** After 12 hours, or once the log exceeds its size limit, the snapshot still replaces that replica. `MoveHealthTest#keepsLastCorrectRowOfReplicaThatNeedsSnapshot` is the expected failure.
+**A tenth variant.** After 12 hours, or once the log exceeds its size limit, the snapshot still replaces that replica. `MoveHealthTest#keepsLastCorrectRowOfReplicaThatNeedsSnapshot` is the expected failure.
 Digests at different log indexes cannot be compared. Rejected by reasoning: refusing the snapshot leaves every such shard with two replicas for good, although a wrong row is rare.
 
 No fix can return the right row by itself. The returning replica and the copy's source are the only two witnesses, and the history in which the first is wrong leaves the same bytes as that in which the second is.
@@ -76,3 +76,7 @@ and `verifiesNoCopyWhileAnotherVoterIsDemoted`. The patches are `membership-prom
 
 **Cost.** Each move and each snapshot takes one more pass over its shard. That time was not measured on large shards. Until that pass ends, one wrong row
 on an original replica stops the shard, where it was repaired before. The messages between nodes changed, in version 6.
+
+**Closed for altered rows in 0.8.0** by [row checksums](../row-checksums.md). The export finds the row, so no copy of it exists and no comparison is needed. In `MoveHealthTest`, the ninth and tenth variants are now
+`spreadsNoAlteredRowIfTheSurplusVotersAreKilledBeforeAComparison` and `keepsLastCorrectRowOfReplicaThatNeedsSnapshot`, and pass.
+For a removed or revived row both remain, as [a stated limit](../../docs/guarantees.md#missing-and-revived-rows) with the tests `spreadsRemovedRow*`, and all rules above stay.

@@ -1,13 +1,14 @@
 # W37: a wrong row is served before its replica knows of it
 
-**Found by** reading, by the authors of [quarantine](../quarantine.md) and of [background I/O](../background-io.md), models. Still open in one of three parts.
+**Found by** reading, by the authors of [quarantine](../quarantine.md) and of [background I/O](../background-io.md), models.
 
 **A wrong row with a valid checksum.** After a memory error, a replica can store a wrong row with a right checksum. If it leads, it serves
 that row until a comparison reaches it. Two histories look the same to that process: in one a client wrote the row as it is, and in the
 other it changed before its checksum was computed. Only a peer can tell them apart. So a fix needs a majority of replicas to evaluate every read and every
 condition, where now the leader alone does. That redesign was not attempted.
 
-`ReplicaComparisonTest#servesNoWrongRowBeforeItsComparison` is the expected failure.
+That argument assumed that the first checksum is RocksDB's. Since 0.8.0, [checksums start at the entry node](../row-checksums.md), so the histories differ, and `ReplicaComparisonTest#servesNoAlteredRowBeforeItsComparison` passes.
+It still holds for a removed or revived row, which is [a stated limit](../../docs/guarantees.md#missing-and-revived-rows) (`#servesRemovedRowAsAbsentOnlyUntilItsComparison`, `#servesRevivedRowOnlyUntilItsComparison`).
 
 **A lost verdict.** If the leader found a mismatch, its verdict was lost, and it then failed, the differing replica could be elected and serve. Only the leader knew of
 the mismatch. Now it sends its own digest to the followers, and one that differs quarantines itself before it replies. The test is

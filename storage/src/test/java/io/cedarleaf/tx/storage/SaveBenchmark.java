@@ -233,6 +233,10 @@ public final class SaveBenchmark {
     var record = FinalRecord.newBuilder().setFingerprint(random.nextLong());
     store.putFinalRecord(id, record.setCommitTimestamp(timestamp).build());
     RecordKind previousKind = previousVersion == 0 ? RecordKind.ABSENT : RecordKind.VALUE;
+    // Only the leader, one of three replicas, computes the content hash.
+    if (Math.floorMod(id.getLow(), 3) != 0) {
+      save.note().setContentHash(timestamp);
+    }
     store.putValue(encodeKey(noteKey), timestamp, save.note(), previousKind, previousVersion);
     noteVersions[user] = timestamp;
     var append = Mutation.newBuilder().setKey(logKey).setKind(RecordKind.LOG);

@@ -90,7 +90,7 @@ class MemoryErrorTest extends Scenario {
       name = "transaction-request-checksum",
       rule = "A leader verifies a forwarded request.")
   @DetectsMutation(
-      name = "transaction-stage-digest",
+      name = "transaction-staged-step-checksum",
       rule = "A shard verifies a step before it stages it.")
   void stagesNoAlteredStep(Call.BodyCase type) throws IllegalAccessException {
     Filter calls = network.hold(isCall(type, type == Call.BodyCase.REQUEST ? HOME : PARTICIPANT));

@@ -258,7 +258,7 @@ public final class Participant {
   /** Writes staged intents. They are part of the transaction only once its home lists them. */
   public void stage(StageBatch batch, Responder responder) {
     List<Stage> stages = batch.getStagesList();
-    // mutation transaction-stage-digest: replace condition with `false`
+    // mutation transaction-staged-step-checksum: replace condition with `false`
     if (!stages.stream().map(Stage::getStep).allMatch(this::matchesDigest)) {
       leadership.sendRefusal(responder, RefusalCode.UNAVAILABLE, leadership.reportAlteredRequest());
       return;

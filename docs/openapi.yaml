@@ -182,6 +182,10 @@ components:
           type: [string, integer]
           description: Required for put, delete and check. A version that a read returned, "absent" or "any". A token absent@SNAPSHOT without its cluster ID needs the header cedartx-cluster-id.
         delta: {$ref: '#/components/schemas/Int64', description: Required for add.}
+        minimum: {$ref: '#/components/schemas/Int64', description: For add. The least total after the transaction.}
+        maximum: {$ref: '#/components/schemas/Int64', description: For add. The highest total after the transaction.}
+        start: {type: string, description: The lowest item of a range.}
+        end: {type: string, description: The lowest item above a range. No bound if empty.}
         through: {$ref: '#/components/schemas/Entry', description: trim needs this or keep_newest.}
         keep_newest: {type: integer, minimum: 0, maximum: 100000}
         prefix: {type: string, description: For check_range. Empty if omitted.}
@@ -229,6 +233,11 @@ components:
       properties:
         partition: {$ref: '#/components/schemas/Partition'}
         prefix: {type: string}
+        start: {type: string, description: The lowest item to include.}
+        end: {type: string, description: The lowest item to exclude. No bound if empty.}
+        reverse: {type: boolean}
+        keys_only: {type: boolean}
+        fresh_snapshot: {type: boolean, description: Continues after cursor at a new snapshot.}
         limit: {$ref: '#/components/schemas/PageSize'}
         cursor: {type: string}
         snapshot: {$ref: '#/components/schemas/Int64'}
@@ -239,7 +248,7 @@ components:
         status: {enum: [COMMITTED, ABORTED, UNKNOWN, OPEN, NOT_FOUND]}
         commit_timestamp: {$ref: '#/components/schemas/Decimal'}
         hot_slot: {type: integer, description: A hint for choosing later IDs after an add to a hot counter.}
-        reason: {enum: [CONFLICT, WRONG_KIND, UNAVAILABLE, SNAPSHOT_EXPIRED, COUNTER_OVERFLOW, REQUESTED, TIMED_OUT]}
+        reason: {enum: [CONFLICT, WRONG_KIND, UNAVAILABLE, SNAPSHOT_EXPIRED, COUNTER_OVERFLOW, BOUND_EXCEEDED, REQUESTED, TIMED_OUT]}
         conflicts:
           type: array
           items:

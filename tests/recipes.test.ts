@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { createClient, createKey } from "./cluster.js";
@@ -39,4 +40,32 @@ test("an outbox delivers each entry once, in order", async () => {
   for (let count = 0; count < 2; count++)
     await recipes.drainOutbox(client, outbox, (entry) => delivered.push(entry.value));
   assert.deepEqual(delivered, values);
+});
+
+test("a listing returns the newest notes first, and continues after a later save", async () => {
+  const userId = randomUUID();
+  const noteIds = Array.from({ length: 30 }, (_, index) => String(100 + index));
+  await Promise.all(noteIds.map((id) => recipes.createNoteWithinQuota(client, userId, id, "")));
+
+  const first = await recipes.listNewestNotes(client, userId);
+  await recipes.createNoteWithinQuota(client, userId, "200", "");
+  const second = await recipes.listNewestNotes(client, userId, first.cursor);
+
+  assert.deepEqual(
+    [...first.records, ...second.records].map(({ item }) => item),
+    noteIds.reverse(),
+  );
+  assert.equal(second.cursor, undefined);
+});
+
+test("of 100 concurrent saves, the 50 within the quota commit", async () => {
+  const userId = randomUUID();
+  const results = await Promise.all(
+    Array.from({ length: 100 }, (_, index) =>
+      recipes.createNoteWithinQuota(client, userId, String(index), ""),
+    ),
+  );
+
+  assert.equal(results.filter(Boolean).length, 50);
+  assert.equal((await client.scan(`note/${userId}`)).records.length, 50);
 });

@@ -54,6 +54,8 @@ test("an invalid step is refused with the name of its field", async () => {
       { op: "trim", through: { ...position, commit_timestamp: "0" } },
       /through\.commit_timestamp is 0/,
     ],
+    [{ op: "add", delta: 1, minimum: 2, maximum: 1 }, /steps\[0\]\.minimum is 2/],
+    [{ op: "check_range", snapshot: "5", start: "b", end: "a" }, /steps\[0\]\.start is above end/],
     [{ op: "append", value: "", keep_newest: 1 }, /keep_newest does not apply/],
   ];
   for (const [step, message] of cases)
@@ -71,9 +73,88 @@ test("an invalid read is refused with the name of its field", async () => {
     step_index: 0,
   };
   await assert.rejects(client.read([key], { after }), /after has the later commit_timestamp/);
+  await assert.rejects(
+    client.scan("p", { start: "b", end: "a", reverse: true }),
+    /start is above end/,
+  );
+  await assert.rejects(client.scan("p", { end: "\ud800" }), /end is not valid Unicode/);
   await assert.rejects(client.read([key, key], { after: "start" }), /after needs exactly one key/);
   await assert.rejects(
     client.read([key], { after: "start", allow_stale: true }),
     /after cannot be combined/,
+  );
+});
+
+for (const [item, conflicts] of [
+  ["b", false],
+  ["cc", true],
+  ["z", true],
+] as const) {
+  test(`a scan with a limit ${conflicts ? "conflicts with" : "ignores"} a write of ${item}`, async () => {
+    const { partition } = createKey();
+    await commit(
+      ...["a", "c", "d", "e"].map((stored) => ({ op: "add", partition, item: stored, delta: 1 })),
+    );
+    const transaction = client.begin();
+    transaction.delete({ partition, item: "e" }, "any");
+
+    const records = await transaction.scan(partition, { reverse: true, limit: 2, keysOnly: true });
+    assert.deepEqual(
+      records.map((record) => record.item),
+      ["d", "c"],
+    );
+    await commit({ op: "add", partition, item, delta: 1 });
+
+    const result = transaction.commit();
+    await (conflicts
+      ? assert.rejects(result, new RegExp(`item=${item} expected_version`))
+      : result);
+  });
+}
+
+test("keys_only omits the content, over HTTP and in the command", async () => {
+  const { partition } = createKey();
+  const version = (
+    await commit(...["a", "b", "c"].map((item) => ({ op: "add", partition, item, delta: 1 })))
+  ).commit_timestamp;
+
+  const { records } = await client.scan(partition, { start: "b", end: "c", keysOnly: true });
+  assert.deepEqual(records, [{ partition, item: "b", kind: "counter", version }]);
+  assert.match(
+    await runDataCommand("scan", partition, "--end=c", "--reverse", "--keys-only"),
+    /^.* item="b" kind=counter version=\d+\n.* item="a" .*\nsnapshot=\d+\n$/,
+  );
+});
+
+test("run returns the new version, and gives up on a version that fails twice", async () => {
+  const key = createKey();
+  let attemptCount = 0;
+  const save = (version: string) =>
+    client.runWithTimestamp((transaction) => {
+      attemptCount++;
+      transaction.put(key, "", version);
+    });
+  const { commitTimestamp } = await save("absent");
+  await save(commitTimestamp);
+
+  attemptCount = 0;
+  await assert.rejects(save(commitTimestamp), { name: "ConflictError" });
+  assert.equal(attemptCount, 2);
+});
+
+test("an option has the same names in a transaction as outside, and no other", async () => {
+  const log = createKey();
+  await commit(...["a", "b"].map((value) => ({ op: "append", ...log, value })));
+
+  for (const options of [{ entryLimit: 1 }, { entry_limit: 1 }]) {
+    for (const record of [
+      await client.begin().read(log, options),
+      ...(await client.read([log], options)).records,
+    ])
+      assert.equal(record.kind === "log" && record.entries.length, 1);
+  }
+  await assert.rejects(
+    client.begin().read(log, { limit: 1 } as object),
+    /limit is an unknown option/,
   );
 });

@@ -14,17 +14,21 @@ import { HotSlots } from "./hot-slots.js";
 import { fetchOverHttp1 } from "./http1-fetch.js";
 import { generateId } from "./ids.js";
 import { copyPosition } from "./entry-position.js";
+import { normalizeOptions } from "./options.js";
 import { resolveCursor } from "./paged-read.js";
 import { ResumePoint } from "./resume-point.js";
 import { Transaction } from "./transaction.js";
 import type {
   CommitStep,
   Committed,
+  Conflict,
   FinalOutcome,
   Key,
+  KeysOnly,
   Outcome,
   ReadOptions,
   ReadResult,
+  RecordHeader,
   ScanOptions,
   Step,
 } from "./types.js";
@@ -104,9 +108,18 @@ export class CedartxClient {
 
   /**
    * Runs body and commits. After a conflict, runs it again under a new ID, so body must have no
-   * other side effects. Throws the last ConflictError after runTimeoutMillis.
+   * other side effects. Throws the last ConflictError after runTimeoutMillis, or once a condition
+   * has failed twice.
    */
   async run<Result>(body: (transaction: Transaction) => Result | Promise<Result>): Promise<Result> {
+    return (await this.runWithTimestamp(body)).value;
+  }
+
+  /** Like run. commitTimestamp is the new version of each key that body has put. */
+  async runWithTimestamp<Result>(
+    body: (transaction: Transaction) => Result | Promise<Result>,
+  ): Promise<{ value: Result; commitTimestamp: string }> {
+    const failedConditions = new Set<string>();
     const deadlineMillis = performance.now() + this.#runTimeoutMillis;
     let priority: string | undefined;
     for (let conflictCount = 0; ; conflictCount++) {
@@ -119,10 +132,13 @@ export class CedartxClient {
         throw error;
       }
       try {
-        await transaction.commit();
-        return result;
+        return { value: result, commitTimestamp: (await transaction.commit()).commit_timestamp };
       } catch (error) {
         if (!(error instanceof ConflictError)) throw error;
+        const conditions = error.outcome.conflicts.map(identifyCondition);
+        // body does not read that version, so every further rerun would fail too.
+        if (conditions.some((condition) => failedConditions.has(condition))) throw error;
+        for (const condition of conditions) failedConditions.add(condition);
         priority ??= error.outcome.priority;
         const retryAfterMicros = error.outcome.retry_after_micros;
         const delayMillis = retryAfterMicros
@@ -239,7 +255,7 @@ export class CedartxClient {
   /** Reads keys at one snapshot. */
   async read(keys: readonly Key[], options: ReadOptions = {}): Promise<ReadResult> {
     const body = {
-      ...resolveCursor(keys, options),
+      ...resolveCursor(keys, normalizeOptions(options)),
       after:
         options.after && typeof options.after === "object"
           ? copyPosition(options.after)
@@ -250,8 +266,10 @@ export class CedartxClient {
   }
 
   /** Returns one page of the items of partition. Only the last page can be empty. */
+  scan(partition: string, options: ScanOptions & KeysOnly): Promise<ReadResult<RecordHeader>>;
+  scan(partition: string, options?: ScanOptions): Promise<ReadResult>;
   async scan(partition: string, options: ScanOptions = {}): Promise<ReadResult> {
-    for (let body = { ...options, partition }; ;) {
+    for (let body = { ...normalizeOptions(options), partition }; ;) {
       const page: ReadResult = await this.#dispatcher.executeRequest({
         method: "POST",
         path: "/v1/scan",
@@ -270,6 +288,11 @@ export class CedartxClient {
       decidedId: id,
     });
   }
+}
+
+/** A key can be absent again after a conflict, whereas no version returns. */
+function identifyCondition({ current_version, ...condition }: Conflict): string {
+  return JSON.stringify([condition, condition.expected_version === "absent" && current_version]);
 }
 
 function parseOrigin(endpoint: string, hasToken: boolean): string {

@@ -34,8 +34,16 @@ export class AbortedError extends CedartxError {
     readonly transactionId: string,
     readonly outcome: Aborted,
   ) {
-    super(`transaction ${transactionId} aborted with reason=${outcome.reason}`);
+    super(
+      `transaction ${transactionId} aborted with reason=${outcome.reason}${formatCause(outcome)}`,
+    );
   }
+}
+
+function formatCause({ conflicts: [conflict], message }: Aborted): string {
+  if (!conflict) return message ? `: ${message}` : "";
+  const { partition, item, expected_version, current_version } = conflict;
+  return ` on partition=${partition} item=${item} expected_version=${expected_version} current_version=${current_version}`;
 }
 
 /** Aborted because a condition failed. Read again, and use a new ID. */

@@ -2,7 +2,7 @@
 import { createHash } from "node:crypto";
 import type { CedartxClient } from "./client.js";
 import { CedartxError, RefusalError } from "./errors.js";
-import type { Key, KeyRecord, ReadOptions, ReadResult } from "./types.js";
+import type { Key, KeyRecord, ReadOptions, ReadResult, ScanOptions } from "./types.js";
 
 const MAX_SCAN_RECORD_COUNT = 10_000;
 const DEFAULT_PAGE_SIZE = 1000;
@@ -75,19 +75,30 @@ function computeCursorPrefix({ partition, item }: Key): string {
   return `${STORED_CURSOR_PREFIX}${hash}:`;
 }
 
+/** Ends once it has recordLimit records. */
 export async function scanRange(
   client: CedartxClient,
   partition: string,
-  prefix: string,
-  snapshot: string | undefined,
+  options: ScanOptions,
+  recordLimit: number | undefined,
 ): Promise<ReadResult> {
-  let page = await client.scan(partition, { prefix, snapshot });
+  const maxCount = recordLimit ?? MAX_SCAN_RECORD_COUNT + 1;
+  let page = await client.scan(partition, {
+    ...options,
+    limit: Math.min(maxCount, DEFAULT_PAGE_SIZE),
+  });
   const { records } = page;
-  while (page.cursor !== undefined && records.length <= MAX_SCAN_RECORD_COUNT) {
-    page = await client.scan(partition, { prefix, snapshot: page.snapshot, cursor: page.cursor });
+  while (page.cursor !== undefined && records.length < maxCount) {
+    const limit = Math.min(maxCount - records.length, DEFAULT_PAGE_SIZE);
+    page = await client.scan(partition, {
+      ...options,
+      limit,
+      snapshot: page.snapshot,
+      cursor: page.cursor,
+    });
     records.push(...page.records);
   }
-  if (records.length > MAX_SCAN_RECORD_COUNT) {
+  if (recordLimit === undefined && records.length > MAX_SCAN_RECORD_COUNT) {
     throw new RefusalError(
       "LIMIT_EXCEEDED",
       `a scan in a transaction exceeds ${MAX_SCAN_RECORD_COUNT} records`,

@@ -69,10 +69,7 @@ export class ResumePoint {
       throw this.#createAmbiguityError();
     // A repeat of the handler that staged these steps would have staged after the last of them too.
     const stagedCount = this.#stagedCount;
-    if (
-      this.#submittedCount < stagedCount &&
-      steps.length > stagedCount
-    ) {
+    if (this.#submittedCount < stagedCount && steps.length > stagedCount) {
       throw new RefusalError(
         code,
         `an earlier handler of transaction ${this.#id} staged ${stagedCount} steps, but this one has ${steps.length}`,

@@ -1,11 +1,13 @@
 import { RefusalError } from "./errors.js";
 import { isCommittedThrough } from "./entry-position.js";
+import { compareItems, isInRange } from "./item-range.js";
 import type {
   Key,
   KeyRecord,
   KeyStep,
   RangeStep,
   ReadResult,
+  ScanOptions,
   Step,
   Value,
   Version,
@@ -68,9 +70,15 @@ export class StepBuffer {
     });
   }
 
+  /** Returns the most stored records that the steps so far can delete. */
+  countDeletions(): number {
+    return this.steps.filter(({ op }) => op === "delete").length;
+  }
+
   /** Returns the records of a scan of range as the first stepCount steps change them. */
   applyScan(
     range: RangeStep,
+    { reverse, limit }: ScanOptions,
     stored: KeyRecord[],
     stepCount: number,
     validated: boolean,
@@ -85,16 +93,23 @@ export class StepBuffer {
         });
       }
     }
-    for (const record of stored) {
-      const state = this.#getState(record);
-      records.set(state, record);
-      if (validated) state.readVersion = record.version;
-    }
-    if (validated) this.#ranges.push(range);
-    return [...records]
+    for (const record of stored) records.set(this.#getState(record), record);
+    const page = [...records]
       .map(([state, record]) => getSteps(state, stepCount).reduce(applyStep, record))
       .filter((record) => record.kind !== "absent")
-      .sort((left, right) => Buffer.compare(Buffer.from(left.item), Buffer.from(right.item)));
+      .sort((left, right) => compareItems(left.item, right.item) * (reverse ? -1 : 1))
+      .slice(0, limit);
+    if (!validated) return page;
+    // The items beyond the limit do not affect the result.
+    const last = page.length === limit ? page.at(-1) : undefined;
+    const covered = {
+      ...range,
+      ...(last && (reverse ? { start: last.item } : { end: `${last.item}\0` })),
+    };
+    for (const record of stored)
+      if (isInRange(record, covered)) this.#getState(record).readVersion = record.version;
+    this.#ranges.push(covered);
+    return page;
   }
 
   /** Returns the count of appends to key among the first stepCount steps. */
@@ -133,10 +148,6 @@ function compareKeys({ key: left }: KeyState, { key: right }: KeyState): number 
 
 function formatAbsentSince(snapshot: string): Version {
   return `absent@${snapshot}`;
-}
-
-function isInRange(key: Required<Key>, range: RangeStep): boolean {
-  return key.partition === range.partition && key.item.startsWith(range.prefix ?? "");
 }
 
 function getSteps(state: KeyState, stepCount: number): KeyStep[] {

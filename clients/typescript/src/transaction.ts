@@ -8,14 +8,19 @@ import {
   RefusalError,
 } from "./errors.js";
 import { copyPosition } from "./entry-position.js";
+import { normalizeOptions } from "./options.js";
 import { readKeys, scanRange, trimLog } from "./paged-read.js";
 import type { ResumePoint } from "./resume-point.js";
 import { StepBuffer } from "./step-buffer.js";
 import type {
   CommitStep,
   Committed,
+  CounterBounds,
   FinalOutcome,
   Int64,
+  ItemRange,
+  KeysOnly,
+  RecordHeader,
   Key,
   KeyRecord,
   EntryPosition,
@@ -31,7 +36,19 @@ export interface TransactionReadOptions {
   validated?: boolean;
   /** The newest entries to return for each log, which has a cursor if older ones exist. Default: all. */
   entryLimit?: number;
+  entry_limit?: number;
 }
+
+export interface TransactionScanOptions extends ItemRange {
+  /** Whether the scan becomes a condition of the commit. Default: true. */
+  validated?: boolean;
+  reverse?: boolean;
+  /** The most records to return. Only the range up to the last one becomes a condition. */
+  limit?: number;
+}
+
+const READ_OPTIONS = ["validated", "entry_limit"];
+const SCAN_OPTIONS = ["validated", "prefix", "start", "end", "reverse", "keys_only", "limit"];
 
 /**
  * Reads at one snapshot and buffers writes until stage or commit. Every read becomes a condition of
@@ -89,10 +106,8 @@ export class Transaction {
     return record;
   }
 
-  async readMany(
-    keys: readonly Key[],
-    { validated, entryLimit }: TransactionReadOptions = {},
-  ): Promise<KeyRecord[]> {
+  async readMany(keys: readonly Key[], options: TransactionReadOptions = {}): Promise<KeyRecord[]> {
+    const { validated, entry_limit: entryLimit } = normalizeOptions(options, READ_OPTIONS);
     if (entryLimit !== undefined) checkPositiveInteger("entryLimit", entryLimit);
     const stepCount = this.#buffer.steps.length;
     // The read starts later, when the caller may have changed its keys.
@@ -110,20 +125,43 @@ export class Transaction {
     );
   }
 
-  /** Reads all items of partition that start with prefix. The condition also covers new items. */
+  /** Reads the items of partition in a range. The condition also covers new items. */
+  scan(partition: string, options: TransactionScanOptions & KeysOnly): Promise<RecordHeader[]>;
+  scan(partition: string, options?: TransactionScanOptions): Promise<KeyRecord[]>;
+  scan(partition: string, prefix?: string, options?: TransactionScanOptions): Promise<KeyRecord[]>;
   async scan(
     partition: string,
-    prefix = "",
-    { validated }: { validated?: boolean } = {},
-  ): Promise<KeyRecord[]> {
+    prefixOrOptions: string | TransactionScanOptions = "",
+    moreOptions: TransactionScanOptions = {},
+  ): Promise<RecordHeader[]> {
+    const {
+      validated = true,
+      limit,
+      keys_only,
+      ...options
+    } = normalizeOptions<TransactionScanOptions & { keys_only?: boolean }>(
+      {
+        ...(typeof prefixOrOptions === "object" ? prefixOrOptions : { prefix: prefixOrOptions }),
+        ...moreOptions,
+      },
+      SCAN_OPTIONS,
+    );
+    if (limit !== undefined) checkPositiveInteger("limit", limit);
+    const { prefix = "", start, end, reverse } = options;
     const stepCount = this.#buffer.steps.length;
-    return this.#readAtSnapshot(
-      (snapshot) => scanRange(this.#client, partition, prefix, snapshot),
+    const storedLimit = limit && limit + this.#buffer.countDeletions();
+    // An own write is applied to the stored content.
+    const storedOptions = { ...options, keys_only: stepCount === 0 ? keys_only : undefined };
+    const page = await this.#readAtSnapshot(
+      (snapshot) => scanRange(this.#client, partition, { ...storedOptions, snapshot }, storedLimit),
       ({ snapshot, records }) => {
-        const range: RangeStep = { op: "check_range", partition, prefix, snapshot };
-        return this.#buffer.applyScan(range, records, stepCount, validated ?? true);
+        const range: RangeStep = { op: "check_range", partition, prefix, start, end, snapshot };
+        return this.#buffer.applyScan(range, { reverse, limit }, records, stepCount, validated);
       },
     );
+    return keys_only
+      ? page.map(({ item, kind, version }) => ({ partition, item, kind, version }))
+      : page;
   }
 
   /** expectedVersion defaults to the version that this transaction has read. */
@@ -144,9 +182,14 @@ export class Transaction {
     this.#addStep({ op: "delete", ...copyKey(key), expected_version: expectedVersion });
   }
 
-  /** Adds delta to a counter. Concurrent adds do not conflict. */
-  add(key: Key, delta: Int64): void {
-    this.#addStep({ op: "add", ...copyKey(key), delta });
+  /** Adds delta to a counter. Concurrent adds do not conflict. Outside bounds, the commit aborts. */
+  add(key: Key, delta: Int64, bounds: CounterBounds = {}): void {
+    this.#addStep({
+      op: "add",
+      ...copyKey(key),
+      delta,
+      ...normalizeOptions(bounds, ["minimum", "maximum"]),
+    });
   }
 
   /** Appends value to a log. Concurrent appends do not conflict. */

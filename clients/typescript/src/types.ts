@@ -1,5 +1,5 @@
 // The JSON of the HTTP interface, under the same field names. Replies hold 64-bit integers as
-// decimal strings.
+// decimal strings. Options may also be written in camel case.
 
 export interface Key {
   partition: string;
@@ -17,20 +17,32 @@ export type Int64 = bigint | number | string;
 export type Value =
   { value: string; value_base64?: never } | { value_base64: string; value?: never };
 
+/** The inclusive bounds of a counter's total after the transaction. */
+export interface CounterBounds {
+  minimum?: Int64;
+  maximum?: Int64;
+}
+
 export type KeyStep = Key &
   (
     | ({ op: "put"; expected_version: Version } & Value)
     | { op: "delete" | "check"; expected_version: Version }
-    | { op: "add"; delta: Int64 }
+    | ({ op: "add"; delta: Int64 } & CounterBounds)
     | ({ op: "append" } & Value)
     | { op: "trim"; through: EntryPosition; keep_newest?: never }
     | { op: "trim"; keep_newest: number; through?: never }
   );
 
-export interface RangeStep {
+/** The items that have prefix, are at least start, and are below end. */
+export interface ItemRange {
+  prefix?: string;
+  start?: string;
+  end?: string;
+}
+
+export interface RangeStep extends ItemRange {
   op: "check_range";
   partition: string;
-  prefix?: string;
   snapshot: string;
 }
 
@@ -62,6 +74,7 @@ export type KeyRecord = Required<Key> & {
 
 export interface ReadOptions {
   snapshot?: string;
+  entryLimit?: number;
   entry_limit?: number;
   cursor?: string;
   allow_stale?: boolean;
@@ -69,16 +82,25 @@ export interface ReadOptions {
   after?: EntryPosition | "start";
 }
 
-export interface ScanOptions {
-  prefix?: string;
+export interface ScanOptions extends ItemRange {
+  /** Returns the highest items first. */
+  reverse?: boolean;
+  /** Continues after cursor at a new snapshot, so that the cursor never expires. */
+  freshSnapshot?: boolean;
+  fresh_snapshot?: boolean;
   limit?: number;
   cursor?: string;
   snapshot?: string;
 }
 
-export interface ReadResult {
+/** Makes a scan return each record without its content. */
+export type KeysOnly = { keysOnly: true } | { keys_only: true };
+
+export type RecordHeader = Pick<KeyRecord, "partition" | "item" | "kind" | "version">;
+
+export interface ReadResult<Item = KeyRecord> {
   snapshot: string;
-  records: KeyRecord[];
+  records: Item[];
   /** Set if a scan has more records. */
   cursor?: string;
 }
@@ -88,6 +110,8 @@ export interface Committed {
   commit_timestamp: string;
 }
 
+export type Conflict = Required<Key> & { expected_version: Version; current_version: Version };
+
 export interface Aborted {
   status: "ABORTED";
   reason:
@@ -96,9 +120,10 @@ export interface Aborted {
     | "UNAVAILABLE"
     | "SNAPSHOT_EXPIRED"
     | "COUNTER_OVERFLOW"
+    | "BOUND_EXCEEDED"
     | "REQUESTED"
     | "TIMED_OUT";
-  conflicts: (Required<Key> & { expected_version: Version; current_version: Version })[];
+  conflicts: Conflict[];
   message?: string;
   priority?: string;
   retry_after_micros?: number;

@@ -51,10 +51,10 @@
     <enum name="EffectType" encodingType="uint8">
       <validValue name="VALUE" description="operand is the version that it replaces.">1</validValue>
       <validValue name="TOMBSTONE">2</validValue>
-      <validValue name="DELTA" description="operand is the amount.">3</validValue>
+      <validValue name="DELTA" description="operand is the amount. value is a cedartx.v1.Step with only minimum and maximum.">3</validValue>
       <validValue name="LOG_ENTRY" description="operand is the step index.">4</validValue>
       <validValue name="CHECK" description="A condition on a key that no other effect holds exclusively.">5</validValue>
-      <validValue name="CHECK_RANGE" description="The key's item is the prefix.">6</validValue>
+      <validValue name="CHECK_RANGE" description="The keys from key up to the EncodedKey in value. Before 0.8.0, value is empty and key is a prefix.">6</validValue>
       <validValue name="TRIM" description="value is the cedartx.v1.EntryPosition of the last removed entry. Without a commit_timestamp, that is an entry of this transaction.">7</validValue>
     </enum>
     <set name="ResolveFlags" encodingType="uint8">

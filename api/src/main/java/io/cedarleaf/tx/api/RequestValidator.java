@@ -77,6 +77,8 @@ public final class RequestValidator {
     if (request.hasScan()) {
       checkUnicode("partition", request.getScan().getPartition());
       checkUnicode("prefix", request.getScan().getPrefix());
+      checkUnicode("start", request.getScan().getStart());
+      checkUnicode("end", request.getScan().getEnd());
     }
     checkEncodedSteps(0, request.getCommit().getStepsList());
     return new RequestView().wrap(request);
@@ -88,6 +90,12 @@ public final class RequestValidator {
       Step step = steps.get(index);
       sizeBytes +=
           getEncodedLength("steps", firstIndex + index, step.getKey()) + step.getValue().size();
+      try {
+        checkUnicode("start", step.getStart());
+        checkUnicode("end", step.getEnd());
+      } catch (InvalidRequestException exception) {
+        throw exception.prependPath("steps", firstIndex + index);
+      }
     }
     checkTransactionSize(sizeBytes);
   }
@@ -173,9 +181,25 @@ public final class RequestValidator {
   private static void validateScan(ScanRequest scan) {
     checkKnownFields("scan", scan);
     validateKeyText(scan.getPartition(), "prefix", scan.getPrefix());
+    validateItemBounds(scan.getStart(), scan.getEnd());
     checkNotNegative("snapshot", scan.getSnapshot());
+    if (scan.getFreshSnapshot() && scan.getSnapshot() != 0) {
+      throw createInvalid("fresh_snapshot cannot be combined with snapshot");
+    }
     checkLimit("limit", toUnsignedLong(scan.getLimit()), Limits.MAX_PAGE_SIZE);
     checkLimit("cursor size in bytes", scan.getCursor().size(), Limits.MAX_CURSOR_BYTES);
+  }
+
+  /** Returns their size in bytes. */
+  private static int validateItemBounds(String start, String end) {
+    int startBytes = Unicode.getEncodedLength("start", start);
+    int endBytes = Unicode.getEncodedLength("end", end);
+    checkLimit("start size in bytes", startBytes, Limits.MAX_KEY_BYTES);
+    checkLimit("end size in bytes", endBytes, Limits.MAX_KEY_BYTES);
+    if (!end.isEmpty() && ItemRange.ITEM_ORDER.compare(start, end) > 0) {
+      throw createInvalid("start is above end; start is the lower bound, also with reverse");
+    }
+    return startBytes + endBytes;
   }
 
   private static void validateId(IdView id) {
@@ -192,7 +216,7 @@ public final class RequestValidator {
         throw StepType.createUnknownOperation(Integer.toString(step.getOperationValue()));
       }
       checkFieldsOfType(type, step);
-      validateParameters(type, step);
+      int boundBytes = validateParameters(type, step);
       if (type.hasField(Field.DIGEST)) {
         if (step.getDigest().getLength() != Limits.DIGEST_BYTES) {
           throw createInvalid(
@@ -209,7 +233,7 @@ public final class RequestValidator {
       if (type.hasField(Field.EXPECTED_VERSION)) {
         validateCondition(step.getExpectedVersion());
       }
-      return keyBytes + step.getValue().getLength();
+      return keyBytes + boundBytes + step.getValue().getLength();
     } catch (InvalidRequestException exception) {
       throw exception.prependPath("steps", index);
     }
@@ -227,7 +251,8 @@ public final class RequestValidator {
     checkAllowed(type, "digest", !step.getDigest().isEmpty(), Field.DIGEST);
   }
 
-  private static void validateParameters(StepType type, StepView step) {
+  /** Returns the size in bytes of start and end. */
+  private static int validateParameters(StepType type, StepView step) {
     Step parameters = step.decodeParameters();
     checkAllowed(type, "through", parameters.hasThrough(), Field.TRIM_LIMIT);
     checkAllowed(type, "keep_newest", parameters.hasKeepNewest(), Field.TRIM_LIMIT);
@@ -240,6 +265,17 @@ public final class RequestValidator {
     }
     checkLimit(
         "keep_newest", toUnsignedLong(parameters.getKeepNewest()), Limits.MAX_KEPT_ENTRY_COUNT);
+    checkAllowed(type, "minimum", parameters.hasMinimum(), Field.BOUNDS);
+    checkAllowed(type, "maximum", parameters.hasMaximum(), Field.BOUNDS);
+    CounterBounds bounds = CounterBounds.NONE.intersect(parameters);
+    if (bounds.minimum() > bounds.maximum()) {
+      throw createInvalid(
+          "minimum is %d, which is above the maximum %d"
+              .formatted(bounds.minimum(), bounds.maximum()));
+    }
+    checkAllowed(type, "start", !parameters.getStart().isEmpty(), Field.RANGE);
+    checkAllowed(type, "end", !parameters.getEnd().isEmpty(), Field.RANGE);
+    return validateItemBounds(parameters.getStart(), parameters.getEnd());
   }
 
   private static void validateForwardRead(ReadView read) {

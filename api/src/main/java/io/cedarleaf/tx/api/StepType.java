@@ -25,7 +25,13 @@ public enum StepType {
       Field.EXPECTED_VERSION),
   DELETE(
       Access.EXCLUSIVE, RecordKind.ABSENT, DiskEffect.DELETES, Field.ITEM, Field.EXPECTED_VERSION),
-  ADD(Access.ADD, RecordKind.COUNTER, DiskEffect.GROWS_UNTIL_FOLD, Field.ITEM, Field.DELTA),
+  ADD(
+      Access.ADD,
+      RecordKind.COUNTER,
+      DiskEffect.GROWS_UNTIL_FOLD,
+      Field.ITEM,
+      Field.DELTA,
+      Field.BOUNDS),
   APPEND(Access.APPEND, RecordKind.LOG, DiskEffect.GROWS, Field.ITEM, Field.VALUE),
   /** Writes nothing if it removes no entry. */
   TRIM(Access.EXCLUSIVE, RecordKind.LOG, DiskEffect.DELETES, Field.ITEM, Field.TRIM_LIMIT),
@@ -38,13 +44,15 @@ public enum StepType {
   public enum Field {
     /** Step.key, as the name of one record. */
     ITEM,
-    /** Step.key, whose item is a prefix. */
+    /** Step.key, whose item is a prefix, with start and end. */
     RANGE,
     VALUE,
     DELTA,
     EXPECTED_VERSION,
     SNAPSHOT,
     DIGEST,
+    /** minimum and maximum. */
+    BOUNDS,
     /** through or keep_newest. */
     TRIM_LIMIT
   }

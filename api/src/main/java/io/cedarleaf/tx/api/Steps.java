@@ -38,6 +38,11 @@ public final class Steps {
     return createStep(Operation.ADD, key).setDelta(delta).build();
   }
 
+  /** Aborts with BOUND_EXCEEDED unless the total after the transaction is within bounds. */
+  public static Step add(Key key, long delta, CounterBounds bounds) {
+    return bounds.copyTo(createStep(Operation.ADD, key).setDelta(delta)).build();
+  }
+
   public static Step append(Key key, ByteString value) {
     return createStep(Operation.APPEND, key).setValue(value).build();
   }
@@ -57,7 +62,11 @@ public final class Steps {
   }
 
   public static Step checkRange(String partition, String prefix, long snapshot) {
-    return createStep(Operation.CHECK_RANGE, key(partition, prefix)).setSnapshot(snapshot).build();
+    return checkRange(ItemRange.ofPrefix(partition, prefix), snapshot);
+  }
+
+  public static Step checkRange(ItemRange range, long snapshot) {
+    return createStep(Operation.CHECK_RANGE, range).setSnapshot(snapshot).build();
   }
 
   public static Step staged(ByteString digest) {
@@ -98,7 +107,10 @@ public final class Steps {
 
   /** Returns the size that counts toward {@link Limits#MAX_TRANSACTION_BYTES}. */
   public static int getSizeBytes(Step step) {
-    return getSizeBytes(step.getKey()) + step.getValue().size();
+    return getSizeBytes(step.getKey())
+        + step.getValue().size()
+        + Utf8.encodedLength(step.getStart())
+        + Utf8.encodedLength(step.getEnd());
   }
 
   /** Returns the snapshot of the step's "no write since" condition, or {@link #NO_SNAPSHOT}. */
@@ -119,5 +131,11 @@ public final class Steps {
 
   private static Step.Builder createStep(Operation operation, Key key) {
     return Step.newBuilder().setOperation(operation).setKey(key);
+  }
+
+  private static Step.Builder createStep(Operation operation, ItemRange range) {
+    return createStep(operation, key(range.partition(), range.prefix()))
+        .setStart(range.start())
+        .setEnd(range.end());
   }
 }

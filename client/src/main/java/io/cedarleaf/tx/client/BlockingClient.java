@@ -106,6 +106,11 @@ public final class BlockingClient implements AutoCloseable {
 
   /** Like {@link CedartxClient#run}, with every run of body on the calling thread. */
   public <T extends @Nullable Object> T run(Function<BlockingTransaction, T> body) {
+    return runWithTimestamp(body).value();
+  }
+
+  public <T extends @Nullable Object> RunResult<T> runWithTimestamp(
+      Function<BlockingTransaction, T> body) {
     var runner = new TransactionRunner(client);
     while (true) {
       Transaction transaction = runner.beginTransaction();
@@ -117,7 +122,7 @@ public final class BlockingClient implements AutoCloseable {
         throw exception;
       }
       if (waitFor(() -> runner.commitOrWait(transaction))) {
-        return result;
+        return runner.createResult(result);
       }
     }
   }

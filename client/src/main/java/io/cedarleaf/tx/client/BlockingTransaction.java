@@ -1,10 +1,12 @@
 package io.cedarleaf.tx.client;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Outcome;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.TransactionId;
 import io.cedarleaf.tx.api.proto.Version;
 import java.time.Duration;
@@ -52,6 +54,14 @@ public final class BlockingTransaction {
     return client.waitFor(() -> transaction.scan(partition, prefix));
   }
 
+  public List<KeyRecord> scan(ScanRequest request) {
+    return client.waitFor(() -> transaction.scan(request));
+  }
+
+  public List<KeyRecord> scanUnvalidated(ScanRequest request) {
+    return client.waitFor(() -> transaction.scanUnvalidated(request));
+  }
+
   public List<KeyRecord> scanUnvalidated(String partition, String prefix) {
     return client.waitFor(() -> transaction.scanUnvalidated(partition, prefix));
   }
@@ -74,6 +84,10 @@ public final class BlockingTransaction {
 
   public void add(Key key, long delta) {
     transaction.add(key, delta);
+  }
+
+  public void add(Key key, long delta, CounterBounds bounds) {
+    transaction.add(key, delta, bounds);
   }
 
   public void append(Key key, ByteString value) {

@@ -256,10 +256,18 @@ public final class CedartxClient implements AutoCloseable {
 
   /**
    * Runs body in a transaction, commits it and returns body's result. After a conflict, runs body
-   * again in a new transaction, until runTimeout. body must not commit or have other side effects.
+   * again in a new transaction, until runTimeout or until one condition has failed twice. body must
+   * not commit or have other side effects.
    */
   public <T> CompletableFuture<T> run(Function<Transaction, ? extends CompletionStage<T>> body) {
-    return new TransactionRunner(this).run(body);
+    return new TransactionRunner(this).run(body, Function.<T>identity());
+  }
+
+  /** Like {@link #run}, and also returns the commit timestamp. */
+  public <T> CompletableFuture<RunResult<T>> runWithTimestamp(
+      Function<Transaction, ? extends CompletionStage<T>> body) {
+    var runner = new TransactionRunner(this);
+    return runner.<T, RunResult<T>>run(body, runner::createResult);
   }
 
   /** Starts a transaction that the caller commits. It is not rerun. */

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 /** One read or scan of a transaction. It follows every cursor at its snapshot, or fails. */
 final class PagedRead {
   static final int NO_ENTRY_LIMIT = Integer.MAX_VALUE;
+  static final int NO_RECORD_LIMIT = Integer.MAX_VALUE;
 
   /** Bounds the log pages that follow the first responses, together. */
   private static final long MAX_LOG_BYTES = 64 << 20;
@@ -114,19 +115,23 @@ final class PagedRead {
         .thenCompose(unused -> completeLogs());
   }
 
-  CompletableFuture<ReadResult> scanRange(ScanRequest.Builder request) {
+  /** Ends once it has recordLimit records. */
+  CompletableFuture<ReadResult> scanRange(ScanRequest.Builder request, int recordLimit) {
+    request.setLimit(Math.min(recordLimit - result.getRecordsCount(), Limits.DEFAULT_PAGE_SIZE));
     return client
         .scan(request.setSnapshot(result.getSnapshot()).build())
         .thenCompose(
             page -> {
               addPage(page);
-              Limits.checkLimit(
-                  "record count of a scan in a transaction",
-                  result.getRecordsCount(),
-                  Limits.MAX_READ_KEY_COUNT);
-              return page.getCursor().isEmpty()
+              if (recordLimit == NO_RECORD_LIMIT) {
+                Limits.checkLimit(
+                    "record count of a scan in a transaction",
+                    result.getRecordsCount(),
+                    Limits.MAX_READ_KEY_COUNT);
+              }
+              return page.getCursor().isEmpty() || result.getRecordsCount() >= recordLimit
                   ? completeLogs()
-                  : scanRange(request.setCursor(page.getCursor()));
+                  : scanRange(request.setCursor(page.getCursor()), recordLimit);
             });
   }
 

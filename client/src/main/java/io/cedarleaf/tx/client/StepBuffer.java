@@ -2,6 +2,7 @@ package io.cedarleaf.tx.client;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Unicode;
@@ -11,6 +12,7 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.ReadResult;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.Version;
@@ -41,7 +43,7 @@ final class StepBuffer {
   private final List<Step> ranges = new ArrayList<>();
 
   /** The ranges of the restored CHECK_RANGE steps, whose records this process has not seen. */
-  private final List<Key> restoredRanges = new ArrayList<>();
+  private final List<ItemRange> restoredRanges = new ArrayList<>();
 
   private int addedRangeCount;
   private boolean startedStaging;
@@ -86,12 +88,12 @@ final class StepBuffer {
       }
     }
     for (Step range : ranges) {
-      if (isInRange(key, range.getKey())) {
+      if (ItemRange.of(range).containsKey(key)) {
         return Versions.ofAbsentSince(range.getSnapshot());
       }
     }
     // The key's version is unknown, but the staged step fails after any write of it.
-    if (restoredRanges.stream().anyMatch(range -> isInRange(key, range))) {
+    if (restoredRanges.stream().anyMatch(range -> range.containsKey(key))) {
       return Versions.ANY;
     }
     throw InvalidRequestException.createInvalid(
@@ -117,35 +119,62 @@ final class StepBuffer {
     return records;
   }
 
-  /** Returns the records of a scan of range as the first stepCount steps change them. */
-  List<KeyRecord> applyScan(Key range, ReadResult result, int stepCount, boolean validated) {
-    var records = new TreeMap<ByteString, KeyRecord>(WriteOverlay.ITEM_ORDER);
+  /** Returns the most stored records in range that the steps so far can delete. */
+  int countWrittenKeys(ItemRange range) {
+    return (int)
+        keys.values().stream()
+            .filter(state -> !state.stepIndexes.isEmpty() && range.containsKey(state.key))
+            .count();
+  }
+
+  /** Returns the records of scan as the first stepCount steps change them. */
+  List<KeyRecord> applyScan(ScanRequest scan, ReadResult result, int stepCount, boolean validated) {
+    ItemRange range = ItemRange.of(scan);
+    var records =
+        new TreeMap<String, KeyRecord>(
+            scan.getReverse() ? ItemRange.ITEM_ORDER.reversed() : ItemRange.ITEM_ORDER);
     for (KeyState state : keys.values()) {
-      if (isInRange(state.key, range)) {
+      if (range.containsKey(state.key)) {
         records.put(
-            state.key.getItemBytes(),
+            state.key.getItem(),
             KeyRecord.newBuilder()
                 .setKey(state.key)
                 .setVersion(Versions.ofAbsentSince(result.getSnapshot()))
                 .build());
       }
     }
+    result.getRecordsList().forEach(record -> records.put(record.getKey().getItem(), record));
+    List<KeyRecord> page =
+        records.values().stream()
+            .map(
+                record ->
+                    WriteOverlay.applySteps(
+                        record, getKeySteps(getState(record.getKey()), stepCount)))
+            .filter(record -> record.getKind() != RecordKind.ABSENT)
+            .limit(scan.getLimit() == 0 ? Long.MAX_VALUE : scan.getLimit())
+            .map(record -> scan.getKeysOnly() ? removeContent(record) : record)
+            .toList();
+    if (validated) {
+      boolean reachedLimit = !page.isEmpty() && page.size() == scan.getLimit();
+      addRangeCondition(
+          reachedLimit
+              ? narrowRange(range, scan.getReverse(), page.get(page.size() - 1).getKey().getItem())
+              : range,
+          result);
+    }
+    return page;
+  }
+
+  private void addRangeCondition(ItemRange range, ReadResult result) {
     for (KeyRecord record : result.getRecordsList()) {
-      records.put(record.getKey().getItemBytes(), record);
-      if (validated) {
+      if (range.containsKey(record.getKey())) {
         getState(record.getKey()).readVersion = record.getVersion();
       }
     }
-    Step condition = Steps.checkRange(range.getPartition(), range.getItem(), result.getSnapshot());
-    if (validated && !ranges.contains(condition)) {
+    Step condition = Steps.checkRange(range, result.getSnapshot());
+    if (!ranges.contains(condition)) {
       ranges.add(condition);
     }
-    return records.values().stream()
-        .map(
-            record ->
-                WriteOverlay.applySteps(record, getKeySteps(getState(record.getKey()), stepCount)))
-        .filter(record -> record.getKind() != RecordKind.ABSENT)
-        .toList();
   }
 
   /** Returns the count of appends to each of logKeys that has any. */
@@ -211,7 +240,7 @@ final class StepBuffer {
       digests.add(staged.getDigest());
       addStep(staged.getStep());
       if (staged.getStep().getOperation() == Operation.CHECK_RANGE) {
-        restoredRanges.add(staged.getStep().getKey());
+        restoredRanges.add(ItemRange.of(staged.getStep()));
       }
     }
   }
@@ -231,8 +260,20 @@ final class StepBuffer {
         : state.stepIndexes.stream().filter(index -> index < stepCount).map(steps::get).toList();
   }
 
-  private static boolean isInRange(Key key, Key range) {
-    return key.getPartition().equals(range.getPartition())
-        && key.getItem().startsWith(range.getItem());
+  /** Returns the part of range that a scan has covered when it ends at lastItem. */
+  private static ItemRange narrowRange(ItemRange range, boolean reverse, String lastItem) {
+    return new ItemRange(
+        range.partition(),
+        range.prefix(),
+        reverse ? lastItem : range.start(),
+        reverse ? range.end() : lastItem + '\0');
+  }
+
+  private static KeyRecord removeContent(KeyRecord record) {
+    return KeyRecord.newBuilder()
+        .setKey(record.getKey())
+        .setKind(record.getKind())
+        .setVersion(record.getVersion())
+        .build();
   }
 }

@@ -2,6 +2,8 @@ package io.cedarleaf.tx.client;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CounterBounds;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -110,12 +112,24 @@ public final class Transaction {
    * The commit conflicts if any item in that range has been written by then, new ones included.
    */
   public CompletableFuture<List<KeyRecord>> scan(String partition, String prefix) {
-    return scanRange(partition, prefix, true);
+    return scan(ItemRange.ofPrefix(partition, prefix).createScan().build());
+  }
+
+  /**
+   * Scans with bounds, reverse or keys_only. request has no cursor or snapshot. With a limit, only
+   * the range up to the last returned item becomes a condition.
+   */
+  public CompletableFuture<List<KeyRecord>> scan(ScanRequest request) {
+    return scanRange(request, true);
   }
 
   /** Scans at the snapshot without a condition. */
   public CompletableFuture<List<KeyRecord>> scanUnvalidated(String partition, String prefix) {
-    return scanRange(partition, prefix, false);
+    return scanUnvalidated(ItemRange.ofPrefix(partition, prefix).createScan().build());
+  }
+
+  public CompletableFuture<List<KeyRecord>> scanUnvalidated(ScanRequest request) {
+    return scanRange(request, false);
   }
 
   /** Writes a key that this transaction has read, or has already given a condition. */
@@ -140,6 +154,11 @@ public final class Transaction {
   /** Adds delta to a counter. Concurrent adds do not conflict. */
   public void add(Key key, long delta) {
     addStep(Steps.add(key, delta));
+  }
+
+  /** Adds delta, or aborts with BOUND_EXCEEDED if the counter would end outside bounds. */
+  public void add(Key key, long delta, CounterBounds bounds) {
+    addStep(Steps.add(key, delta, bounds));
   }
 
   /** Appends value to a log. Concurrent appends do not conflict. */
@@ -289,13 +308,21 @@ public final class Transaction {
   }
 
   private synchronized CompletableFuture<List<KeyRecord>> scanRange(
-      String partition, String prefix, boolean validated) {
+      ScanRequest scan, boolean validated) {
+    Preconditions.checkArgument(
+        scan.getCursor().isEmpty() && scan.getSnapshot() == 0 && !scan.getFreshSnapshot(),
+        "cursor, snapshot and fresh_snapshot do not apply to a scan in a transaction");
+    Limits.checkLimit("limit", Integer.toUnsignedLong(scan.getLimit()), Limits.MAX_PAGE_SIZE);
     int stepCount = buffer.getSteps().size();
-    var request = ScanRequest.newBuilder().setPartition(partition).setPrefix(prefix);
+    int storedLimit =
+        scan.getLimit() == 0
+            ? PagedRead.NO_RECORD_LIMIT
+            : scan.getLimit() + buffer.countWrittenKeys(ItemRange.of(scan));
     return readAtSnapshot(
         timestamp ->
-            new PagedRead(client, timestamp, PagedRead.NO_ENTRY_LIMIT, Map.of()).scanRange(request),
-        result -> buffer.applyScan(Steps.key(partition, prefix), result, stepCount, validated));
+            new PagedRead(client, timestamp, PagedRead.NO_ENTRY_LIMIT, Map.of())
+                .scanRange(scan.toBuilder(), storedLimit),
+        result -> buffer.applyScan(scan, result, stepCount, validated));
   }
 
   /**

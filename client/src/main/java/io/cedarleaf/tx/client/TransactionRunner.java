@@ -1,9 +1,15 @@
 package io.cedarleaf.tx.client;
 
+import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Outcome;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The reruns of one call of {@code run}. */
 final class TransactionRunner {
@@ -12,6 +18,11 @@ final class TransactionRunner {
   private final CedartxClient client;
   private final ClientEnvironment environment;
   private final long startNanos;
+
+  /** The conflicts so far. Only those of the condition "absent" keep their current_version. */
+  private final Set<Conflict> failedConditions = new HashSet<>();
+
+  private long commitTimestamp;
   private long priority;
   private int conflictCount;
 
@@ -21,10 +32,16 @@ final class TransactionRunner {
     startNanos = environment.clock().getNanoTime();
   }
 
-  <T> CompletableFuture<T> run(Function<Transaction, ? extends CompletionStage<T>> body) {
-    var result = new CompletableFuture<T>();
-    runOnce(body, result);
+  <T, R> CompletableFuture<R> run(
+      Function<Transaction, ? extends CompletionStage<T>> body, Function<T, R> resultMapper) {
+    var result = new CompletableFuture<R>();
+    runOnce(body, resultMapper, result);
     return result;
+  }
+
+  /** Returns value with the timestamp of the commit, which must have succeeded. */
+  <T extends @Nullable Object> RunResult<T> createResult(T value) {
+    return new RunResult<>(value, commitTimestamp);
   }
 
   Transaction beginTransaction() {
@@ -35,7 +52,11 @@ final class TransactionRunner {
   CompletableFuture<Boolean> commitOrWait(Transaction transaction) {
     return transaction
         .commit()
-        .thenApply(outcome -> true)
+        .thenApply(
+            outcome -> {
+              commitTimestamp = outcome.getCommitTimestamp();
+              return true;
+            })
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof ConflictException conflict
@@ -45,8 +66,10 @@ final class TransactionRunner {
 
   // Completes result from a callback, since a chain of composed futures would grow with each rerun.
   @SuppressWarnings("FutureReturnValueIgnored")
-  private <T> void runOnce(
-      Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> result) {
+  private <T, R> void runOnce(
+      Function<Transaction, ? extends CompletionStage<T>> body,
+      Function<T, R> resultMapper,
+      CompletableFuture<R> result) {
     Transaction transaction = beginTransaction();
     CompletableFuture.completedFuture(transaction)
         .thenCompose(body)
@@ -56,9 +79,9 @@ final class TransactionRunner {
                     .thenAccept(
                         committed -> {
                           if (committed) {
-                            result.complete(value);
+                            result.complete(resultMapper.apply(value));
                           } else if (!result.isCancelled()) {
-                            runOnce(body, result);
+                            runOnce(body, resultMapper, result);
                           }
                         }))
         .whenComplete(
@@ -72,6 +95,13 @@ final class TransactionRunner {
 
   private CompletableFuture<Boolean> waitForRerun(ConflictException conflict) {
     Outcome outcome = conflict.getOutcome();
+    List<Conflict> conditions =
+        outcome.getConflictsList().stream().map(TransactionRunner::identifyCondition).toList();
+    if (!Collections.disjoint(failedConditions, conditions)) {
+      // The body does not read that version, so every further rerun would fail too.
+      return CompletableFuture.failedFuture(conflict);
+    }
+    failedConditions.addAll(conditions);
     if (priority == 0) {
       priority = outcome.getPriority();
     }
@@ -87,5 +117,12 @@ final class TransactionRunner {
     var timer = new CompletableFuture<Boolean>();
     environment.scheduler().schedule(delayNanos, () -> timer.complete(false));
     return timer;
+  }
+
+  /** A key can be absent again after a conflict, whereas no version returns. */
+  private static Conflict identifyCondition(Conflict conflict) {
+    return conflict.getExpectedVersion().hasAbsent()
+        ? conflict
+        : conflict.toBuilder().clearCurrentVersion().build();
   }
 }

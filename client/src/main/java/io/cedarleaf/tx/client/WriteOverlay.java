@@ -1,6 +1,5 @@
 package io.cedarleaf.tx.client;
 
-import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.EntryPosition;
@@ -8,13 +7,10 @@ import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
-import java.util.Comparator;
 import java.util.List;
 
 /** Applies a transaction's own writes to the records that it reads. */
 final class WriteOverlay {
-  /** The order of items within a partition. */
-  static final Comparator<ByteString> ITEM_ORDER = ByteString.unsignedLexicographicalComparator();
 
   private WriteOverlay() {}
 

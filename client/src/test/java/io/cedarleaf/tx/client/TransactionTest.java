@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.InvalidRequestException;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Sharding;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.CommitRequest;
+import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.Outcome;
@@ -22,6 +24,7 @@ import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.RefusalCode;
 import io.cedarleaf.tx.api.proto.Request;
 import io.cedarleaf.tx.api.proto.Response;
+import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.api.proto.StagedStep;
 import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.api.proto.TransactionStatus;
@@ -126,6 +129,59 @@ class TransactionTest {
     assertThat(commits).extracting(CommitRequest::getId).doesNotHaveDuplicates();
     assertThat(cluster.sends.get(2).nanos() - cluster.sends.get(1).nanos())
         .isEqualTo(1_000_000 + 1_234_000);
+  }
+
+  @Test
+  void runEndsWhenOneConditionHasFailedTwice() {
+    for (long expected : new long[] {1, 2, 1, 1}) {
+      var conflict =
+          Conflict.newBuilder()
+              .setKey(NOTE)
+              .setExpectedVersion(Versions.ofTimestamp(expected))
+              .setCurrentVersion(Versions.ofTimestamp(10L + commitResponses.size()));
+      commitResponses.add(
+          FakeCluster.createResponse(
+              Outcome.newBuilder()
+                  .setStatus(TransactionStatus.ABORTED)
+                  .setReason(AbortReason.ABORT_REASON_CONFLICT)
+                  .addConflicts(conflict)));
+    }
+
+    cluster.assertFailure(
+        client.run(
+            transaction -> transaction.read(NOTE).thenRun(() -> transaction.put(NOTE, TEXT))),
+        ConflictException.class);
+    assertThat(commitResponses).hasSize(1);
+  }
+
+  @Test
+  void scanWithLimitChecksRangeUpToLastReturnedItem() {
+    var page = ReadResult.newBuilder().setSnapshot(7).setCursor(TEXT);
+    for (String item : List.of("d", "c", "b")) {
+      page.addRecordsBuilder().setKey(Steps.key("p", item)).setKind(RecordKind.VALUE);
+    }
+    var committed =
+        Outcome.newBuilder().setStatus(TransactionStatus.COMMITTED).setCommitTimestamp(9);
+    cluster.handler =
+        request ->
+            request.hasScan()
+                ? Response.newBuilder().setReadResult(page).build()
+                : FakeCluster.createResponse(committed);
+    ScanRequest scan =
+        ItemRange.ofBounds("p", "a", "e").createScan().setReverse(true).setLimit(1).build();
+
+    RunResult<List<KeyRecord>> result =
+        cluster.getResult(
+            client.runWithTimestamp(
+                transaction -> {
+                  transaction.delete(Steps.key("p", "d"), Versions.ANY);
+                  transaction.put(Steps.key("p", "a"), TEXT, Versions.ANY);
+                  return transaction.scan(scan);
+                }));
+
+    assertThat(result).isEqualTo(new RunResult<>(List.of(page.getRecords(1)), 9));
+    assertThat(cluster.sends.get(cluster.sends.size() - 1).request().getCommit().getStepsList())
+        .endsWith(Steps.checkRange(ItemRange.ofBounds("p", "c", "e"), 7));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.ScanRequest;
@@ -19,7 +20,11 @@ public final class CursorScope {
   private final long scopeHash;
 
   private CursorScope(String requestKind, EncodedKey key) {
-    this.scopeHash = key.computeHash() + requestKind.hashCode();
+    this(key.computeHash() + requestKind.hashCode());
+  }
+
+  private CursorScope(long scopeHash) {
+    this.scopeHash = scopeHash;
   }
 
   private CursorScope(String requestKind, Key key) {
@@ -31,7 +36,9 @@ public final class CursorScope {
   }
 
   public static CursorScope ofScan(ScanRequest scan) {
-    return new CursorScope("scan", Steps.key(scan.getPartition(), scan.getPrefix()));
+    KeyRange range = KeyRange.of(ItemRange.of(scan));
+    return new CursorScope(
+        31 * range.start().computeHash() + range.end().computeHash() + (scan.getReverse() ? 1 : 0));
   }
 
   public static CursorScope ofBackup(int shard, long snapshot, boolean readsOutcomes) {

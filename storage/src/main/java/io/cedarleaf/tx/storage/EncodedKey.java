@@ -116,11 +116,6 @@ public final class EncodedKey implements Comparable<EncodedKey> {
     return mixBits(hash ^ lastWord);
   }
 
-  /** Returns whether key has this key's partition, and an item that starts with this key's item. */
-  public boolean isPrefixOf(EncodedKey key) {
-    return key.length >= length && matchesBytes(key, length - 1);
-  }
-
   /** Returns an equal key that owns its memory. */
   public EncodedKey copy() {
     byte[] bytes = new byte[length];
@@ -134,25 +129,6 @@ public final class EncodedKey implements Comparable<EncodedKey> {
     buffer.getBytes(offset, bytes);
     bytes[length - 1] = (byte) 0xFF;
     return new EncodedKey().wrap(new UnsafeBuffer(bytes), 0, length);
-  }
-
-  /**
-   * Returns the longest prefix of both this key and key, or null if their partitions differ. It may
-   * end inside a character, so it is only a bound for searches.
-   */
-  public @Nullable EncodedKey createCommonPrefix(EncodedKey key) {
-    int maxByteCount = Math.min(length, key.length) - 1;
-    int byteCount = 0;
-    while (byteCount < maxByteCount
-        && buffer.getByte(offset + byteCount) == key.buffer.getByte(key.offset + byteCount)) {
-      byteCount++;
-    }
-    if (offset + byteCount <= findPartitionEnd()) {
-      return null;
-    }
-    byte[] bytes = new byte[byteCount + 1];
-    buffer.getBytes(offset, bytes, 0, byteCount);
-    return new EncodedKey().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
   }
 
   public Key decodeKey() {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.storage;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.storage.kv.KeyValueStore.Cursor;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +91,7 @@ final class LogCursor {
   /** Returns whether the log still has every entry that ever followed position. */
   boolean isCompleteAfter(EntryPosition position) {
     byte[] row = key.createEntryRow(position);
-    return position.equals(trimmedThrough) || Arrays.equals(seekAtOrOlder(row), row);
+    return Objects.equals(position, trimmedThrough) || Arrays.equals(seekAtOrOlder(row), row);
   }
 
   /** Returns the newest entry that is at or before through, or has keptCount newer ones. */

@@ -1,7 +1,6 @@
 package io.cedarleaf.tx.storage;
 
 import com.google.protobuf.ByteString;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.storage.RecordReader.RangeProgress;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record RangeSearch(
     int group,
     AsyncStore store,
-    Key range,
+    KeyRange range,
     long snapshot,
     BooleanSupplier hasExpired,
     Consumer<RangeProgress> callback) {

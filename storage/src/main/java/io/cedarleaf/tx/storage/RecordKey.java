@@ -160,12 +160,7 @@ final class RecordKey {
   }
 
   boolean containsRow(byte[] row) {
-    return matchesPrefix(row, keyLength);
-  }
-
-  /** Returns whether row has this key's partition and an item that starts with this key's item. */
-  boolean isPrefixOfRow(byte[] row) {
-    return matchesPrefix(row, keyLength - 1);
+    return row.length >= keyLength && Arrays.equals(bytes, 0, keyLength, row, 0, keyLength);
   }
 
   long getTimestamp(byte[] row) {
@@ -187,10 +182,6 @@ final class RecordKey {
 
   EntryPosition getPosition(byte[] row) {
     return EntryPositions.of(getTimestamp(row), getTransactionId(row), getStepIndex(row));
-  }
-
-  private boolean matchesPrefix(byte[] row, int length) {
-    return row.length >= length && Arrays.equals(bytes, 0, length, row, 0, length);
   }
 
   private static int findStringEnd(byte[] row, int start) {

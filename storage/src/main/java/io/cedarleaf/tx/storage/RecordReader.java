@@ -37,12 +37,6 @@ final class RecordReader {
    */
   private static final int LOG_CURSOR_BYTES = Long.BYTES + RecordKey.STEP_SUFFIX_BYTES;
 
-  /**
-   * Only a page with one record is larger. Saves wait while the event loop copies a page, and stock
-   * gRPC clients accept 4 MiB, including the encoding.
-   */
-  private static final int MAX_SCAN_PAGE_BYTES = 3 << 20;
-
   /** The most keys that one query passes without a result. Each may cost a seek. */
   static final int MAX_SKIPPED_KEY_COUNT = 1_000;
 
@@ -80,10 +74,17 @@ final class RecordReader {
   }
 
   /** Checks a bounded part of range, from the nextRow of the previous part if there is one. */
-  RangeProgress findWriteSince(Key range, long snapshot, @Nullable ByteString firstRow) {
-    var prefix = RecordKey.encodeKey(group, range);
-    byte[] row = getCursor().seek(firstRow == null ? prefix.getStart() : firstRow.toByteArray());
-    for (int skippedCount = 0; row != null && prefix.isPrefixOfRow(row); skippedCount++) {
+  RangeProgress findWriteSince(KeyRange range, long snapshot, @Nullable ByteString firstRow) {
+    byte[] endRow = RecordKey.prependGroup(group, range.end()).getStart();
+    byte[] row =
+        getCursor()
+            .seek(
+                firstRow == null
+                    ? RecordKey.prependGroup(group, range.start()).getStart()
+                    : firstRow.toByteArray());
+    for (int skippedCount = 0;
+        row != null && Arrays.compareUnsigned(row, endRow) < 0;
+        skippedCount++) {
       var recordKey = RecordKey.extractFromRow(row);
       if (skippedCount == MAX_SKIPPED_KEY_COUNT) {
         return new RangeProgress(Optional.empty(), ByteString.copyFrom(recordKey.getStart()));
@@ -174,62 +175,11 @@ final class RecordReader {
   }
 
   Response scanRecords(ScanRequest request) {
-    String firstItem = request.getPrefix();
-    if (!request.getCursor().isEmpty()) {
-      firstItem = decodeScanCursor(CursorScope.getPosition(request.getCursor()));
-      if (firstItem == null || !firstItem.startsWith(request.getPrefix())) {
-        return createRefusal(
-            RefusalCode.INVALID_ARGUMENT, "cursor must come from a scan with the same prefix");
-      }
-    }
-    long snapshot = request.getSnapshot();
-    var result = ReadResult.newBuilder().setSnapshot(snapshot);
-    var prefix = RecordKey.encodeKey(group, Steps.key(request.getPartition(), request.getPrefix()));
-    var firstKey = RecordKey.encodeKey(group, Steps.key(request.getPartition(), firstItem));
-    byte[] row = getCursor().seek(firstKey.getStart());
-    int skippedCount = 0;
-    while (row != null && prefix.isPrefixOfRow(row)) {
-      var recordKey = RecordKey.extractFromRow(row);
-      boolean isAboveSnapshot = recordKey.getTimestamp(row) > snapshot;
-      // mutation storage-scan-page-work: replace `skippedCount > MAX_SKIPPED_KEY_COUNT` with
-      // `skippedCount < 0`
-      if ((isAboveSnapshot || recordKey.getType(row) == RecordKey.TOMBSTONE)
-          && ++skippedCount > MAX_SKIPPED_KEY_COUNT) {
-        Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
-        result.setCursor(encodeScanCursor(request, key));
-        break;
-      }
-      if (isAboveSnapshot) {
-        row = getCursor().seek(recordKey.createBound(snapshot));
-        continue;
-      }
-      if (recordKey.getType(row) != RecordKey.TOMBSTONE) {
-        Key key = Steps.key(request.getPartition(), recordKey.decodeItem());
-        if (result.getRecordsCount() == getPageSize(request.getLimit()) || exceedsScanPage()) {
-          result.setCursor(encodeScanCursor(request, key));
-          break;
-        }
-        addResultBytes(Steps.getSizeBytes(key));
-        KeyRecord.Builder record = readContent(key, recordKey, row);
-        if (record.getKind() == RecordKind.LOG) {
-          readLog(record, recordKey, ByteString.EMPTY, snapshot, Limits.DEFAULT_PAGE_SIZE);
-        }
-        if (result.getRecordsCount() > 0 && exceedsScanPage()) {
-          result.setCursor(encodeScanCursor(request, key));
-          break;
-        }
-        result.addRecords(record);
-      }
-      row = skipKey(recordKey, row);
-    }
-    Response response = Response.newBuilder().setReadResult(result).build();
-    // The records cache their sizes, which the event loop would otherwise compute.
-    var _ = response.getSerializedSize();
-    return response;
+    return new RangeScanner(group, view, this, request).scanPage();
   }
 
-  private boolean exceedsScanPage() {
-    return Limits.MAX_RESULT_BYTES - remainingBytes > MAX_SCAN_PAGE_BYTES;
+  long getResultBytes() {
+    return Limits.MAX_RESULT_BYTES - remainingBytes;
   }
 
   /** Moves to the next key's first row. The cursor is at row if that is a value or a tombstone. */
@@ -248,7 +198,7 @@ final class RecordReader {
   }
 
   /** Moves to the newest row at or below snapshot. Returns null if the key is absent there. */
-  private byte @Nullable [] seekSnapshot(RecordKey recordKey, long snapshot) {
+  byte @Nullable [] seekSnapshot(RecordKey recordKey, long snapshot) {
     byte[] row = filterRow(recordKey, getCursor().seek(recordKey.createBound(snapshot)));
     return row == null || recordKey.getType(row) == RecordKey.TOMBSTONE ? null : row;
   }
@@ -304,7 +254,7 @@ final class RecordReader {
     return row;
   }
 
-  private void readLog(
+  void readLog(
       KeyRecord.Builder record,
       RecordKey recordKey,
       ByteString logCursor,
@@ -351,17 +301,12 @@ final class RecordReader {
         .build();
   }
 
-  private void addResultBytes(long sizeBytes) {
+  void addResultBytes(long sizeBytes) {
     remainingBytes -= sizeBytes;
     if (charge != null) {
       // mutation budget-loads: replace `sizeBytes` with `0`
       charge.addBytes(sizeBytes);
     }
-  }
-
-  private static ByteString encodeScanCursor(ScanRequest request, Key nextKey) {
-    ByteString snapshot = ByteString.copyFrom(Longs.toByteArray(request.getSnapshot()));
-    return CursorScope.ofScan(request).encodeCursor(snapshot.concat(nextKey.getItemBytes()));
   }
 
   private Cursor getCursor() {
@@ -372,7 +317,7 @@ final class RecordReader {
     return row != null && recordKey.containsRow(row) ? row : null;
   }
 
-  private static KeyRecord.Builder describeRow(Key key, RecordKey recordKey, byte[] row) {
+  static KeyRecord.Builder describeRow(Key key, RecordKey recordKey, byte[] row) {
     return KeyRecord.newBuilder()
         .setKey(key)
         .setKind(getKind(recordKey, row))
@@ -390,16 +335,7 @@ final class RecordReader {
     };
   }
 
-  /** Returns the first item of the next page, or null if scanCursor is malformed. */
-  private static @Nullable String decodeScanCursor(ByteString scanCursor) {
-    if (scanCursor.size() < Long.BYTES) {
-      return null;
-    }
-    ByteString item = scanCursor.substring(Long.BYTES);
-    return item.isValidUtf8() ? item.toStringUtf8() : null;
-  }
-
-  private static int getPageSize(int requestedSize) {
+  static int getPageSize(int requestedSize) {
     return requestedSize == 0 ? Limits.DEFAULT_PAGE_SIZE : requestedSize;
   }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.BackupPage;
 import io.cedarleaf.tx.api.proto.EntryPosition;
-import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
 import io.cedarleaf.tx.api.proto.ReadRequest;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -105,11 +104,11 @@ public interface ShardStore {
 
   /**
    * Finds a key in the range whose newest write, a deletion included, is above snapshot. The result
-   * has the key, the kind and that write's timestamp as its version. range.item is a prefix. The
-   * search may end without a callback after timeoutMillis.
+   * has the key, the kind and that write's timestamp as its version. The search may end without a
+   * callback after timeoutMillis.
    */
   void findWriteSince(
-      Key range, long snapshot, int timeoutMillis, Consumer<Optional<KeyRecord>> callback);
+      KeyRange range, long snapshot, int timeoutMillis, Consumer<Optional<KeyRecord>> callback);
 
   /**
    * Reads at request.snapshot, which is set. The response has a read_result, or a refusal for a

@@ -220,7 +220,7 @@ final class VersionedStore implements ReplicaStore {
 
   @Override
   public void findWriteSince(
-      Key range, long snapshot, int timeoutMillis, Consumer<Optional<KeyRecord>> callback) {
+      KeyRange range, long snapshot, int timeoutMillis, Consumer<Optional<KeyRecord>> callback) {
     // One tracked load, so that no tombstone is collected between the parts of the search.
     Consumer<RangeProgress> completion =
         trackLoad(

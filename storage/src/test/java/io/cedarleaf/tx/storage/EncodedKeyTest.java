@@ -28,10 +28,14 @@ class EncodedKeyTest {
   void prefixCoversOnlyItemsOfItsPartition() {
     EncodedKey prefix = encodeKey(Steps.key("partition", "ab"));
 
-    assertThat(prefix.isPrefixOf(prefix)).isTrue();
-    assertThat(prefix.isPrefixOf(encodeKey(Steps.key("partition", "ab\0")))).isTrue();
-    assertThat(prefix.isPrefixOf(encodeKey(Steps.key("partition", "a")))).isFalse();
-    assertThat(prefix.isPrefixOf(encodeKey(Steps.key("partition", "ac")))).isFalse();
-    assertThat(prefix.isPrefixOf(encodeKey(Steps.key("partitiona", "b")))).isFalse();
+    assertThat(KeyRange.ofPrefix(prefix).containsKey(prefix)).isTrue();
+    assertThat(KeyRange.ofPrefix(prefix).containsKey(encodeKey(Steps.key("partition", "ab\0"))))
+        .isTrue();
+    assertThat(KeyRange.ofPrefix(prefix).containsKey(encodeKey(Steps.key("partition", "a"))))
+        .isFalse();
+    assertThat(KeyRange.ofPrefix(prefix).containsKey(encodeKey(Steps.key("partition", "ac"))))
+        .isFalse();
+    assertThat(KeyRange.ofPrefix(prefix).containsKey(encodeKey(Steps.key("partitiona", "b"))))
+        .isFalse();
   }
 }

@@ -63,7 +63,12 @@ class RangeWorkTest {
 
     Optional<KeyRecord> write =
         environment.awaitResult(
-            done -> store.findWriteSince(RANGE, SNAPSHOT, TIMEOUT_MILLIS, done));
+            done ->
+                store.findWriteSince(
+                    KeyRange.ofPrefix(EncodedKey.encodeKey(RANGE)),
+                    SNAPSHOT,
+                    TIMEOUT_MILLIS,
+                    done));
 
     assertThat(write.map(KeyRecord::getKey)).contains(createKey(keyIndex));
   }
@@ -76,7 +81,8 @@ class RangeWorkTest {
     deleteKeys(SNAPSHOT + 1);
     List<Optional<KeyRecord>> results = new ArrayList<>();
 
-    store.findWriteSince(RANGE, SNAPSHOT, TIMEOUT_MILLIS, results::add);
+    store.findWriteSince(
+        KeyRange.ofPrefix(EncodedKey.encodeKey(RANGE)), SNAPSHOT, TIMEOUT_MILLIS, results::add);
     environment.advanceMillis(TIMEOUT_MILLIS + 1);
     environment.runUntilIdle();
 

@@ -7,6 +7,7 @@ import static io.cedarleaf.tx.storage.EncodedKey.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
@@ -394,14 +395,15 @@ abstract class StoreContractTest {
       findCachedRecord(key, snapshot)
           .ifPresent(page -> assertThat(joinLogPages(page, snapshot)).isEqualTo(expected));
     }
-    Key range = KEYS.get(random.nextInt(KEYS.size()));
-    List<Key> keys =
-        KEYS.stream()
-            .filter(key -> key.getPartition().equals(range.getPartition()))
-            .filter(key -> key.getItem().startsWith(range.getItem()))
-            .toList();
-    var request = ScanRequest.newBuilder().setPartition(range.getPartition());
-    request.setPrefix(range.getItem()).setLimit(2).setSnapshot(snapshot);
+    var range =
+        new ItemRange(
+            KEYS.get(random.nextInt(KEYS.size())).getPartition(),
+            drawBound(),
+            drawBound(),
+            drawBound());
+    List<Key> keys = KEYS.stream().filter(range::containsKey).toList();
+    var request =
+        range.createScan().setReverse(random.nextBoolean()).setLimit(2).setSnapshot(snapshot);
     var records = new ArrayList<KeyRecord>();
     do {
       ReadResult page = scan(request).getReadResult();
@@ -409,12 +411,19 @@ abstract class StoreContractTest {
       request.setCursor(page.getCursor());
     } while (!request.getCursor().isEmpty());
     var expected = keys.stream().map(key -> model.getRecord(key, snapshot));
-    assertThat(records).isEqualTo(expected.filter(r -> r.getKind() != RecordKind.ABSENT).toList());
+    assertThat(request.getReverse() ? records.reversed() : records)
+        .isEqualTo(expected.filter(r -> r.getKind() != RecordKind.ABSENT).toList());
     Optional<KeyRecord> write =
         environment.awaitResult(
-            done -> store.findWriteSince(range, snapshot, Limits.MAX_TIMEOUT_MILLIS, done));
+            done ->
+                store.findWriteSince(
+                    KeyRange.of(range), snapshot, Limits.MAX_TIMEOUT_MILLIS, done));
     assertThat(write.map(KeyRecord::getKey))
         .isEqualTo(keys.stream().filter(key -> model.getVersion(key) > snapshot).findFirst());
+  }
+
+  private String drawBound() {
+    return random.nextBoolean() ? "" : ITEMS.get(random.nextInt(ITEMS.size()));
   }
 
   private void checkHeads(long horizon) {

@@ -101,6 +101,14 @@ public final class StepView extends MessageView {
       case Step.THROUGH_FIELD_NUMBER << 3 | DELIMITED -> through.mergeMessage(input, source);
       case Step.KEEP_NEWEST_FIELD_NUMBER << 3 | VARINT ->
           getScalarParameters().setKeepNewest(input.readUInt32());
+      case Step.START_FIELD_NUMBER << 3 | DELIMITED ->
+          getScalarParameters().setStart(input.readStringRequireUtf8());
+      case Step.END_FIELD_NUMBER << 3 | DELIMITED ->
+          getScalarParameters().setEnd(input.readStringRequireUtf8());
+      case Step.MINIMUM_FIELD_NUMBER << 3 | VARINT ->
+          getScalarParameters().setMinimum(input.readSInt64());
+      case Step.MAXIMUM_FIELD_NUMBER << 3 | VARINT ->
+          getScalarParameters().setMaximum(input.readSInt64());
       default -> {
         return false;
       }

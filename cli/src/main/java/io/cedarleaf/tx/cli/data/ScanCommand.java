@@ -2,11 +2,9 @@ package io.cedarleaf.tx.cli.data;
 
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.Request;
-import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.client.CedartxClient;
 import io.cedarleaf.tx.server.http.SnapshotGuard;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -16,14 +14,16 @@ public final class ScanCommand extends DataCommand {
   @Parameters(paramLabel = "PARTITION", description = "The partition to scan.")
   private String partition;
 
-  @Option(
-      names = "--prefix",
-      preprocessor = AttachedText.class,
-      converter = AttachedText.class,
-      paramLabel = "TEXT",
-      showDefaultValue = Visibility.NEVER,
-      description = "List only items that start with this text.")
-  private String prefix = "";
+  @Mixin private RangeOptions range;
+
+  @Option(names = "--reverse", description = "List the highest items first.")
+  private boolean reverse;
+
+  @Option(names = "--keys-only", description = "Omit values, totals and entries.")
+  private boolean keysOnly;
+
+  @Option(names = "--fresh-snapshot", description = "Continue after --cursor at a new snapshot.")
+  private boolean freshSnapshot;
 
   @Option(names = "--limit", paramLabel = "N", description = "Records per page.")
   private int limit = Limits.DEFAULT_PAGE_SIZE;
@@ -34,9 +34,12 @@ public final class ScanCommand extends DataCommand {
   Request.Builder buildRequest(CedartxClient client, SnapshotGuard guard) {
     return Request.newBuilder()
         .setScan(
-            ScanRequest.newBuilder()
-                .setPartition(partition)
-                .setPrefix(prefix)
+            range
+                .createRange(partition)
+                .createScan()
+                .setReverse(reverse)
+                .setKeysOnly(keysOnly)
+                .setFreshSnapshot(freshSnapshot)
                 .setLimit(limit)
                 .setSnapshot(page.getSnapshot())
                 .setCursor(page.parseCursor()));

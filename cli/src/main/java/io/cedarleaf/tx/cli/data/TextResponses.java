@@ -74,19 +74,25 @@ final class TextResponses {
   static String formatReadResult(ReadResult result, String clusterId) {
     var text = new StringBuilder();
     for (KeyRecord record : result.getRecordsList()) {
-      appendRecord(text, record, clusterId);
+      appendRecordHeader(text, record, clusterId);
+      if (!result.getKeysOnly()) {
+        appendContent(text, record);
+      }
       text.append('\n');
     }
     return text + "snapshot=" + result.getSnapshot() + formatCursor(result.getCursor());
   }
 
-  private static void appendRecord(StringBuilder text, KeyRecord record, String clusterId) {
+  private static void appendRecordHeader(StringBuilder text, KeyRecord record, String clusterId) {
     text.append(
         "%s kind=%s version=%s"
             .formatted(
                 formatKey(record.getKey()),
                 record.getKind().name().toLowerCase(Locale.ROOT),
                 formatVersion(record.getVersion(), clusterId)));
+  }
+
+  private static void appendContent(StringBuilder text, KeyRecord record) {
     switch (record.getKind()) {
       case VALUE -> text.append(formatValue(record.getValue()));
       case COUNTER -> text.append(" value=").append(record.getCounter());
@@ -111,6 +117,8 @@ final class TextResponses {
       case ABORT_REASON_UNAVAILABLE -> "A shard was unreachable; see 'cedartx status'.";
       case ABORT_REASON_SNAPSHOT_EXPIRED -> "A condition's snapshot was too old; read again.";
       case ABORT_REASON_COUNTER_OVERFLOW -> "A counter would have left the signed 64-bit range.";
+      case ABORT_REASON_BOUND_EXCEEDED ->
+          "A counter would have passed the minimum or maximum of an add.";
       case ABORT_REASON_REQUESTED -> "An abort or a status query came before any commit.";
       case ABORT_REASON_TIMED_OUT -> "The staged steps expired before a commit.";
       case ABORT_REASON_UNSPECIFIED, UNRECOGNIZED -> "The reason is not known to this version.";
@@ -125,15 +133,24 @@ final class TextResponses {
     String operand =
         switch (StepType.of(step)) {
           case PUT, APPEND -> formatValue(step.getValue());
-          case ADD -> " delta=" + step.getDelta();
+          case ADD ->
+              " delta="
+                  + step.getDelta()
+                  + (step.hasMinimum() ? " minimum=" + step.getMinimum() : "")
+                  + (step.hasMaximum() ? " maximum=" + step.getMaximum() : "");
           case TRIM ->
               step.hasThrough()
                   ? " through=" + EntryPositions.formatPosition(step.getThrough())
                   : " keep_newest=" + step.getKeepNewest();
-          case CHECK_RANGE -> " snapshot=" + step.getSnapshot();
+          case CHECK_RANGE -> formatItemBounds(step) + " snapshot=" + step.getSnapshot();
           case DELETE, CHECK, STAGED -> "";
         };
     return " op=" + StepType.of(step).getLowerCaseName() + condition + operand;
+  }
+
+  private static String formatItemBounds(Step step) {
+    return (step.getStart().isEmpty() ? "" : " start=" + quoteText(step.getStart()))
+        + (step.getEnd().isEmpty() ? "" : " end=" + quoteText(step.getEnd()));
   }
 
   private static String formatKey(Key key) {

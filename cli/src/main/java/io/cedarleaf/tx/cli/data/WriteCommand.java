@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.cli.data;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.Steps;
@@ -89,9 +90,23 @@ public abstract class WriteCommand extends DataCommand {
         description = "A signed 64-bit integer.")
     private long delta;
 
+    @Option(
+        names = "--minimum",
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description = "Abort if the total would be below this.")
+    private long minimum = Long.MIN_VALUE;
+
+    @Option(
+        names = "--maximum",
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description = "Abort if the total would be above this.")
+    private long maximum = Long.MAX_VALUE;
+
     @Override
     Step buildStep(Key key, SnapshotGuard guard) {
-      return Steps.add(key, delta);
+      return Steps.add(key, delta, new CounterBounds(minimum, maximum));
     }
   }
 

@@ -40,7 +40,11 @@ public final class JsonRequests {
           "value_base64",
           "expected_version",
           "delta",
+          "minimum",
+          "maximum",
           "prefix",
+          "start",
+          "end",
           "snapshot",
           "through",
           "keep_newest",
@@ -54,7 +58,17 @@ public final class JsonRequests {
   private static final List<String> READ_FIELDS =
       List.of("keys", "snapshot", "entry_limit", "cursor", "allow_stale", "after");
   private static final List<String> SCAN_FIELDS =
-      List.of("partition", "prefix", "limit", "cursor", "snapshot");
+      List.of(
+          "partition",
+          "prefix",
+          "start",
+          "end",
+          "reverse",
+          "keys_only",
+          "limit",
+          "cursor",
+          "snapshot",
+          "fresh_snapshot");
   private static final String OPERATION_NAMES =
       "put, delete, add, append, trim, check or check_range";
 
@@ -162,6 +176,10 @@ public final class JsonRequests {
                 case "expected_version" -> step.setExpectedVersion(reader.readVersion(guard));
                 case "delta" -> step.setDelta(reader.readLong());
                 case "snapshot" -> step.setSnapshot(reader.readLong());
+                case "minimum" -> step.setMinimum(reader.readLong());
+                case "maximum" -> step.setMaximum(reader.readLong());
+                case "start" -> step.setStart(reader.readString());
+                case "end" -> step.setEnd(reader.readString());
                 case "through" -> step.setThrough(readPosition(reader));
                 case "keep_newest" ->
                     step.setKeepNewest(reader.readCount(Limits.MAX_KEPT_ENTRY_COUNT));
@@ -290,6 +308,11 @@ public final class JsonRequests {
           switch (name) {
             case "partition" -> scan.setPartition(reader.readString());
             case "prefix" -> scan.setPrefix(reader.readString());
+            case "start" -> scan.setStart(reader.readString());
+            case "end" -> scan.setEnd(reader.readString());
+            case "reverse" -> scan.setReverse(reader.readBoolean());
+            case "keys_only" -> scan.setKeysOnly(reader.readBoolean());
+            case "fresh_snapshot" -> scan.setFreshSnapshot(reader.readBoolean());
             case "limit" -> scan.setLimit(reader.readCount(Limits.MAX_PAGE_SIZE));
             case "cursor" -> scan.setCursor(parseCursor(reader.readString()));
             case "snapshot" -> scan.setSnapshot(reader.readLong());

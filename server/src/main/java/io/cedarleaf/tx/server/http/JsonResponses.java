@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.server.http;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.TransactionIds;
@@ -180,6 +181,11 @@ public final class JsonResponses {
     StepForm form = StepForm.getForm(step.getOperation());
     json.writeStringProperty("op", form.jsonName);
     for (String name : form.fieldNames) {
+      FieldDescriptor field = Step.getDescriptor().findFieldByName(name);
+      // The fields after digest are optional.
+      if (field != null && field.getNumber() > Step.DIGEST_FIELD_NUMBER && !step.hasField(field)) {
+        continue;
+      }
       switch (name) {
         case "partition" -> json.writeStringProperty(name, step.getKey().getPartition());
         case "item", "prefix" -> json.writeStringProperty(name, step.getKey().getItem());
@@ -189,17 +195,15 @@ public final class JsonResponses {
             json.writeStringProperty(name, formatVersion(step.getExpectedVersion()));
 
         case "through" -> {
-          if (step.hasThrough()) {
-            json.writeObjectPropertyStart(name);
-            writePosition(step.getThrough());
-            json.writeEndObject();
-          }
+          json.writeObjectPropertyStart(name);
+          writePosition(step.getThrough());
+          json.writeEndObject();
         }
-        case "keep_newest" -> {
-          if (step.hasKeepNewest()) {
-            json.writeNumberProperty(name, step.getKeepNewest());
-          }
-        }
+        case "keep_newest" -> json.writeNumberProperty(name, step.getKeepNewest());
+        case "start" -> json.writeStringProperty(name, step.getStart());
+        case "end" -> json.writeStringProperty(name, step.getEnd());
+        case "minimum" -> writeDecimal(name, step.getMinimum());
+        case "maximum" -> writeDecimal(name, step.getMaximum());
         case "delta" -> writeDecimal(name, step.getDelta());
         case "snapshot" -> writeDecimal(name, step.getSnapshot());
         default -> throw new IllegalStateException(name);
@@ -209,14 +213,21 @@ public final class JsonResponses {
 
   private void writeReadResult(ReadResult result) {
     writeDecimal("snapshot", result.getSnapshot());
-    writeObjects("records", result.getRecordsList(), this::writeRecord);
+    writeObjects(
+        "records",
+        result.getRecordsList(),
+        result.getKeysOnly() ? this::writeRecordHeader : this::writeRecord);
     writeCursor(result.getCursor());
   }
 
-  private void writeRecord(KeyRecord record) {
+  private void writeRecordHeader(KeyRecord record) {
     writeKey(record.getKey());
     json.writeStringProperty("kind", record.getKind().name().toLowerCase(Locale.ROOT));
     json.writeStringProperty("version", formatVersion(record.getVersion()));
+  }
+
+  private void writeRecord(KeyRecord record) {
+    writeRecordHeader(record);
     switch (record.getKind()) {
       case VALUE -> writeValue(record.getValue());
       case COUNTER -> writeDecimal("value", record.getCounter());

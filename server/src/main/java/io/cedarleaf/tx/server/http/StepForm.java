@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 enum StepForm {
   PUT(Operation.PUT, "partition", "item", "value", "value_base64", "expected_version"),
   DELETE(Operation.DELETE, "partition", "item", "expected_version"),
-  ADD(Operation.ADD, "partition", "item", "delta"),
+  ADD(Operation.ADD, "partition", "item", "delta", "minimum", "maximum"),
   APPEND(Operation.APPEND, "partition", "item", "value", "value_base64"),
   TRIM(Operation.TRIM, "partition", "item", "through", "keep_newest"),
   CHECK(Operation.CHECK, "partition", "item", "expected_version"),
-  CHECK_RANGE(Operation.CHECK_RANGE, "partition", "prefix", "snapshot");
+  CHECK_RANGE(Operation.CHECK_RANGE, "partition", "prefix", "start", "end", "snapshot");
 
   private static final ImmutableList<StepForm> FORMS = ImmutableList.copyOf(values());
 

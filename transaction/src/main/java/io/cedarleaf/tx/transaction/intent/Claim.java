@@ -2,6 +2,7 @@ package io.cedarleaf.tx.transaction.intent;
 
 import com.google.common.collect.ComparisonChain;
 import io.cedarleaf.tx.api.Access;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.transaction.runtime.LoopContext;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ public class Claim {
     /** The amount that an intent adds to a counter. */
     final long delta;
 
+    /** The bounds of that add. */
+    final CounterBounds bounds;
+
     /** The use of a waiting write without a condition passes the reservations after this one. */
     public long lastReservationNumber = Long.MAX_VALUE;
 
@@ -33,7 +37,14 @@ public class Claim {
     /** The claim's next use. */
     @Nullable KeyUse next;
 
-    KeyUse(Claim claim, KeyState key, Access access, @Nullable RecordKind writtenKind, long delta) {
+    KeyUse(
+        Claim claim,
+        KeyState key,
+        Access access,
+        @Nullable RecordKind writtenKind,
+        long delta,
+        CounterBounds bounds) {
+      this.bounds = bounds;
       this.claim = claim;
       this.key = key;
       this.access = access;

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.VerifyException;
 import io.cedarleaf.tx.api.Access;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.transaction.intent.Claim.KeyUse;
 import io.cedarleaf.tx.transaction.intent.Counter.Total;
 import io.cedarleaf.tx.transaction.runtime.IdTable;
@@ -112,7 +114,7 @@ public final class ClaimTable {
   }
 
   public KeyUse addKeyUse(Claim claim, KeyState key, Access access) {
-    var use = new KeyUse(claim, key, access, null, 0);
+    var use = new KeyUse(claim, key, access, null, 0, CounterBounds.NONE);
     addKeyUse(use);
     return use;
   }
@@ -129,8 +131,8 @@ public final class ClaimTable {
     use.key.addUse(use);
   }
 
-  public void addRangeUse(Claim claim, EncodedKey range) {
-    rangeClaims.addRange(claim, range.copy());
+  public void addRangeUse(Claim claim, KeyRange range) {
+    rangeClaims.addRange(claim, range);
   }
 
   /** Adds a validated intent, and reads effects to their end. Calls must be in log order. */
@@ -182,7 +184,7 @@ public final class ClaimTable {
     while (effects.next()) {
       EffectType type = effects.getType();
       if (type == EffectType.CHECK_RANGE) {
-        addRangeUse(intent, effects.getKey());
+        addRangeUse(intent, effects.decodeRange());
         continue;
       }
       KeyState key = keys.getKey(effects.getKey());
@@ -193,7 +195,13 @@ public final class ClaimTable {
           || !previous.key.equals(key)
           || previous.access != Access.APPEND) {
         addKeyUse(
-            new KeyUse(intent, key, getAccess(type), getWrittenKind(type), effects.getDelta()));
+            new KeyUse(
+                intent,
+                key,
+                getAccess(type),
+                getWrittenKind(type),
+                effects.getDelta(),
+                effects.decodeBounds()));
       }
     }
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.cedarleaf.tx.api.Access;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.raft.memory.ScratchBuffer;
 import io.cedarleaf.tx.storage.EncodedKey;
@@ -74,6 +75,12 @@ public final class KeyState {
 
   private long negativeDeltaSum;
 
+  /** The uses of intents that write anything but a delta. */
+  private int replacementCount;
+
+  /** null unless an intent has bounds. */
+  private @Nullable PendingBounds pendingBounds;
+
   void assignKey(EncodedKey source, int sourceHash) {
     hash = sourceHash;
     keyBytes.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
@@ -143,6 +150,12 @@ public final class KeyState {
     appendCount += use.access == Access.APPEND ? sign : 0;
     positiveDeltaSum += sign * Math.max(use.delta, 0);
     negativeDeltaSum += sign * Math.min(use.delta, 0);
+    replacementCount += use.writtenKind != null && use.writtenKind != RecordKind.COUNTER ? sign : 0;
+    if (!use.bounds.isUnbounded()) {
+      PendingBounds bounds = pendingBounds == null ? new PendingBounds() : pendingBounds;
+      bounds.countBounds(use.bounds, use.delta, sign);
+      pendingBounds = bounds.isEmpty() ? null : bounds;
+    }
   }
 
   public long getTotal() {
@@ -154,6 +167,35 @@ public final class KeyState {
     return delta > 0
         ? getTotal() + positiveDeltaSum > Long.MAX_VALUE - delta
         : getTotal() + negativeDeltaSum < Long.MIN_VALUE - delta;
+  }
+
+  /**
+   * Returns whether delta, with some subset of the intents' deltas, exceeds bounds or those of an
+   * intent. It must not be able to overflow.
+   */
+  public boolean mayExceedBounds(long delta, CounterBounds bounds) {
+    long lowestTotal = getTotal() + negativeDeltaSum + delta;
+    long highestTotal = getTotal() + positiveDeltaSum + delta;
+    // mutation bounds-of-pending-intents: replace condition with `false`
+    if (pendingBounds != null
+        && (delta < 0
+            ? lowestTotal < pendingBounds.getMinimum()
+            : highestTotal > pendingBounds.getMaximum())) {
+      return true;
+    }
+    // mutation bounds-with-pending-deltas: replace `lowestTotal` with `getTotal() + delta`
+    return lowestTotal < bounds.minimum() || highestTotal > bounds.maximum();
+  }
+
+  /**
+   * Returns whether delta exceeds bounds whichever intents commit. It must not be able to overflow.
+   */
+  public boolean mustExceedBounds(long delta, CounterBounds bounds) {
+    // mutation bounds-with-pending-delete: delete `&& replacementCount == 0`
+    return (kind == RecordKind.COUNTER || kind == RecordKind.ABSENT)
+        && replacementCount == 0
+        && (getTotal() + positiveDeltaSum + delta < bounds.minimum()
+            || getTotal() + negativeDeltaSum + delta > bounds.maximum());
   }
 
   void setHead(Head head) {

@@ -5,6 +5,7 @@ import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.transaction.runtime.Messages;
 import java.util.Comparator;
 import java.util.List;
@@ -12,15 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one check_range step: what the store found, and the writes committed since. */
 public final class RangeCheck {
-  public final EncodedKey range;
+  public final KeyRange range;
   public final long snapshot;
   private @Nullable Conflict conflict;
 
   /** The key of the first conflict, once the validation has retained it to report its version. */
   public @Nullable KeyState conflictKey;
 
-  public RangeCheck(EncodedKey range, long snapshot) {
-    this.range = range.copy();
+  public RangeCheck(KeyRange range, long snapshot) {
+    this.range = range;
     this.snapshot = snapshot;
   }
 
@@ -31,7 +32,7 @@ public final class RangeCheck {
     checks.stream()
         .sorted(
             Comparator.<RangeCheck>comparingLong(check -> check.snapshot)
-                .thenComparingInt(check -> check.range.getLength())
+                .thenComparing(check -> check.range.start())
                 .reversed())
         .forEachOrdered(check -> index.putRange(check.range, check));
     return index;

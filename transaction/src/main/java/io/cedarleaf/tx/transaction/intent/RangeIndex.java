@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +18,9 @@ import java.util.function.BiConsumer;
 public final class RangeIndex<V> {
   private final RangeMap<EncodedKey, V> intervals = TreeRangeMap.create();
 
-  /** Replaces the value of every key that range is a prefix of. range must own its memory. */
-  public void putRange(EncodedKey range, V value) {
-    intervals.put(Range.closedOpen(range, range.createPrefixEnd()), value);
+  /** Replaces the value of every key in range. */
+  public void putRange(KeyRange range, V value) {
+    intervals.put(Range.closedOpen(range.start(), range.end()), value);
   }
 
   public boolean containsKey(EncodedKey key) {

@@ -3,6 +3,7 @@ package io.cedarleaf.tx.transaction.participant;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.cedarleaf.tx.api.Access;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.AbortReason;
@@ -33,6 +34,11 @@ final class KeySteps {
   KeyState key;
   private Access access = Access.EXCLUSIVE;
   private long deltaSum;
+  private boolean deltaSumOverflows;
+
+  /** Those of the adds after the last deletion. */
+  private CounterBounds bounds = CounterBounds.NONE;
+
   private boolean hasCondition;
   private long oldestSnapshot;
   private boolean hasTrim;
@@ -51,6 +57,8 @@ final class KeySteps {
     key = nextKey;
     stepCount = 0;
     deltaSum = 0;
+    deltaSumOverflows = false;
+    bounds = CounterBounds.NONE;
     hasCondition = false;
     hasTrim = false;
     trim = null;
@@ -60,7 +68,12 @@ final class KeySteps {
   void addStep(StepReader step) {
     Access stepAccess = step.getType().getAccess();
     access = stepCount == 0 || access == stepAccess ? stepAccess : Access.EXCLUSIVE;
+    deltaSumOverflows |= sumOverflows(deltaSum, step.getDelta());
     deltaSum += step.getDelta();
+    bounds =
+        replacesRecord(step.getType())
+            ? CounterBounds.NONE
+            : bounds.intersect(step.decodeParameters());
     hasTrim |= step.getType() == StepType.TRIM;
     hasCondition |=
         step.getConditionKind() != Version.KindCase.KIND_NOT_SET
@@ -97,9 +110,22 @@ final class KeySteps {
     return access;
   }
 
-  /** Returns whether the adds, together with some of the pending ones, might overflow. */
-  boolean mayOverflow() {
-    return access == Access.ADD && key.mayOverflow(deltaSum);
+  /** Returns EXCLUSIVE for adds whose result depends on which of the pending ones commit. */
+  Access getRequiredAccess() {
+    return access == Access.ADD
+            && (key.mayOverflow(deltaSum) || key.mayExceedBounds(deltaSum, bounds))
+        ? Access.EXCLUSIVE
+        : access;
+  }
+
+  /** Returns the abort for adds that exceed their bounds whichever pending ones commit. */
+  Outcome.@Nullable Builder findExceededBound() {
+    return access == Access.ADD
+            && !deltaSumOverflows
+            && !key.mayOverflow(deltaSum)
+            && key.mustExceedBounds(deltaSum, bounds)
+        ? createBoundExceeded(key.getTotal() + deltaSum)
+        : null;
   }
 
   /**
@@ -193,6 +219,10 @@ final class KeySteps {
     if (replacementIndex < 0 && sumOverflows(key.getTotal(), delta)) {
       return createOverflow();
     }
+    long total = replacementIndex < 0 ? key.getTotal() + delta : delta;
+    if (!bounds.containsTotal(total)) {
+      return createBoundExceeded(total);
+    }
     if (access != Access.CHECK) {
       writeRows(effects, kind, delta, replacementIndex);
     }
@@ -211,7 +241,7 @@ final class KeySteps {
       effects.writeTombstone(key.key, key.kind);
     }
     if (kind == RecordKind.COUNTER) {
-      effects.writeDelta(key.key, delta);
+      effects.writeDelta(key.key, delta, bounds);
     }
     for (int index = replacementIndex + 1; kind == RecordKind.LOG && index < stepCount; index++) {
       StepReader step = readStep(index);
@@ -241,6 +271,17 @@ final class KeySteps {
         .setMessage(
             "the adds to %s overflow a signed 64-bit integer"
                 .formatted(Messages.formatKey(key.key.decodeKey())));
+  }
+
+  private Outcome.Builder createBoundExceeded(long total) {
+    String bound =
+        total < bounds.minimum()
+            ? "minimum is " + bounds.minimum()
+            : "maximum is " + bounds.maximum();
+    return Messages.createAbort(AbortReason.ABORT_REASON_BOUND_EXCEEDED)
+        .setMessage(
+            "the total of %s would be %d; the %s"
+                .formatted(Messages.formatKey(key.key.decodeKey()), total, bound));
   }
 
   private static boolean sumOverflows(long total, long delta) {

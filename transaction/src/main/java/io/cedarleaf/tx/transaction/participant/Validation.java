@@ -293,7 +293,7 @@ public final class Validation implements Waiter {
             loadKey(validator.keys.getKey(step.getKey())).addStep(step);
         case CHECK_RANGE -> {
           checks = checks == null ? new ArrayList<>() : checks;
-          checks.add(new RangeCheck(step.getKey(), step.getConditionSnapshot()));
+          checks.add(new RangeCheck(step.decodeRange(), step.getConditionSnapshot()));
         }
         case STAGED ->
             throw new VerifyException(
@@ -338,7 +338,7 @@ public final class Validation implements Waiter {
   private void loadRange(RangeCheck check) {
     pendingLoadCount++;
     leadership.store.findWriteSince(
-        check.range.decodeKey(),
+        check.range,
         check.snapshot,
         leadership.context.getRemainingMillis(deadlineNanos),
         leadership.guardCallback(
@@ -364,7 +364,7 @@ public final class Validation implements Waiter {
     if (refuseAlteredSteps()) {
       return;
     }
-    if (failOnConflicts(false)) {
+    if (failOnConflicts(false) || failOnExceededBound()) {
       return;
     }
     findBlockers();
@@ -390,7 +390,7 @@ public final class Validation implements Waiter {
     }
     for (int index = 0; index < rangeChecks.size(); index++) {
       // mutation transaction-range-intent: replace statement with `continue;`
-      effects.writeKey(EffectType.CHECK_RANGE, rangeChecks.get(index).range);
+      effects.writeRange(EffectType.CHECK_RANGE, rangeChecks.get(index).range);
     }
     finishValidation();
     takeListener().onPassed(effects.takeEffects());
@@ -401,10 +401,7 @@ public final class Validation implements Waiter {
     blockingReservation = null;
     for (int index = 0; index < keyCount; index++) {
       KeySteps steps = keys.get(index);
-      addIncompatibleUses(
-          steps.key,
-          steps.mayOverflow() ? Access.EXCLUSIVE : steps.getAccess(),
-          steps.hasCondition());
+      addIncompatibleUses(steps.key, steps.getRequiredAccess(), steps.hasCondition());
     }
     if (validator.claims.hasRangeUses()) {
       var writtenKeys = new TreeSet<EncodedKey>();
@@ -501,7 +498,7 @@ public final class Validation implements Waiter {
     if (claim == null) {
       var created = new Claim(request.idHigh, request.idLow, request.priority);
       for (KeySteps steps : keys.subList(0, keyCount)) {
-        KeyUse use = validator.claims.addKeyUse(created, steps.key, steps.getAccess());
+        KeyUse use = validator.claims.addKeyUse(created, steps.key, steps.getRequiredAccess());
         if (!steps.hasCondition()) {
           use.lastReservationNumber = lastReservationNumber;
         }
@@ -605,6 +602,19 @@ public final class Validation implements Waiter {
       takeListener().onFailed(abort);
     }
     return true;
+  }
+
+  /** Precedes any wait, or the adds to an exhausted quota would queue behind each other. */
+  private boolean failOnExceededBound() {
+    for (int index = 0; index < keyCount; index++) {
+      Outcome.Builder abort = keys.get(index).findExceededBound();
+      if (abort != null) {
+        finishValidation();
+        takeListener().onFailed(abort.build());
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Below the tombstone horizon, a deletion that refutes "no write since" may be gone. */

@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.transaction.read;
 
-import io.cedarleaf.tx.api.Steps;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.proto.ScanRequest;
 import io.cedarleaf.tx.storage.CursorScope;
-import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.transaction.intent.RangeIndex;
 import io.cedarleaf.tx.transaction.rpc.Responder;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +18,18 @@ final class RangeRead extends SnapshotRead {
   }
 
   private static long getRequestedSnapshot(ScanRequest scan) {
-    return scan.getSnapshot() == 0 ? getCursorSnapshot(scan.getCursor()) : scan.getSnapshot();
+    return scan.getSnapshot() == 0 && !scan.getFreshSnapshot()
+        ? getCursorSnapshot(scan.getCursor())
+        : scan.getSnapshot();
   }
 
   @Override
   @Nullable String findCursorError() {
     if (!CursorScope.ofScan(scan).acceptsCursor(scan.getCursor())) {
-      return "cursor must come from a scan with the same partition and prefix";
+      return "cursor must come from a scan with the same partition, prefix, start, end and reverse";
+    }
+    if (scan.getFreshSnapshot()) {
+      return null;
     }
     long cursorSnapshot = getCursorSnapshot(scan.getCursor());
     return scan.getCursor().isEmpty() || getSnapshot() == cursorSnapshot
@@ -40,7 +45,7 @@ final class RangeRead extends SnapshotRead {
 
   @Override
   void findBlockers() {
-    EncodedKey range = EncodedKey.encodeKey(Steps.key(scan.getPartition(), scan.getPrefix()));
+    KeyRange range = KeyRange.of(ItemRange.of(scan));
     var ranges = new RangeIndex<ScanRequest>();
     ranges.putRange(range, scan);
     reader.validator.keys.findClaimedKeys(ranges).forEach(this::waitIfBlocked);

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.transaction.runtime;
 
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
@@ -9,6 +10,7 @@ import io.cedarleaf.tx.api.proto.Version;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.raft.memory.BufferViews;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.StepRecordDecoder;
 import org.agrona.DirectBuffer;
@@ -152,6 +154,11 @@ public final class StepReader {
             || decoder.conditionKind() == Version.ABSENT_SINCE_FIELD_NUMBER
         ? getConditionTimestamp()
         : Steps.NO_SNAPSHOT;
+  }
+
+  /** The step must name a range. */
+  public KeyRange decodeRange() {
+    return parametersLength == 0 ? KeyRange.ofPrefix(key) : KeyRange.of(ItemRange.of(decodeStep()));
   }
 
   public Version decodeExpectedVersion() {

@@ -3,9 +3,12 @@ package io.cedarleaf.tx.transaction.state;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.google.protobuf.Parser;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.raft.ProtoBuffers;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.storage.ValueSearch;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordDecoder;
@@ -102,7 +105,23 @@ public final class EffectList {
     return RecordKind.forNumber(decoder.previousKind() & ~CONTENT_HASH_FLAG);
   }
 
-  public <T> T parseValue(Parser<T> parser) {
+  /** Returns the bounds of a DELTA, and otherwise none. */
+  public CounterBounds decodeBounds() {
+    return valueLength > 0 && getType() == EffectType.DELTA
+        ? CounterBounds.NONE.intersect(parseValue(Step.parser()))
+        : CounterBounds.NONE;
+  }
+
+  /** The effect must have a range. */
+  public KeyRange decodeRange() {
+    return valueLength == 0
+        ? KeyRange.ofPrefix(key)
+        : new KeyRange(
+            key.copy(),
+            new EncodedKey().wrap(getBuffer(), decoder.limit() - valueLength, valueLength).copy());
+  }
+
+  <T> T parseValue(Parser<T> parser) {
     return ProtoBuffers.parseMessage(
         parser, getBuffer(), decoder.limit() - valueLength, valueLength);
   }

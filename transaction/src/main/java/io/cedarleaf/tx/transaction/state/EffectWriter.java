@@ -2,9 +2,13 @@ package io.cedarleaf.tx.transaction.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.protobuf.MessageLite;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.RecordKind;
+import io.cedarleaf.tx.api.proto.Step;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.storage.ValueSlice;
 import io.cedarleaf.tx.transaction.sbe.EffectRecordEncoder;
 import io.cedarleaf.tx.transaction.sbe.EffectType;
@@ -48,7 +52,7 @@ public final class EffectWriter extends AppendBuffer {
   /** position has only a step index if the last removed entry is of the same transaction. */
   public void writeTrim(EncodedKey key, EntryPosition position) {
     beginEffect(EffectType.TRIM, key, 0);
-    finishEffect(new UnsafeBuffer(position.toByteArray()), 0, position.getSerializedSize());
+    finishEffect(position);
   }
 
   public void writeLogEntry(EncodedKey key, int stepIndex, ValueSlice value) {
@@ -61,6 +65,20 @@ public final class EffectWriter extends AppendBuffer {
     finishEffect(buffer, 0, 0);
   }
 
+  public void writeDelta(EncodedKey key, long amount, CounterBounds bounds) {
+    if (bounds.isUnbounded()) {
+      writeDelta(key, amount);
+    } else {
+      beginEffect(EffectType.DELTA, key, amount);
+      finishEffect(bounds.copyTo(Step.newBuilder()).build());
+    }
+  }
+
+  public void writeRange(EffectType type, KeyRange range) {
+    beginEffect(type, range.start(), 0);
+    finishEffect(range.end().getBuffer(), range.end().getOffset(), range.end().getLength());
+  }
+
   /** Writes a TOMBSTONE, CHECK or CHECK_RANGE. */
   public void writeKey(EffectType type, EncodedKey key) {
     beginEffect(type, key, 0);
@@ -70,6 +88,10 @@ public final class EffectWriter extends AppendBuffer {
   private void beginEffect(EffectType type, EncodedKey key, long operand) {
     encoder.wrap(buffer, length).operand(operand).effectType(type).previousKind((byte) 0);
     encoder.putKey(key.getBuffer(), key.getOffset(), key.getLength());
+  }
+
+  private void finishEffect(MessageLite value) {
+    finishEffect(new UnsafeBuffer(value.toByteArray()), 0, value.getSerializedSize());
   }
 
   private void finishEffect(DirectBuffer value, int valueOffset, int valueLength) {

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.testing.DetectsMutation;
-import io.cedarleaf.tx.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RangeClaimIndexTest {
-  /** The last two share their first UTF-8 byte, so a common prefix can end inside a character. */
+
   private static final List<String> CHARACTERS = List.of("\0", "a", "é", "ê");
 
   private static final List<String> PARTITIONS = List.of("note", "note/7");
@@ -36,7 +37,7 @@ class RangeClaimIndexTest {
           "A write finds every claimed range that contains its key, also below a range that does not.")
   void findsTheSameClaimsInTheSameOrderAsALinearSearch() {
     List<Claim> claims = IntStream.range(0, 12).mapToObj(id -> new Claim(0, id, 0)).toList();
-    ListMultimap<Claim, EncodedKey> rangesByClaim =
+    ListMultimap<Claim, KeyRange> rangesByClaim =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
     for (int round = 0; round < 50_000; round++) {
       Claim changedClaim = claims.get(random.nextInt(claims.size()));
@@ -44,7 +45,7 @@ class RangeClaimIndexTest {
         index.removeClaim(changedClaim);
         rangesByClaim.removeAll(changedClaim);
       } else {
-        EncodedKey range = generateKey();
+        KeyRange range = generateRange();
         index.addRange(changedClaim, range);
         rangesByClaim.put(changedClaim, range);
       }
@@ -57,7 +58,7 @@ class RangeClaimIndexTest {
               .filter(
                   claim ->
                       rangesByClaim.get(claim).stream()
-                          .anyMatch(range -> keys.stream().anyMatch(range::isPrefixOf)))
+                          .anyMatch(range -> keys.stream().anyMatch(range::containsKey)))
               .toList();
 
       assertThat(List.copyOf(index.findClaims(keys))).isEqualTo(expected);
@@ -72,7 +73,7 @@ class RangeClaimIndexTest {
   void skipsTheClaimsWhoseRangesExcludeTheKey(int distinctRangeCount, String item) {
     for (int id = 0; id < 10_000; id++) {
       String prefix = "range" + id % distinctRangeCount + "/";
-      index.addRange(new Claim(0, id, 0), EncodedKey.encodeKey(Steps.key("note", prefix)));
+      index.addRange(new Claim(0, id, 0), KeyRange.of(ItemRange.ofPrefix("note", prefix)));
     }
     searchUncoveredItem(item);
 
@@ -84,14 +85,11 @@ class RangeClaimIndexTest {
   void skipsTheRangesOfOneClaimThatDivergeFromTheKeyAtEveryByte() {
     var claim = new Claim(0, 0, 0);
     for (int length = 0; length < 1_000; length++) {
-      index.addRange(claim, EncodedKey.encodeKey(Steps.key("note", "a".repeat(length) + "0")));
+      index.addRange(claim, KeyRange.of(ItemRange.ofPrefix("note", "a".repeat(length) + "0")));
     }
     searchUncoveredItem("a".repeat(1_000));
 
-    KnownBug.expectFailure(
-        "H100",
-        "comparisonCount",
-        () -> assertThat(comparisonCount).as("comparisonCount").isLessThan(100));
+    assertThat(comparisonCount).isLessThan(100);
   }
 
   private void searchUncoveredItem(String item) {
@@ -108,6 +106,13 @@ class RangeClaimIndexTest {
     comparisonCount = 0;
 
     assertThat(index.findClaims(keys)).isEmpty();
+  }
+
+  private KeyRange generateRange() {
+    List<EncodedKey> bounds = Stream.generate(this::generateKey).limit(2).sorted().toList();
+    return random.nextBoolean()
+        ? KeyRange.ofPrefix(generateKey())
+        : new KeyRange(bounds.getFirst(), bounds.getLast());
   }
 
   /** Returns a key at a random offset of its buffer. */

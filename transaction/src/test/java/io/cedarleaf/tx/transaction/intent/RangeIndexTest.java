@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.storage.EncodedKey;
+import io.cedarleaf.tx.storage.KeyRange;
 import io.cedarleaf.tx.testing.DetectsMutation;
 import java.util.List;
 import java.util.Random;
@@ -31,7 +32,7 @@ class RangeIndexTest {
   void findsAConflictExactlyIfSomePairOfRangeAndKeyHasOne() {
     for (int round = 0; round < 5_000; round++) {
       List<RangeCheck> checks =
-          Stream.generate(() -> new RangeCheck(drawKey(), random.nextInt(1, 5)))
+          Stream.generate(() -> new RangeCheck(KeyRange.ofPrefix(drawKey()), random.nextInt(1, 5)))
               .limit(random.nextInt(1, 6))
               .toList();
       var keys =
@@ -44,7 +45,7 @@ class RangeIndexTest {
       index.visitMatches(
           keys,
           (key, check) -> {
-            assertThat(check.range.isPrefixOf(key)).isTrue();
+            assertThat(check.range.containsKey(key)).isTrue();
             check.observeWrite(key, RecordKind.VALUE, commitTimestamp);
           });
 
@@ -54,10 +55,10 @@ class RangeIndexTest {
                   .anyMatch(
                       check ->
                           commitTimestamp > check.snapshot
-                              && keys.stream().anyMatch(check.range::isPrefixOf)));
+                              && keys.stream().anyMatch(check.range::containsKey)));
       for (EncodedKey key : keys) {
         assertThat(index.containsKey(key))
-            .isEqualTo(checks.stream().anyMatch(check -> check.range.isPrefixOf(key)));
+            .isEqualTo(checks.stream().anyMatch(check -> check.range.containsKey(key)));
       }
     }
   }
@@ -67,7 +68,13 @@ class RangeIndexTest {
   void searchesOnceForEachElementOfTheSmallerSide(int rangeCount, int keyCount) {
     var index = new RangeIndex<Integer>();
     IntStream.range(0, rangeCount)
-        .forEach(number -> index.putRange(createCountingKey(number + "/"), number));
+        .forEach(
+            number ->
+                index.putRange(
+                    new KeyRange(
+                        createCountingKey(number + "/"),
+                        createCountingKey(number + "/").createPrefixEnd()),
+                    number));
     var keys = new TreeSet<EncodedKey>();
     IntStream.range(0, keyCount).forEach(number -> keys.add(createCountingKey(number + "/item")));
     var matches = new TreeSet<Integer>();

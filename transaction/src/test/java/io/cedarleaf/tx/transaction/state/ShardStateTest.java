@@ -70,9 +70,9 @@ class ShardStateTest {
   private static final List<String> EXPECTED_WRITES =
       List.of(
           "putValue[(p, i), 900, value, LOG, 7]",
-          "putTombstone[(p, i), 900]",
+          "putLogTombstone[(p, i), 900]",
           "putDelta[(p, i), 900, 1, 2, -8]",
-          "putTombstone[(p, i), 900]",
+          "putLogTombstone[(p, i), 900]",
           "putLogEntry[(p, i), 900, 1, 2, 9, value]");
   private static final Format1.ValidatedIntent INTENT =
       Format1.ValidatedIntent.newBuilder()

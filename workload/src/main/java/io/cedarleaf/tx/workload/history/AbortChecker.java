@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload.history;
 
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Conflict;
 import io.cedarleaf.tx.api.proto.Key;
@@ -10,8 +11,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Checks that a conflict, wrong kind or overflow is explained by a committed state that the key
- * could have had between the commit request and its outcome.
+ * Checks that a conflict, wrong kind, overflow or exceeded bound is explained by a committed state
+ * that the key could have had between the commit request and its outcome.
  */
 final class AbortChecker {
   private final DataModel model;
@@ -30,7 +31,9 @@ final class AbortChecker {
         switch (transaction.getOutcome().getReason()) {
           case ABORT_REASON_CONFLICT ->
               bodies.stream().anyMatch(body -> explainsConflicts(transaction, body.getSteps()));
-          case ABORT_REASON_WRONG_KIND, ABORT_REASON_COUNTER_OVERFLOW ->
+          case ABORT_REASON_WRONG_KIND,
+              ABORT_REASON_COUNTER_OVERFLOW,
+              ABORT_REASON_BOUND_EXCEEDED ->
               bodies.stream().anyMatch(body -> explainsFailure(transaction, body.getSteps()));
           case ABORT_REASON_REQUESTED -> transaction.isAbortRequested();
           case ABORT_REASON_SNAPSHOT_EXPIRED ->
@@ -75,8 +78,7 @@ final class AbortChecker {
     Key key = conflict.getKey();
     Version expected = conflict.getExpectedVersion();
     if (step.getOperation() == Operation.CHECK_RANGE) {
-      return key.getPartition().equals(step.getKey().getPartition())
-          && key.getItem().startsWith(step.getKey().getItem())
+      return ItemRange.of(step).containsKey(key)
           && expected.getAbsentSince() == step.getSnapshot()
           && couldHaveMet(transaction, key, state -> state.timestamp() > step.getSnapshot());
     }
@@ -99,7 +101,7 @@ final class AbortChecker {
     KeyState state = initialState;
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
-      if (KeyState.isWrite(step) && step.getKey().equals(key)) {
+      if (KeyState.writesKey(step, key)) {
         AbortReason failure = state.findFailure(transaction, steps, index);
         if (failure == transaction.getOutcome().getReason()) {
           return true;

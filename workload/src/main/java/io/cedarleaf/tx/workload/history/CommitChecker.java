@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload.history;
 
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.Operation;
 import io.cedarleaf.tx.api.proto.RecordKind;
@@ -51,7 +52,7 @@ final class CommitChecker {
     for (Step step : body.getSteps()) {
       if (step.getOperation() == Operation.CHECK_RANGE) {
         model
-            .getRange(step.getKey().getPartition(), step.getKey().getItem())
+            .getRange(ItemRange.of(step))
             .forEach(entry -> checkStep(transaction, step, entry.getValue()));
       } else if (step.getOperation() == Operation.STAGED) {
         findings.reportViolation(

@@ -1,9 +1,9 @@
 package io.cedarleaf.tx.workload.history;
 
+import io.cedarleaf.tx.api.ItemRange;
+import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,19 +12,13 @@ import java.util.stream.Stream;
 
 /** The timelines of all written keys. */
 final class DataModel {
-  /** Code point order, which is the order of UTF-8 bytes. */
-  static final Comparator<String> ITEM_ORDER =
-      (left, right) ->
-          left.equals(right)
-              ? 0
-              : Arrays.compare(left.codePoints().toArray(), right.codePoints().toArray());
 
   private final Map<String, NavigableMap<String, KeyTimeline>> partitions = new HashMap<>();
   private final KeyTimeline unwrittenTimeline = new KeyTimeline();
 
   KeyTimeline getOrCreateTimeline(Key key) {
     return partitions
-        .computeIfAbsent(key.getPartition(), _ -> new TreeMap<>(ITEM_ORDER))
+        .computeIfAbsent(key.getPartition(), _ -> new TreeMap<>(ItemRange.ITEM_ORDER))
         .computeIfAbsent(key.getItem(), _ -> new KeyTimeline());
   }
 
@@ -33,10 +27,11 @@ final class DataModel {
     return getItems(key.getPartition()).getOrDefault(key.getItem(), unwrittenTimeline);
   }
 
-  /** Returns the written items of partition that start with prefix, in order. */
-  Stream<Map.Entry<String, KeyTimeline>> getRange(String partition, String prefix) {
-    return getItems(partition).tailMap(prefix, true).entrySet().stream()
-        .takeWhile(entry -> entry.getKey().startsWith(prefix));
+  /** Returns the written items in range, in order. */
+  Stream<Map.Entry<String, KeyTimeline>> getRange(ItemRange range) {
+    return getItems(range.partition()).tailMap(range.prefix(), true).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().startsWith(range.prefix()))
+        .filter(entry -> range.containsKey(Steps.key(range.partition(), entry.getKey())));
   }
 
   private NavigableMap<String, KeyTimeline> getItems(String partition) {

@@ -6,6 +6,7 @@ import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.StepType;
 import io.cedarleaf.tx.api.proto.AbortReason;
 import io.cedarleaf.tx.api.proto.EntryPosition;
+import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.LogEntry;
 import io.cedarleaf.tx.api.proto.RecordKind;
 import io.cedarleaf.tx.api.proto.Step;
@@ -72,16 +73,33 @@ record KeyState(
     if (kind != RecordKind.ABSENT && resultKind != RecordKind.ABSENT && kind != resultKind) {
       return AbortReason.ABORT_REASON_WRONG_KIND;
     }
+    if (resultKind != RecordKind.COUNTER) {
+      return AbortReason.ABORT_REASON_UNSPECIFIED;
+    }
     long ownDelta = getDeltaOf(transaction);
-    boolean overflows =
-        sumOverflows(ownDelta, step.getDelta())
-            || (sumOverflows(counter - ownDelta, ownDelta + step.getDelta())
-                && steps.stream()
-                    .skip(index + 1L)
-                    .noneMatch(later -> isWrite(later) && later.getKey().equals(step.getKey())));
-    return resultKind == RecordKind.COUNTER && overflows
-        ? AbortReason.ABORT_REASON_COUNTER_OVERFLOW
+    boolean isLastWrite =
+        steps.stream().skip(index + 1L).noneMatch(later -> writesKey(later, step.getKey()));
+    if (sumOverflows(ownDelta, step.getDelta())
+        || (isLastWrite && sumOverflows(counter - ownDelta, ownDelta + step.getDelta()))) {
+      return AbortReason.ABORT_REASON_COUNTER_OVERFLOW;
+    }
+    long total = counter + step.getDelta();
+    boolean exceedsBound =
+        isLastWrite
+            && steps.reversed().stream()
+                .filter(other -> writesKey(other, step.getKey()))
+                .takeWhile(write -> StepType.of(write) == StepType.ADD)
+                .anyMatch(
+                    add ->
+                        (add.hasMinimum() && total < add.getMinimum())
+                            || (add.hasMaximum() && total > add.getMaximum()));
+    return exceedsBound
+        ? AbortReason.ABORT_REASON_BOUND_EXCEEDED
         : AbortReason.ABORT_REASON_UNSPECIFIED;
+  }
+
+  static boolean writesKey(Step step, Key key) {
+    return isWrite(step) && step.getKey().equals(key);
   }
 
   /** Returns this state for a trim that removes nothing. */
@@ -134,7 +152,7 @@ record KeyState(
 
   /** Returns whether position is the last entry that a trim has removed from this log. */
   boolean isTrimmedThrough(EntryPosition position) {
-    return log != null && position.equals(log.trimmedThrough);
+    return log != null && Objects.equals(position, log.trimmedThrough);
   }
 
   private Stream<KeyState> streamEntryStates() {

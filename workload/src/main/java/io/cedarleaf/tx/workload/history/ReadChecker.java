@@ -2,6 +2,7 @@ package io.cedarleaf.tx.workload.history;
 
 import com.google.protobuf.ByteString;
 import io.cedarleaf.tx.api.EntryPositions;
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Limits;
 import io.cedarleaf.tx.api.proto.EntryPosition;
 import io.cedarleaf.tx.api.proto.Key;
@@ -92,6 +93,7 @@ final class ReadChecker {
     ReadResult result = call.response().getReadResult();
     long requestedSnapshot = request.getSnapshot();
     String previousItem = null;
+    long cursorSnapshot = result.getSnapshot();
     if (!request.getCursor().isEmpty()) {
       ScanPosition position = scanPositions.get(createScanCursor(request, request.getCursor()));
       if (position == null) {
@@ -99,16 +101,19 @@ final class ReadChecker {
         return;
       }
       previousItem = position.lastItem();
-      requestedSnapshot = requestedSnapshot == 0 ? position.snapshot() : requestedSnapshot;
+      cursorSnapshot = position.snapshot();
+      requestedSnapshot =
+          requestedSnapshot == 0 && !request.getFreshSnapshot()
+              ? position.snapshot()
+              : requestedSnapshot;
     }
     checkSnapshot(historyIndex, call, requestedSnapshot, /* allowStale= */ false);
     String firstExcludedItem = previousItem;
     Set<String> items = new HashSet<>();
     for (KeyRecord record : result.getRecordsList()) {
       String item = record.getKey().getItem();
-      if (!record.getKey().getPartition().equals(request.getPartition())
-          || !item.startsWith(request.getPrefix())
-          || !isAfter(item, previousItem)
+      if (!ItemRange.of(request).containsKey(record.getKey())
+          || !isAfter(request, item, previousItem)
           || record.getKind() == RecordKind.ABSENT
           || items.size() == getPageSize(request.getLimit())) {
         findings.reportViolation(
@@ -128,25 +133,39 @@ final class ReadChecker {
           createScanCursor(request, result.getCursor()),
           new ScanPosition(previousItem, result.getSnapshot()));
     }
-    checkScanIsComplete(call, items, firstExcludedItem, hasCursor ? previousItem : null);
+    checkScanIsComplete(
+        call, items, firstExcludedItem, hasCursor ? previousItem : null, cursorSnapshot);
   }
 
-  /** Checks that items has every present item in (afterItem, lastItem]; null is unbounded. */
+  /**
+   * Checks that items has every present item in (afterItem, lastItem]; null is unbounded. The
+   * previous page has covered the items before the first that cursorSnapshot has.
+   */
   private void checkScanIsComplete(
-      Call call, Set<String> items, @Nullable String afterItem, @Nullable String lastItem) {
+      Call call,
+      Set<String> items,
+      @Nullable String afterItem,
+      @Nullable String lastItem,
+      long cursorSnapshot) {
     ScanRequest request = call.request().getScan();
     long snapshot = call.response().getReadResult().getSnapshot();
-    model
-        .getRange(request.getPartition(), request.getPrefix())
-        .takeWhile(entry -> lastItem == null || !isAfter(entry.getKey(), lastItem))
-        .filter(entry -> isAfter(entry.getKey(), afterItem) && !items.contains(entry.getKey()))
-        .filter(entry -> entry.getValue().isCertainAt(snapshot))
-        .map(entry -> entry.getValue().getStateAt(snapshot))
-        .filter(state -> state.kind() != RecordKind.ABSENT)
-        .findFirst()
-        .ifPresent(
-            state ->
-                findings.reportViolation(Anomaly.PHANTOM, "a scan omitted a key", state, call));
+    var timelines = model.getRange(ItemRange.of(request)).toList();
+    (request.getReverse() ? timelines.reversed() : timelines)
+        .stream()
+            .filter(entry -> lastItem == null || !isAfter(request, entry.getKey(), lastItem))
+            .filter(entry -> isAfter(request, entry.getKey(), afterItem))
+            .dropWhile(
+                entry ->
+                    entry.getValue().getStateAt(cursorSnapshot).kind() == RecordKind.ABSENT
+                        && cursorSnapshot != snapshot)
+            .filter(entry -> !items.contains(entry.getKey()))
+            .filter(entry -> entry.getValue().isCertainAt(snapshot))
+            .map(entry -> entry.getValue().getStateAt(snapshot))
+            .filter(state -> state.kind() != RecordKind.ABSENT)
+            .findFirst()
+            .ifPresent(
+                state ->
+                    findings.reportViolation(Anomaly.PHANTOM, "a scan omitted a key", state, call));
   }
 
   private void checkSnapshot(int historyIndex, Call call, long requested, boolean allowStale) {
@@ -188,12 +207,18 @@ final class ReadChecker {
       boolean committed = version <= snapshot && !timeline.getWritesAt(version).isEmpty();
       anomaly = committed ? Anomaly.MISSING_WRITE : Anomaly.DIRTY_READ;
     } else if (record.getKind() == state.kind()
-        && hasContent(record, state, entryLimit, before, after)) {
+        && (call.request().getScan().getKeysOnly()
+            ? hasNoContent(record)
+            : hasContent(record, state, entryLimit, before, after))) {
       return;
     } else {
       anomaly = Anomaly.WRONG_CONTENT;
     }
     findings.reportViolation(anomaly, "at snapshot " + snapshot + ", got", record, state, call);
+  }
+
+  private static boolean hasNoContent(KeyRecord record) {
+    return record.toBuilder().clearKey().clearKind().clearVersion().getAllFields().isEmpty();
   }
 
   private static boolean hasContent(
@@ -255,8 +280,9 @@ final class ReadChecker {
     return EntryPositions.ORDER.compare(EntryPositions.of(entry), position) > 0;
   }
 
-  private static boolean isAfter(String item, @Nullable String bound) {
-    return bound == null || DataModel.ITEM_ORDER.compare(item, bound) > 0;
+  private static boolean isAfter(ScanRequest scan, String item, @Nullable String bound) {
+    return bound == null
+        || ItemRange.ITEM_ORDER.compare(item, bound) * (scan.getReverse() ? -1 : 1) > 0;
   }
 
   private static int getPageSize(int limit) {

@@ -1,5 +1,6 @@
 package io.cedarleaf.tx.workload.history.random;
 
+import io.cedarleaf.tx.api.ItemRange;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.proto.Key;
 import io.cedarleaf.tx.api.proto.KeyRecord;
@@ -39,9 +40,19 @@ final class KeySpace {
     return Steps.key(drawPartition(random), ITEMS.get(random.nextInt(ITEMS.size())));
   }
 
-  /** Returns a partition and an item prefix. */
-  Key drawRange(RandomGenerator random) {
-    return Steps.key(drawPartition(random), PREFIXES.get(random.nextInt(PREFIXES.size())));
+  ItemRange drawRange(RandomGenerator random) {
+    int startIndex = random.nextInt(3) == 0 ? random.nextInt(ITEMS.size()) : 0;
+    String end = random.nextInt(3) == 0 ? ITEMS.get(random.nextInt(startIndex, ITEMS.size())) : "";
+    return new ItemRange(
+        drawPartition(random),
+        PREFIXES.get(random.nextInt(PREFIXES.size())),
+        ITEMS.get(startIndex),
+        end);
+  }
+
+  /** Returns a counter that stays near the bounds of its adds. */
+  Key getQuota() {
+    return Steps.key(getPartition("quota"), "");
   }
 
   /** Returns a counter that is never deleted, so that a wrong add stays visible. */

@@ -90,11 +90,12 @@ final class RandomReads {
   }
 
   CompletableFuture<?> scanPages() {
-    Key range = keySpace.drawRange(random);
     return scanPage(
-        ScanRequest.newBuilder()
-            .setPartition(range.getPartition())
-            .setPrefix(range.getItem())
+        keySpace
+            .drawRange(random)
+            .createScan()
+            .setReverse(random.nextBoolean())
+            .setKeysOnly(generator.drawPercent(20))
             .setLimit(random.nextInt(4))
             .setSnapshot(generator.drawPercent(20) ? drawOldSnapshot() : 0));
   }
@@ -119,7 +120,10 @@ final class RandomReads {
             result ->
                 result.getCursor().isEmpty()
                     ? completedFuture(result)
-                    : scanPage(scan.setCursor(result.getCursor())));
+                    : scanPage(
+                        scan.setCursor(result.getCursor())
+                            .setFreshSnapshot(
+                                scan.getSnapshot() == 0 && generator.drawPercent(30))));
   }
 
   /** Returns an earlier snapshot or commit timestamp, or the timestamp just below it. */

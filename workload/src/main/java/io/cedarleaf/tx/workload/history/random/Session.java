@@ -75,7 +75,7 @@ final class Session {
   }
 
   private CompletableFuture<?> startOperation() {
-    return switch (random.nextInt(22)) {
+    return switch (random.nextInt(23)) {
       case 0, 1, 2, 3, 4 -> drawStepsAfterRead().thenCompose(this::commitSteps);
       case 5 -> commitSteps(generator.drawSteps(generator.drawKeys()));
       case 6, 7, 8 -> commitSteps(generator.drawCommutingSteps());
@@ -85,6 +85,12 @@ final class Session {
       case 17 -> reads.readLogPages();
       case 20 -> commitSteps(generator.drawTrimmedLogSteps());
       case 21 -> reads.readLogForward();
+      case 22 ->
+          commitConcurrently(
+              List.of(
+                  generator.drawQuotaSteps(),
+                  generator.drawQuotaSteps(),
+                  generator.drawQuotaSteps()));
       default -> reads.scanPages();
     };
   }
@@ -102,6 +108,13 @@ final class Session {
 
   private CompletableFuture<?> commitSteps(List<Step> steps) {
     return commitWithRace(drawId(steps), steps);
+  }
+
+  private CompletableFuture<?> commitConcurrently(List<List<Step>> transactions) {
+    return allOf(
+        transactions.stream()
+            .map(steps -> executeCommit(client, createCommit(drawId(steps), steps).build()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Commits, sometimes while another client resends, alters, inspects or aborts the commit. */

@@ -1,6 +1,7 @@
 package io.cedarleaf.tx.workload.history.random;
 
 import com.google.protobuf.ByteString;
+import io.cedarleaf.tx.api.CounterBounds;
 import io.cedarleaf.tx.api.EntryPositions;
 import io.cedarleaf.tx.api.Steps;
 import io.cedarleaf.tx.api.Versions;
@@ -75,8 +76,7 @@ final class StepGenerator {
     }
     long snapshot = keySpace.drawTimestamp(random, 2);
     if (drawPercent(12) && snapshot != 0) {
-      Key range = keySpace.drawRange(random);
-      steps.add(Steps.checkRange(range.getPartition(), range.getItem(), snapshot));
+      steps.add(Steps.checkRange(keySpace.drawRange(random), snapshot));
     }
     if (drawPercent(3)) {
       Key counter = keySpace.drawPermanentCounter(random);
@@ -110,6 +110,23 @@ final class StepGenerator {
     return steps;
   }
 
+  /** Returns a small add to the quota, mostly with bounds, and steps on other shards. */
+  List<Step> drawQuotaSteps() {
+    List<Step> steps = new ArrayList<>(drawCommutingSteps());
+    steps.add(
+        Steps.add(
+            keySpace.getQuota(),
+            random.nextLong(-3, 4),
+            drawPercent(80) ? drawBounds() : CounterBounds.NONE));
+    return steps;
+  }
+
+  private CounterBounds drawBounds() {
+    return new CounterBounds(
+        drawPercent(70) ? -random.nextLong(5) : Long.MIN_VALUE,
+        drawPercent(70) ? random.nextLong(5) : Long.MAX_VALUE);
+  }
+
   /** Returns the position of an entry that was last read from key, or the start without one. */
   EntryPosition drawPosition(Key key) {
     List<LogEntry> entries = keySpace.getLastRecord(key).getEntriesList();
@@ -136,7 +153,11 @@ final class StepGenerator {
 
   private Step drawWrite(Key key, RecordKind kind, KeyRecord record) {
     return switch (kind) {
-      case COUNTER -> Steps.add(key, drawDelta(record.getCounter()));
+      case COUNTER ->
+          Steps.add(
+              key,
+              drawDelta(record.getCounter()),
+              drawPercent(25) ? drawBounds() : CounterBounds.NONE);
       case LOG -> Steps.append(key, drawValue());
       default -> Steps.put(key, drawValue(), drawCondition(record));
     };

@@ -1,0 +1,24 @@
+import { RefusalError } from "./errors.js";
+
+/**
+ * Returns options under the field names of the HTTP interface, such as entry_limit for entryLimit.
+ * Throws INVALID_ARGUMENT for a name that validNames lacks.
+ */
+export function normalizeOptions<Options extends object>(
+  options: Options,
+  validNames?: readonly string[],
+): Options {
+  const entries = Object.entries(options)
+    .filter(([, value]) => value !== undefined && value !== null)
+    .map(([name, value]: [string, unknown]) => {
+      const fieldName = name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
+      if (validNames?.includes(fieldName) === false) {
+        throw new RefusalError(
+          "INVALID_ARGUMENT",
+          `${name} is an unknown option; valid options: ${validNames.join(", ")}`,
+        );
+      }
+      return [fieldName, value];
+    });
+  return Object.fromEntries(entries) as Options;
+}

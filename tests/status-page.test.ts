@@ -32,7 +32,7 @@ async function generateLoad(signal: AbortSignal): Promise<void> {
         client.commit(generateId(), [{ op: "add", partition: MARKUP_KEY, delta: 1 }]),
         client.read([{ partition: MARKUP_KEY }]),
         client.commit(generateId(), [
-          { op: "put", ...createKey(), value: "", expected_version: "1" },
+          { op: "put", ...createKey(), value: "", expected_version: "2" },
         ]),
       ].map((request) =>
         request.catch((error: unknown) => {
